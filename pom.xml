@@ -28,6 +28,10 @@
     <module>worker</module>
     <module>catalog</module>
     <module>sql</module>
+    <module>metadata</module>
+    <module>metastore</module>
+    <module>scheduler</module>
+    <module>streaming</module>
     <module>master</module>
     <module>frontend</module>
     <module>cli</module>

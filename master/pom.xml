@@ -7,16 +7,12 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>crossdock-master</artifactId>
-  <description>Replicated metadata, membership, admission and coordinators</description>
-
-  <properties>
-    <ratis.version>3.3.0</ratis.version>
-  </properties>
+  <description>Sessions, statements, durable jobs, system tables; the master process</description>
 
   <dependencies>
     <dependency>
       <groupId>io.crossdock</groupId>
-      <artifactId>crossdock-sql</artifactId>
+      <artifactId>crossdock-streaming</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -26,51 +22,20 @@
     </dependency>
     <dependency>
       <groupId>io.crossdock</groupId>
-      <artifactId>crossdock-protocol</artifactId>
+      <artifactId>crossdock-worker</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>kafka-clients</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-server</artifactId>
-      <version>${ratis.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-client</artifactId>
-      <version>${ratis.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-metrics-default</artifactId>
-      <version>${ratis.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.ongres.scram</groupId>
-      <artifactId>scram-common</artifactId>
-      <version>3.4</version>
-    </dependency>
-    <dependency>
-      <groupId>com.cronutils</groupId>
-      <artifactId>cron-utils</artifactId>
-      <version>9.2.1</version>
-    </dependency>
-    <dependency>
-      <groupId>com.google.guava</groupId>
-      <artifactId>guava</artifactId>
+      <groupId>io.crossdock</groupId>
+      <artifactId>crossdock-metadata</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
-      <scope>test</scope>
-    </dependency>
-  <dependency>
-      <groupId>io.crossdock</groupId>
-      <artifactId>crossdock-worker</artifactId>
-      <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

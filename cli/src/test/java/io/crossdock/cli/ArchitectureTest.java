@@ -21,7 +21,7 @@ final class ArchitectureTest {
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("io.crossdock");
   private static final List<String> MODULES_WITH_PACKAGE_CYCLES =
-      List.of("bench", "master", "plan", "vector");
+      List.of("bench", "plan", "vector");
 
   @Test
   void modulesHaveNoCycles() {
@@ -88,7 +88,17 @@ final class ArchitectureTest {
                 "worker"))
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(toPackages("catalog", "sql", "master", "frontend", "cli"))
+        .resideInAnyPackage(
+            toPackages(
+                "catalog",
+                "sql",
+                "metadata",
+                "metastore",
+                "scheduler",
+                "streaming",
+                "master",
+                "frontend",
+                "cli"))
         .check(CLASSES);
   }
 
@@ -96,7 +106,16 @@ final class ArchitectureTest {
   void masterModulesDoNotUseWorkerModules() {
     noClasses()
         .that()
-        .resideInAnyPackage(toPackages("catalog", "sql", "master", "frontend"))
+        .resideInAnyPackage(
+            toPackages(
+                "catalog",
+                "sql",
+                "metadata",
+                "metastore",
+                "scheduler",
+                "streaming",
+                "master",
+                "frontend"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(toPackages("connectors", "worker"))
@@ -107,7 +126,7 @@ final class ArchitectureTest {
   void eachLargeLibraryIsConfinedToItsModules() {
     checkLibrary("org.apache.calcite..", "sql");
     checkLibrary("org.apache.iceberg..", "catalog");
-    checkLibrary("org.apache.ratis..", "master");
+    checkLibrary("org.apache.ratis..", "metadata");
     checkLibrary("software.amazon.awssdk..", "storage");
   }
 

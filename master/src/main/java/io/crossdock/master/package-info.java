@@ -1,2 +1,2 @@
-/** Replicated metadata, membership, admission and coordinators. */
+/** Sessions, statements, durable jobs, system tables; the master process. */
 package io.crossdock.master;

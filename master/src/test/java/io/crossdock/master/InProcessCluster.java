@@ -1,12 +1,15 @@
 package io.crossdock.master;
 
+import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crossdock.master.MasterConfig.StartupMode;
+import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.SessionFactory;
-import io.crossdock.master.session.StatementResult;
+import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MasterConfig.StartupMode;
+import io.crossdock.metadata.TestConfigs;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.storage.IoClass;
@@ -28,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -185,17 +187,6 @@ public final class InProcessCluster implements AutoCloseable {
         .isInstanceOfSatisfying(
             QueryException.class,
             e -> assertThat(e.getSqlState().getCode()).as(e.getMessage()).isEqualTo(expectedCode));
-  }
-
-  /** Polls {@code condition}; the test's timeout bounds the wait. */
-  public static void waitUntil(BooleanSupplier condition) {
-    while (!condition.getAsBoolean()) {
-      try {
-        Thread.sleep(20);
-      } catch (InterruptedException e) {
-        throw new AssertionError("the condition never held", e);
-      }
-    }
   }
 
   @Override

@@ -2,10 +2,10 @@ package io.crossdock.master;
 
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
-import static io.crossdock.master.InProcessCluster.waitUntil;
+import static io.crossdock.metadata.Polling.waitUntil;
 
-import io.crossdock.master.cluster.MasterThreads;
 import io.crossdock.master.session.Session;
+import io.crossdock.metadata.MasterThreads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

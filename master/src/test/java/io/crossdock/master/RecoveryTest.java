@@ -1,10 +1,12 @@
 package io.crossdock.master;
 
 import static io.crossdock.master.InProcessCluster.runSql;
-import static io.crossdock.master.InProcessCluster.waitUntil;
+import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.session.Session;
+import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.TestConfigs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

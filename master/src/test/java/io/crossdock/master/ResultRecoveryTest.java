@@ -1,11 +1,11 @@
 package io.crossdock.master;
 
 import static io.crossdock.master.InProcessCluster.readRows;
-import static io.crossdock.master.InProcessCluster.waitUntil;
+import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.session.Session;
-import io.crossdock.master.session.StatementResult;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

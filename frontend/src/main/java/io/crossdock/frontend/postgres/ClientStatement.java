@@ -2,10 +2,10 @@ package io.crossdock.frontend.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.master.session.PreparedStatement;
-import io.crossdock.master.session.ResultColumn;
+import io.crossdock.master.result.PreparedStatement;
+import io.crossdock.master.result.ResultColumn;
+import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.session.Session;
-import io.crossdock.master.session.StatementResult;
 import io.crossdock.master.system.PostgresType;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.sql.ParsedStatement;

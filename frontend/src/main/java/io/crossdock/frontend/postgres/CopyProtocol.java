@@ -1,6 +1,6 @@
 package io.crossdock.frontend.postgres;
 
-import io.crossdock.master.session.CopyChannel;
+import io.crossdock.master.result.CopyChannel;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.crossdock.frontend.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.master.session.ResultColumn;
-import io.crossdock.master.session.StatementResult;
+import io.crossdock.master.result.ResultColumn;
+import io.crossdock.master.result.StatementResult;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.vector.RowBatch;
 import java.io.IOException;

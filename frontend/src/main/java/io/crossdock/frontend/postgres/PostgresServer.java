@@ -1,9 +1,9 @@
 package io.crossdock.frontend.postgres;
 
-import io.crossdock.master.cluster.MasterThreads;
-import io.crossdock.master.session.ScramVerifier;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.SessionFactory;
+import io.crossdock.metadata.MasterThreads;
+import io.crossdock.metastore.catalog.ScramVerifier;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.crossdock.frontend.postgres;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.crossdock.master.session.ResultColumn;
+import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.TransactionStatus;
 import io.crossdock.plan.Expression.Literal;

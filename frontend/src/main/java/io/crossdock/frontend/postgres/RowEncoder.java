@@ -1,6 +1,6 @@
 package io.crossdock.frontend.postgres;
 
-import io.crossdock.master.session.ResultColumn;
+import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.system.PostgresType;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BytesVector;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
-import io.crossdock.master.session.ScramVerifier;
 import io.crossdock.master.session.SessionFactory;
+import io.crossdock.metastore.catalog.ScramVerifier;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;

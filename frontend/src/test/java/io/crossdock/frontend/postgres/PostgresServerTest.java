@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.catalog.ExternalCatalog;
-import io.crossdock.master.session.ScramVerifier;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.SessionFactory;
+import io.crossdock.metastore.catalog.ScramVerifier;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -5,9 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import io.crossdock.catalog.PortableMetadata;
-import io.crossdock.master.MasterContext;
-import io.crossdock.master.cluster.PeriodicTask;
-import io.crossdock.master.metadata.MetadataSnapshot;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.access.AccessControl;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.garbage.ReaderLeases;
+import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;

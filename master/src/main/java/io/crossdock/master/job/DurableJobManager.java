@@ -1,12 +1,20 @@
 package io.crossdock.master.job;
 
-import io.crossdock.master.cluster.PeriodicTask;
-import io.crossdock.master.metadata.MetadataLog;
-import io.crossdock.master.metadata.MetadataSnapshot;
-import io.crossdock.master.query.QueryScheduler;
-import io.crossdock.master.statement.StatementServices;
+import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.job.DurableJob;
+import io.crossdock.metastore.job.JobCounters;
+import io.crossdock.metastore.job.JobRun;
+import io.crossdock.metastore.job.JobState;
+import io.crossdock.metastore.lease.JobKind;
+import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.Response;
+import io.crossdock.scheduler.admission.AdmissionController;
+import io.crossdock.scheduler.job.JobSummary;
+import io.crossdock.scheduler.stage.QueryScheduler;
 import io.crossdock.vector.memory.HeapGuard;
 import java.time.Duration;
 import java.time.Instant;

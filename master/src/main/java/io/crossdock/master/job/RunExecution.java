@@ -3,25 +3,27 @@ package io.crossdock.master.job;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.crossdock.master.catalog.Role;
-import io.crossdock.master.catalog.SnapshotPins;
-import io.crossdock.master.catalog.WriteIntent;
-import io.crossdock.master.cluster.LiveWorker;
-import io.crossdock.master.cluster.MasterThreads;
-import io.crossdock.master.metadata.MetadataLog;
-import io.crossdock.master.metadata.MetadataSnapshot;
-import io.crossdock.master.metadata.MetadataTransaction;
-import io.crossdock.master.metadata.MetadataView;
-import io.crossdock.master.query.JobSpec;
-import io.crossdock.master.query.QueryScheduler;
-import io.crossdock.master.query.RunningJob;
-import io.crossdock.master.query.StageLayout;
-import io.crossdock.master.session.StatementResult;
-import io.crossdock.master.statement.SqlTransaction;
+import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.StatementExecutor;
-import io.crossdock.master.statement.StatementScope;
-import io.crossdock.master.statement.StatementServices;
-import io.crossdock.master.statement.WritePlan;
+import io.crossdock.master.statement.dml.WritePlan;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.MasterThreads;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.catalog.Role;
+import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.job.DurableJob;
+import io.crossdock.metastore.job.JobCounters;
+import io.crossdock.metastore.job.JobRun;
+import io.crossdock.metastore.job.JobState;
+import io.crossdock.metastore.job.StageLayout;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.MasterMessage;
@@ -30,6 +32,12 @@ import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.Response;
+import io.crossdock.scheduler.admission.AdmissionController;
+import io.crossdock.scheduler.job.JobRegistry;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.stage.JobSpec;
+import io.crossdock.scheduler.stage.QueryScheduler;
+import io.crossdock.scheduler.stage.RunningJob;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.CancellationCheck;
@@ -77,7 +85,7 @@ final class RunExecution {
   private final StatementServices services;
   private final MetadataLog log;
   private final QueryScheduler scheduler;
-  private final AdmissionController.Ticket ticket;
+  private final AdmissionController.Permit permit;
   private final JobLease lease;
   private final DurableJob job;
   private final JobRun run;
@@ -104,7 +112,7 @@ final class RunExecution {
     runId = job.getRunId(run);
     queries = new JobRegistry.RunQueries(runId);
     workloadClass = job.settings().getWorkloadClass(WorkloadClass.BATCH);
-    ticket = admission.requestAdmission(workloadClass, job.userName(), false);
+    permit = admission.requestAdmission(workloadClass, job.userName(), false);
   }
 
   JobCounters getCounters() {
@@ -114,7 +122,7 @@ final class RunExecution {
 
   @Nullable String getQueueReason() {
     String reason = retryReason != null ? retryReason : queries.getQueueReason();
-    return reason != null ? reason : ticket.getQueueReason();
+    return reason != null ? reason : permit.getQueueReason();
   }
 
   /** Stops the execution if {@code snapshot} shows that its lease or its run has ended. */
@@ -139,9 +147,9 @@ final class RunExecution {
    * @return true if it met another I/O error, and is to be repeated
    */
   boolean execute(int ioRetryCount, RunHeapMonitor heapMonitor) {
-    try (ticket) {
+    try (permit) {
       // Only an admitted run takes a platform thread.
-      cancellation.waitFor(ticket.getAdmission());
+      cancellation.waitFor(permit.getAdmission());
       CompletableFuture.runAsync(
               () ->
                   heapMonitor.runMonitored(
@@ -180,7 +188,7 @@ final class RunExecution {
         recordFailure(error);
       }
     } finally {
-      ticket.close();
+      permit.close();
       RunningJob current = running;
       if (current != null && isUnfinished(log.getLocalSnapshot())) {
         current.abandon();
@@ -204,9 +212,9 @@ final class RunExecution {
               transaction.getStartTime(),
               run.scheduledTime(),
               _ -> {});
-      if (!WritePlan.isTableWrite(parsed.statement())) {
+      if (!SqlTransaction.isTableWrite(parsed.statement())) {
         // A query asks for admission itself, and must not wait for this run's own permit.
-        ticket.close();
+        permit.close();
         log.update(view -> recordStart(view, null));
         try (StatementResult result =
             new StatementExecutor(services, transaction, null)
@@ -218,7 +226,7 @@ final class RunExecution {
       } else {
         Optional<WritePlan> plan =
             run.planLocation() == null
-                ? createPlan(parsed, transaction.suspendCompaction(parsed.statement(), scope))
+                ? createPlan(parsed, scope.suspendCompaction(parsed.statement(), transaction))
                 : Optional.of(loadPlan(run.planLocation()));
         if (plan.isPresent()) {
           runTasks(plan.get(), transaction);
@@ -308,7 +316,7 @@ final class RunExecution {
     transaction.getStatementPin().narrowTo(plan.listReadVersions());
     WriteResult result = cancellation.waitFor(started.getCompletion());
     // The commit needs no worker, and can wait long for the blob store and for other commits.
-    ticket.close();
+    permit.close();
     transaction.getStatementPin().widen();
     transaction.refreshView();
     transaction.stageChange(this::verifyOwnership);

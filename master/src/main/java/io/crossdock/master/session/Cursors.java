@@ -2,7 +2,9 @@ package io.crossdock.master.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.master.statement.MaterializedResult;
+import io.crossdock.master.result.MaterializedResult;
+import io.crossdock.master.result.ResultColumn;
+import io.crossdock.master.result.StatementResult;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;

@@ -1,5 +1,9 @@
 package io.crossdock.master.session;
 
+import io.crossdock.master.result.CopyChannel;
+import io.crossdock.master.result.PreparedStatement;
+import io.crossdock.master.result.ResultColumn;
+import io.crossdock.master.result.StatementResult;
 import io.crossdock.plan.Expression;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.vector.DataType;

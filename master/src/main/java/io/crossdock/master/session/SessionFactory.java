@@ -1,6 +1,7 @@
 package io.crossdock.master.session;
 
 import io.crossdock.master.catalog.ExternalCatalog;
+import io.crossdock.metastore.catalog.ScramVerifier;
 import io.crossdock.sql.QualifiedName;
 import java.time.Duration;
 import java.util.Map;

@@ -2,12 +2,12 @@ package io.crossdock.master.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.master.catalog.TemporarySchema;
-import io.crossdock.master.metadata.BackgroundUpdates;
-import io.crossdock.master.metadata.MetadataView;
-import io.crossdock.master.statement.SqlTransaction;
-import io.crossdock.master.statement.StatementScope;
-import io.crossdock.master.statement.StatementServices;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.BackgroundUpdates;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.catalog.TemporarySchema;
+import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.sql.Statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -4,10 +4,14 @@ import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 
 import com.google.common.collect.Lists;
 import io.crossdock.catalog.DataFileInfo;
-import io.crossdock.master.catalog.Relation;
-import io.crossdock.master.catalog.Relations;
-import io.crossdock.master.catalog.SnapshotPins;
-import io.crossdock.master.job.Cancellation;
+import io.crossdock.master.statement.dml.FileRewrite;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.api.SqlParser;

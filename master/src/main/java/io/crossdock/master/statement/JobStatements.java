@@ -2,17 +2,22 @@ package io.crossdock.master.statement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.master.catalog.TemporarySchema;
-import io.crossdock.master.job.Cancellation;
-import io.crossdock.master.job.CronSchedule;
-import io.crossdock.master.job.DurableJob;
-import io.crossdock.master.job.JobKind;
-import io.crossdock.master.job.JobLease;
-import io.crossdock.master.job.JobOwnership;
-import io.crossdock.master.job.JobRegistry;
-import io.crossdock.master.job.JobRun;
-import io.crossdock.master.metadata.MetadataLog;
-import io.crossdock.master.metadata.MetadataTransaction;
+import io.crossdock.master.statement.ddl.CatalogStatements;
+import io.crossdock.master.statement.query.PlanEvaluator;
+import io.crossdock.master.statement.query.PlannedQuery;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.catalog.TemporarySchema;
+import io.crossdock.metastore.job.CronSchedule;
+import io.crossdock.metastore.job.DurableJob;
+import io.crossdock.metastore.job.JobRun;
+import io.crossdock.metastore.lease.JobKind;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.lease.JobOwnership;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
@@ -81,7 +86,7 @@ final class JobStatements {
   }
 
   private static boolean isAllowedInJob(Statement statement) {
-    return WritePlan.isTableWrite(statement)
+    return SqlTransaction.isTableWrite(statement)
         || statement instanceof Statement.Query
         || statement instanceof Statement.CreateTable
         || statement instanceof Statement.Truncate

@@ -1,18 +1,25 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.ParquetFileSet;
 import io.crossdock.catalog.PortableFiles;
 import io.crossdock.catalog.RestorePoint;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
-import io.crossdock.master.catalog.Relation;
-import io.crossdock.master.catalog.Relations;
-import io.crossdock.master.catalog.ReplacedTables;
-import io.crossdock.master.stream.ViewErasure;
+import io.crossdock.master.statement.authorization.TableProcedures;
+import io.crossdock.master.statement.ddl.CatalogStatements;
+import io.crossdock.master.statement.ddl.TableReplacement;
+import io.crossdock.master.statement.dml.FileRewrite;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.master.statement.query.TableVersions;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.ReplacedTables;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.metastore.transaction.TableCommit;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
+import io.crossdock.streaming.checkpoint.ViewErasure;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -25,26 +32,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** The procedures of CALL, which adopt existing files, and restore or expire snapshots. */
 final class Procedures {
-  private static final String ROLLBACK = "system.rollback_to_snapshot";
-  private static final String EXPIRY = "system.expire_snapshots";
-
   private Procedures() {}
-
-  /** Returns the table whose owner may make {@code call}. Other calls are for superusers. */
-  static Optional<QualifiedName> findOwnedTable(Statement.Call call) {
-    return call.arguments().stream()
-        .findFirst()
-        .filter(_ -> Set.of(ROLLBACK, EXPIRY).contains(call.name().toString()))
-        .map(SqlParser::parseName);
-  }
 
   /** Returns the erasure that must precede {@code call}, if that expires all snapshots. */
   static Optional<ColumnErasure> findColumnErasure(Statement.Call call) {
-    return call.name().toString().equals(EXPIRY) && call.arguments().size() == 1
+    return call.name().toString().equals(TableProcedures.EXPIRY) && call.arguments().size() == 1
         ? Optional.of(new ColumnErasure(SqlParser.parseName(call.arguments().getFirst())))
         : Optional.empty();
   }
@@ -62,7 +57,8 @@ final class Procedures {
           transaction);
     } else if (name.equals("system.add_files") && arguments.size() == 2) {
       return addFiles(SqlParser.parseName(arguments.get(0)), arguments.get(1), scope, transaction);
-    } else if (name.equals(ROLLBACK) && (arguments.size() == 2 || arguments.size() == 3)) {
+    } else if (name.equals(TableProcedures.ROLLBACK)
+        && (arguments.size() == 2 || arguments.size() == 3)) {
       boolean isForced =
           arguments.size() == 3
               && parseArgument(DataType.BOOLEAN, arguments.get(2), scope)
@@ -73,7 +69,8 @@ final class Procedures {
           isForced,
           scope,
           transaction);
-    } else if (name.equals(EXPIRY) && (arguments.size() == 1 || arguments.size() == 2)) {
+    } else if (name.equals(TableProcedures.EXPIRY)
+        && (arguments.size() == 1 || arguments.size() == 2)) {
       Instant cutoff =
           arguments.size() == 1
               ? Instant.MAX
@@ -91,7 +88,7 @@ final class Procedures {
 
   private static void registerTable(
       QualifiedName name, String location, StatementScope scope, SqlTransaction transaction) {
-    checkOutsideWarehouse(location, scope);
+    scope.checkOutsideWarehouse(location);
     CatalogStatements.checkCreatable(name, false, scope);
     Relation table =
         CatalogStatements.createTableEntry(
@@ -103,7 +100,7 @@ final class Procedures {
               store
                   .loadTable(metadataLocation)
                   .listDataFiles()
-                  .forEach(file -> checkOutsideWarehouse(file.path(), scope));
+                  .forEach(file -> scope.checkOutsideWarehouse(file.path()));
               return metadataLocation;
             });
     CatalogStatements.stageTable(table, false, scope, transaction);
@@ -113,8 +110,8 @@ final class Procedures {
       QualifiedName name, String pattern, StatementScope scope, SqlTransaction transaction) {
     TableStore store = scope.services().context().tableStore();
     ParquetFileSet files = store.openParquetFiles(pattern);
-    files.listLocations().forEach(location -> checkOutsideWarehouse(location, scope));
-    TableCommit.stageEdit(name, new TableEdit.AddFiles(files), scope, transaction);
+    files.listLocations().forEach(location -> scope.checkOutsideWarehouse(location));
+    scope.stageEdit(name, new TableEdit.AddFiles(files), transaction);
     List<String> locations =
         PortableFiles.findNonportableFiles(files, scope.loadTable(scope.getWritableTable(name)));
     if (locations.isEmpty()) {
@@ -191,16 +188,5 @@ final class Procedures {
   private static ScalarValue parseArgument(DataType type, String text, StatementScope scope) {
     return ValueText.parse(
         type, text, TimeZones.parseZone(scope.getEvaluationContext().timeZone()));
-  }
-
-  /**
-   * Files in the warehouse belong to a table, which deletes them without regard to other readers.
-   */
-  static void checkOutsideWarehouse(String location, StatementScope scope) {
-    if (FileLocations.isInside(location, scope.services().context().config().warehouseLocation())) {
-      throw new QueryException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "'%s' is inside the cluster's warehouse".formatted(location));
-    }
   }
 }

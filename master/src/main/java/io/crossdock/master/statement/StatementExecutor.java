@@ -4,22 +4,44 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.TableEdit;
-import io.crossdock.master.catalog.Grants;
-import io.crossdock.master.catalog.Relations;
-import io.crossdock.master.catalog.Role;
-import io.crossdock.master.catalog.WriteIntent;
-import io.crossdock.master.job.Cancellation;
-import io.crossdock.master.job.JobRegistry.TrackedJob;
-import io.crossdock.master.query.JobPlan;
-import io.crossdock.master.query.RunningJob;
-import io.crossdock.master.session.CopyChannel;
-import io.crossdock.master.session.PreparedStatement;
-import io.crossdock.master.session.ResultColumn;
-import io.crossdock.master.session.SessionSettings;
-import io.crossdock.master.session.StatementResult;
+import io.crossdock.master.result.CopyChannel;
+import io.crossdock.master.result.MaterializedResult;
+import io.crossdock.master.result.PreparedStatement;
+import io.crossdock.master.result.ResultColumn;
+import io.crossdock.master.result.StatementResult;
+import io.crossdock.master.statement.authorization.StatementAuthorizer;
+import io.crossdock.master.statement.ddl.CatalogStatements;
+import io.crossdock.master.statement.ddl.ColumnStatements;
+import io.crossdock.master.statement.ddl.RoleStatements;
+import io.crossdock.master.statement.ddl.SecretStatements;
+import io.crossdock.master.statement.ddl.TableReplacement;
+import io.crossdock.master.statement.ddl.ViewDependencies;
+import io.crossdock.master.statement.dml.CopiedTables;
+import io.crossdock.master.statement.dml.CopyStatements;
+import io.crossdock.master.statement.dml.FileRewrite;
+import io.crossdock.master.statement.dml.InsertBuffer;
+import io.crossdock.master.statement.dml.WritePlan;
+import io.crossdock.master.statement.query.AnalyzedPlanPrinter;
+import io.crossdock.master.statement.query.LocalEvaluator;
+import io.crossdock.master.statement.query.PlanEvaluator;
+import io.crossdock.master.statement.query.PlannedQuery;
+import io.crossdock.master.statement.query.QueryResult;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.master.statement.stream.StagedStatement;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metastore.catalog.Grants;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.Role;
+import io.crossdock.metastore.settings.SessionSettings;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.table.WriteResult;
+import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
+import io.crossdock.scheduler.stage.JobPlan;
+import io.crossdock.scheduler.stage.RunningJob;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
@@ -271,7 +293,7 @@ public final class StatementExecutor {
       List<Expression.Literal> parameters,
       StatementScope firstScope,
       Cancellation cancellation) {
-    StatementScope scope = transaction.suspendCompaction(parsed.statement(), firstScope);
+    StatementScope scope = firstScope.suspendCompaction(parsed.statement(), transaction);
     for (int attempt = 1; ; attempt++) {
       Optional<WritePlan> planned = planWrite(parsed, parameters, scope, cancellation);
       if (planned.isEmpty()) {
@@ -330,7 +352,7 @@ public final class StatementExecutor {
   }
 
   /** Runs and stages {@code rewrite}, as a job whose statement is shown as {@code sql}. */
-  void rewriteFiles(
+  public void rewriteFiles(
       String sql, FileRewrite rewrite, StatementScope scope, Cancellation cancellation) {
     WritePlan plan =
         rewrite.planWrite(services.context().ownership().generateJobId(), scope, cancellation);
@@ -399,7 +421,7 @@ public final class StatementExecutor {
     long startNanos = System.nanoTime();
     DistributedPlan plan;
     Supplier<RunningJob> execution;
-    if (explain.isAnalyze() && WritePlan.isTableWrite(explain.statement())) {
+    if (explain.isAnalyze() && SqlTransaction.isTableWrite(explain.statement())) {
       Optional<WritePlan> write =
           planWrite(
               new ParsedStatement(sql, explain.statement(), parameters.size()),
@@ -503,8 +525,7 @@ public final class StatementExecutor {
         yield "ALTER TABLE";
       }
       case Statement.SetOptions set when set.kind() == ObjectKind.TABLE -> {
-        TableCommit.stageEdit(
-            set.name(), new TableEdit.SetOptions(set.options()), scope, transaction);
+        scope.stageEdit(set.name(), new TableEdit.SetOptions(set.options()), transaction);
         yield "ALTER TABLE";
       }
       case Statement.AddColumn add when add.kind() != ObjectKind.SOURCE ->
@@ -551,7 +572,9 @@ public final class StatementExecutor {
           Statement.PauseJob _,
           Statement.ResumeJob _ -> {
         AtomicReference<String> commandTag = new AtomicReference<>();
-        StreamService.StatementStager stager = services.streams().createStager(copiedTables);
+        StagedStatement stager =
+            new StagedStatement(
+                services.context(), services.streams().getTopicInspector(), copiedTables);
         transaction.stageChange(view ->
             commandTag.set(
                 stager.stageStatement(

@@ -1,6 +1,7 @@
 package io.crossdock.master.system;
 
 import com.google.common.base.CaseFormat;
+import io.crossdock.metastore.system.InternalColumn;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import java.lang.reflect.Method;

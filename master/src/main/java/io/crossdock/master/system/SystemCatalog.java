@@ -1,5 +1,6 @@
 package io.crossdock.master.system;
 
+import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.Response;

@@ -1,14 +1,14 @@
 package io.crossdock.master.system;
 
 import com.google.common.base.Splitter;
-import io.crossdock.master.catalog.AccessControl;
-import io.crossdock.master.catalog.Relation;
-import io.crossdock.master.catalog.Relations;
-import io.crossdock.master.catalog.Role;
-import io.crossdock.master.job.DurableJob;
-import io.crossdock.master.job.JobCounters;
-import io.crossdock.master.metadata.MetadataView;
-import io.crossdock.master.query.StageSummary;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.access.AccessControl;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.Role;
+import io.crossdock.metastore.job.DurableJob;
+import io.crossdock.metastore.job.JobCounters;
+import io.crossdock.scheduler.stage.StageSummary;
 import io.crossdock.sql.Relation.Rows;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;

@@ -2,12 +2,12 @@ package io.crossdock.master.job;
 
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
-import static io.crossdock.master.InProcessCluster.waitUntil;
+import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.InProcessCluster;
-import io.crossdock.master.MasterConfig.AdmissionLimits;
 import io.crossdock.master.session.Session;
+import io.crossdock.metadata.MasterConfig.AdmissionLimits;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;

@@ -3,11 +3,14 @@ package io.crossdock.master.session;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.readRows;
 import static io.crossdock.master.InProcessCluster.runSql;
-import static io.crossdock.master.InProcessCluster.waitUntil;
+import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.result.PreparedStatement;
+import io.crossdock.master.result.ResultColumn;
+import io.crossdock.master.result.StatementResult;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
 import java.io.File;

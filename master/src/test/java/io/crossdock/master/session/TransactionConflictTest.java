@@ -2,14 +2,14 @@ package io.crossdock.master.session;
 
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
-import static io.crossdock.master.InProcessCluster.waitUntil;
+import static io.crossdock.metadata.Polling.waitUntil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.InProcessCluster;
-import io.crossdock.master.catalog.TemporarySchema;
-import io.crossdock.master.statement.StatementServices;
+import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;

@@ -5,10 +5,12 @@ import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.InProcessCluster;
-import io.crossdock.master.catalog.Relations;
-import io.crossdock.master.catalog.ViewBinding;
-import io.crossdock.master.cluster.MasterThreads;
+import io.crossdock.master.migration.CatalogUpgrade;
 import io.crossdock.master.session.Session;
+import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.MasterThreads;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.ViewBinding;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

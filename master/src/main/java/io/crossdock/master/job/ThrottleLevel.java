@@ -1,8 +1,0 @@
-package io.crossdock.master.job;
-
-/** How far other work yields to lagging streams. Each level includes the one before it. */
-public enum ThrottleLevel {
-  NONE,
-  BATCH,
-  QUERIES
-}

@@ -1,0 +1,137 @@
+package io.crossdock.master.statement.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.crossdock.master.statement.query.CatalogResolver;
+import io.crossdock.master.statement.query.PlanEvaluator;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.metastore.access.DependencyChecks;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.ViewBinding;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.sql.api.SqlPlanner;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the relations that views read, and applies RESTRICT and CASCADE to those views. */
+public final class ViewDependencies {
+  private static final Set<ObjectKind> RELATION_KINDS =
+      Set.of(ObjectKind.TABLE, ObjectKind.VIEW, ObjectKind.MATERIALIZED_VIEW, ObjectKind.SOURCE);
+
+  public record ResolvedView(List<String> columnNames, ViewBinding binding) {}
+
+  private ViewDependencies() {}
+
+  public static ResolvedView resolveView(ParsedQuery query, StatementScope scope) {
+    CatalogResolver resolver =
+        new CatalogResolver(scope.withPlanEvaluator(PlanEvaluator.DESCRIBING));
+    LogicalPlan plan =
+        new SqlPlanner(resolver, scope.getEvaluationContext(), new IdAllocator())
+            .planQuery(query, List.of());
+    return new ResolvedView(
+        plan.fields().stream().map(DataType.Field::name).toList(),
+        new ViewBinding(
+            scope.getEvaluationContext().timeZone(),
+            query.operations(),
+            resolver.getResolvedInputs(),
+            true));
+  }
+
+  /** Without RESTRICT or CASCADE the views remain, and read the next relation of the same name. */
+  public static boolean affectsViews(Statement.Drop drop) {
+    return RELATION_KINDS.contains(drop.kind()) && (drop.isRestrict() || drop.isCascade());
+  }
+
+  /** Drops the views that depend on the relations of {@code drop}, or for RESTRICT throws 2BP01. */
+  public static void dropDependentViews(Statement.Drop drop, StatementScope scope) {
+    ListMultimap<QualifiedName, Relation> viewsByInput = indexViewsByInput(scope);
+    Deque<Relation> pendingRelations = new ArrayDeque<>();
+    for (QualifiedName name : drop.names()) {
+      Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name())
+          .ifPresent(pendingRelations::add);
+    }
+    Set<QualifiedName> droppedNames =
+        new HashSet<>(pendingRelations.stream().map(ViewDependencies::getName).toList());
+    while (!pendingRelations.isEmpty()) {
+      Relation relation = pendingRelations.remove();
+      List<Relation> views = viewsByInput.get(getName(relation));
+      if (drop.isRestrict()) {
+        checkNoDependents(relation, views, droppedNames, scope);
+      }
+      for (Relation view : views) {
+        if (droppedNames.add(getName(view))) {
+          Relations.dropRelation(scope.transaction(), view);
+          pendingRelations.add(view);
+        }
+      }
+    }
+  }
+
+  /** Returns the views whose text names {@code relation}. */
+  static List<Relation> listReadingViews(Relation relation, StatementScope scope) {
+    return indexViewsByInput(scope).get(getName(relation));
+  }
+
+  private static ListMultimap<QualifiedName, Relation> indexViewsByInput(StatementScope scope) {
+    ListMultimap<QualifiedName, Relation> viewsByInput = ArrayListMultimap.create();
+    for (Relation relation : scope.transaction().list(Relations.KEYSPACE).values()) {
+      if (relation.kind() == Relation.Kind.VIEW) {
+        findInputs(relation, scope)
+            .forEach(input -> viewsByInput.put(input.qualifyName(), relation));
+      }
+    }
+    return viewsByInput;
+  }
+
+  private static void checkNoDependents(
+      Relation relation,
+      List<Relation> views,
+      Set<QualifiedName> droppedNames,
+      StatementScope scope) {
+    List<QualifiedName> dependents =
+        new ArrayList<>(DependencyChecks.listDependentOutputs(scope.transaction(), relation));
+    views.forEach(view -> dependents.add(getName(view)));
+    dependents.removeAll(droppedNames);
+    if (!dependents.isEmpty()) {
+      throw new QueryException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop \"%s\" because \"%s\" depends on it"
+              .formatted(getName(relation), dependents.getFirst()));
+    }
+  }
+
+  private static List<ViewBinding.Input> findInputs(Relation view, StatementScope scope) {
+    try {
+      return scope
+          .transaction()
+          .get(ViewBinding.KEYSPACE, view.id())
+          .orElseGet(() ->
+              resolveView(
+                      new ParsedQuery(requireNonNull(view.definitionSql())), scope.enterView(view))
+                  .binding())
+          .inputs();
+    } catch (QueryException _) {
+      // The view has no binding and is already invalid.
+      return List.of();
+    }
+  }
+
+  private static QualifiedName getName(Relation relation) {
+    return new QualifiedName(relation.schemaName(), relation.name());
+  }
+}

@@ -1,0 +1,444 @@
+package io.crossdock.master.statement.dml;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.catalog.IcebergTable;
+import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableStore;
+import io.crossdock.master.statement.authorization.StatementAuthorizer;
+import io.crossdock.master.statement.ddl.CatalogStatements;
+import io.crossdock.master.statement.ddl.TableReplacement;
+import io.crossdock.master.statement.query.PlanEvaluator;
+import io.crossdock.master.statement.query.PlannedQuery;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.transaction.FileWrites;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.metastore.warehouse.WriteIntent;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WriteResult;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.scheduler.stage.JobPlan;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.Statement;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A planned table write. A durable job stores it, so that every owner runs the same plan on the
+ * same snapshots.
+ *
+ * @param table the target as it was at planning time; for CREATE, an empty table that has no name
+ *     in the catalog yet
+ * @param fileDirectory holds the data files of this write only
+ * @param readsTable whether the query reads the target
+ * @param hasAllScans whether {@code job} has every scan of the target that the statement made
+ * @param replacedLocation for CREATE OR REPLACE, the version of the existing table at planning time
+ * @param replacedFiles the files that a stored plan of the first release removes. The tasks of
+ *     later plans report them
+ * @param lastRewrite for a REPLACE, the committed rewrite of the target that preceded planning
+ * @param commandTag the tag of a row change in a stored plan of the first release
+ */
+public record WritePlan(
+    int formatVersion,
+    String writeId,
+    Mode mode,
+    Relation table,
+    String fileDirectory,
+    boolean readsTable,
+    boolean hasAllScans,
+    @Nullable String replacedLocation,
+    List<String> replacedFiles,
+    Relations.@Nullable Rewrite lastRewrite,
+    @Nullable String commandTag,
+    Statement.@Nullable RowCommand rowCommand,
+    JobPlan job) {
+  public static final int FORMAT_VERSION = 1;
+
+  /** What the commit does with the target. */
+  public enum Mode {
+    CREATE,
+    CREATE_IF_NOT_EXISTS,
+    CREATE_OR_REPLACE,
+    APPEND,
+    /** An append with the command tag of COPY. */
+    COPY,
+    OVERWRITE,
+    REPLACE
+  }
+
+  /** Another write changed the rows that a REPLACE read. The statement can be run again. */
+  public static final class RewriteConflictException extends QueryException {
+    RewriteConflictException(String tableName) {
+      super(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not commit to table \"%s\": another write changed the rows that this write replaces"
+              .formatted(tableName));
+    }
+  }
+
+  /** Plans a table write; empty if IF NOT EXISTS finds the table. */
+  public static Optional<WritePlan> planWrite(
+      String writeId,
+      ParsedStatement parsed,
+      List<Expression.Literal> parameters,
+      StatementScope scope,
+      Cancellation cancellation) {
+    return planWrite(writeId, parsed, parameters, scope, cancellation, _ -> {});
+  }
+
+  /** {@code jobListener} receives the plan of each query that runs during the planning. */
+  public static Optional<WritePlan> planWrite(
+      String writeId,
+      ParsedStatement parsed,
+      List<Expression.Literal> parameters,
+      StatementScope scope,
+      Cancellation cancellation,
+      Consumer<DistributedPlan> jobListener) {
+    Statement statement = parsed.statement();
+    StatementAuthorizer.authorizeStatement(statement, scope);
+
+    if (statement instanceof Statement.CopyFrom copy) {
+      return Optional.of(
+          buildPlan(
+              writeId,
+              Mode.COPY,
+              scope.getWritableTable(copy.table()),
+              CopyStatements.planRows(copy, scope),
+              null,
+              scope));
+    }
+
+    StatementScope queryScope =
+        scope.withPlanEvaluator(
+            new PlanEvaluator(parsed.sql(), WorkloadClass.BATCH, cancellation, jobListener));
+    if (statement instanceof Statement.ChangeRows change) {
+      return Optional.of(
+          buildPlan(
+              writeId,
+              Mode.REPLACE,
+              scope.getWritableTable(change.table()),
+              PlannedQuery.planStatement(change, parameters, queryScope).orElseThrow(),
+              change.command(),
+              queryScope));
+    }
+    if (statement instanceof Statement.Insert insert) {
+      Relation table = scope.getWritableTable(insert.table());
+      PlannedQuery query = PlannedQuery.planStatement(insert, parameters, queryScope).orElseThrow();
+
+      return Optional.of(
+          buildPlan(
+              writeId,
+              insert.isOverwrite() ? Mode.OVERWRITE : Mode.APPEND,
+              table,
+              query,
+              null,
+              queryScope));
+    }
+
+    Statement.CreateTableAs create = (Statement.CreateTableAs) statement;
+    if (!create.orReplace()
+        && !CatalogStatements.checkCreatable(create.name(), create.ifNotExists(), scope)) {
+      return Optional.empty();
+    }
+    PlannedQuery query = PlannedQuery.planQuery(create.query(), parameters, queryScope);
+    List<TableColumn> columns = DerivedColumns.deriveColumns(query.logical());
+    Relation table = TableReplacement.createEmptyTable(create, columns, scope);
+    Mode mode =
+        create.orReplace()
+            ? Mode.CREATE_OR_REPLACE
+            : create.ifNotExists() ? Mode.CREATE_IF_NOT_EXISTS : Mode.CREATE;
+    try {
+      return Optional.of(buildPlan(writeId, mode, table, query, null, queryScope));
+    } catch (RuntimeException e) {
+      scope
+          .services()
+          .context()
+          .log()
+          .update(
+              transaction -> Garbage.addDirectory(transaction, requireNonNull(table.directory())));
+      throw e;
+    }
+  }
+
+  static WritePlan buildPlan(
+      String writeId,
+      Mode mode,
+      Relation table,
+      PlannedQuery query,
+      Statement.@Nullable RowCommand rowCommand,
+      StatementScope scope) {
+    String location = requireNonNull(table.metadataLocation());
+    WriteTarget target =
+        scope.services().context().tableStore().loadTable(location).createWriteTarget(writeId);
+    PlanNode input = query.logical().root();
+    PlanEvaluator evaluator = scope.planEvaluator();
+    String replacedLocation =
+        mode == Mode.CREATE_OR_REPLACE
+            ? Relations.findRelation(scope.transaction(), table.schemaName(), table.name())
+                .map(Relation::metadataLocation)
+                .orElse(null)
+            : null;
+    String readLocation = Objects.requireNonNullElse(replacedLocation, location);
+    boolean hasAllScans = evaluator == null || !evaluator.hasScanned(readLocation);
+    boolean readsTable =
+        !hasAllScans
+            || input.findNodes(PlanNode.TableScan.class).stream()
+                .anyMatch(scan ->
+                    scan.source() instanceof ScanSource.IcebergTable source
+                        && source.metadataLocation().equals(readLocation));
+    JobPlan job =
+        rowCommand != null
+            ? RowChangePlanner.planJob(query, target, scope)
+            : scope.resolveSplits(
+                query.distribute(
+                    new PlanNode.TableWrite(input, target, input.getOutputColumns()), scope));
+    return new WritePlan(
+        FORMAT_VERSION,
+        writeId,
+        mode,
+        table,
+        target.directory(),
+        readsTable,
+        hasAllScans,
+        replacedLocation,
+        List.of(),
+        scope.transaction().getSnapshot().get(Relations.LAST_REWRITES, table.id()).orElse(null),
+        null,
+        rowCommand,
+        job);
+  }
+
+  /**
+   * Returns a write whose commit removes {@code locations}, of which {@code copyJob} writes all
+   * rows.
+   */
+  WritePlan withReplacedFiles(List<String> locations, JobPlan copyJob) {
+    return new WritePlan(
+        formatVersion,
+        writeId,
+        mode,
+        table,
+        fileDirectory,
+        readsTable,
+        hasAllScans,
+        replacedLocation,
+        locations,
+        lastRewrite,
+        commandTag,
+        rowCommand,
+        copyJob);
+  }
+
+  boolean createsTable() {
+    return mode == Mode.CREATE
+        || mode == Mode.CREATE_IF_NOT_EXISTS
+        || mode == Mode.CREATE_OR_REPLACE;
+  }
+
+  /** Returns the directory that an abort deletes. */
+  public String getAbortDirectory() {
+    return createsTable() ? requireNonNull(table.directory()) : fileDirectory;
+  }
+
+  /** Returns the id of the target if the write can replace some of its files. */
+  public @Nullable String getRewrittenTableId() {
+    return mode == Mode.REPLACE ? table.id() : null;
+  }
+
+  /** Returns whether the staged commit found a table that was created while the tasks ran. */
+  public boolean isSkipped(MetadataTransaction view) {
+    return mode == Mode.CREATE_IF_NOT_EXISTS
+        && !Relations.getRelation(view, table.schemaName(), table.name()).id().equals(table.id());
+  }
+
+  public String formatCommandTag(WriteResult result) {
+    if (commandTag != null) {
+      return commandTag;
+    }
+    if (rowCommand != null && rowCommand != Statement.RowCommand.INSERT) {
+      return rowCommand + " " + result.changedRowCount();
+    }
+    String appendTag = mode == Mode.COPY ? "COPY " : "INSERT 0 ";
+    return (createsTable() ? "SELECT " : appendTag) + result.changedRowCount();
+  }
+
+  /** Returns the metadata locations of the scanned table versions, and that of the target. */
+  public List<String> listReadVersions() {
+    List<String> locations = new ArrayList<>(job.plan().listScannedVersions());
+    locations.add(requireNonNull(table.metadataLocation()));
+    return locations;
+  }
+
+  /**
+   * Returns the change that publishes {@code result} and ends the write's intent.
+   *
+   * @param mayHaveStrayFiles whether attempts that did not commit may have written files too
+   */
+  public Consumer<MetadataTransaction> buildCommit(
+      SqlTransaction owner, TableStore tableStore, WriteResult result, boolean mayHaveStrayFiles) {
+    List<WrittenFile> files = result.files();
+    List<String> removedFiles =
+        Stream.concat(replacedFiles.stream(), result.replacedFiles().stream()).toList();
+    FileWrites fileWrites = owner.getFileWrites();
+    FileWrites.Write write =
+        new FileWrites.Write(
+            owner.getPreparingChangeIndex(),
+            new TableChange(files, removedFiles, List.of(), mode == Mode.OVERWRITE));
+    List<TableColumn> filledColumns =
+        job.plan().stages().stream()
+            .flatMap(stage -> stage.root().findNodes(PlanNode.TableWrite.class).stream())
+            .flatMap(node -> node.target().columns().stream())
+            .filter(column -> !column.isMetadata())
+            .filter(column -> files.stream().anyMatch(file -> mayHaveValues(file, column)))
+            .toList();
+    List<Garbage> orphanFiles =
+        mayHaveStrayFiles
+            ? owner.prepareGarbage(
+                new Garbage(
+                    List.of(),
+                    List.of(fileDirectory),
+                    files.stream().map(WrittenFile::path).toList()),
+                table)
+            : List.of();
+    boolean hasKnownReads = hasAllScans && !owner.getReads().hasQueried(table);
+    return transaction -> {
+      if (transaction.get(WriteIntent.KEYSPACE, writeId).isEmpty()) {
+        throw createConflict("its master lost contact with the others, which aborted the write");
+      }
+      if (mode == Mode.OVERWRITE || (mode == Mode.REPLACE && followsOtherRewrite(transaction))) {
+        fileWrites.flushTable(transaction, table.id());
+      }
+      Optional<Relation> current =
+          Relations.findRelation(transaction, table.schemaName(), table.name());
+      if (mode == Mode.CREATE_IF_NOT_EXISTS && current.isPresent()) {
+        WriteIntent.abortWrite(transaction, writeId);
+        return;
+      }
+      if (replacedLocation != null
+          && readsTable
+          && !tableStore.hasSameContent(
+              replacedLocation, current.map(Relation::metadataLocation).orElse(null))) {
+        throw createConflict("another write changed the rows that this write replaces");
+      }
+      Relation target = createsTable() ? table : checkTarget(current, tableStore);
+      if (mode == Mode.CREATE_OR_REPLACE && current.isPresent()) {
+        target = TableReplacement.replaceTable(transaction, current.get(), table);
+      }
+      if (createsTable()) {
+        Relations.checkNameAvailable(transaction, table.schemaName(), table.name());
+      } else {
+        IcebergTable version = tableStore.loadTable(requireNonNull(target.metadataLocation()));
+        checkColumnsExist(filledColumns, version);
+        if (mode == Mode.REPLACE) {
+          // The flush of pending writes fails if a file that they do not add is missing.
+          recordRewrite(
+              transaction,
+              fileWrites.hasPendingWrites(table.id()) ? List.of() : removedFiles,
+              hasKnownReads,
+              version);
+        }
+      }
+      fileWrites.addWrite(transaction, target, write);
+      transaction.remove(WriteIntent.KEYSPACE, writeId);
+      orphanFiles.forEach(garbage -> garbage.addTo(transaction));
+    };
+  }
+
+  private static boolean mayHaveValues(WrittenFile file, TableColumn column) {
+    return file.columns().stream()
+        .noneMatch(metrics ->
+            metrics.fieldId() == column.fieldId() && metrics.nullCount() == file.rowCount());
+  }
+
+  /**
+   * The transaction that dropped a column can have copied its values, without those of this write.
+   */
+  private void checkColumnsExist(List<TableColumn> columns, IcebergTable current) {
+    Set<Integer> fieldIds =
+        current.getColumns().stream().map(TableColumn::fieldId).collect(Collectors.toSet());
+    for (TableColumn column : columns) {
+      if (!fieldIds.contains(column.fieldId())) {
+        throw mode == Mode.REPLACE
+            ? new RewriteConflictException(table.name())
+            : createConflict("another transaction dropped column \"%s\"".formatted(column.name()));
+      }
+    }
+  }
+
+  private Relation checkTarget(Optional<Relation> current, TableStore tableStore) {
+    Relation target =
+        current
+            .filter(relation -> relation.id().equals(table.id()))
+            .orElseThrow(() -> createConflict("it was replaced, dropped or renamed"));
+    target.checkNotMaintained();
+    if (mode == Mode.OVERWRITE
+        && readsTable
+        && !tableStore.hasSameContent(table.metadataLocation(), target.metadataLocation())) {
+      throw createConflict("another write changed the rows that this write replaces");
+    }
+    return target;
+  }
+
+  /**
+   * Rewrites of one table are serializable. An append that commits first is ordered after the
+   * rewrite, which leaves its rows as they are. Another rewrite that commits first may have read
+   * such an append, so this one is then ordered at its commit, and its input must be unchanged.
+   */
+  private void recordRewrite(
+      MetadataTransaction transaction,
+      List<String> removedFiles,
+      boolean hasKnownReads,
+      IcebergTable current) {
+    Set<String> removedPaths = Set.copyOf(removedFiles);
+    if ((followsOtherRewrite(transaction) && !(hasKnownReads && hasSameInput(current)))
+        || current.describeFiles(removedPaths).size() < removedPaths.size()) {
+      throw new RewriteConflictException(table.name());
+    }
+    transaction.put(Relations.LAST_REWRITES, table.id(), new Relations.Rewrite(writeId));
+  }
+
+  private boolean followsOtherRewrite(MetadataTransaction transaction) {
+    return !transaction
+        .getSnapshot()
+        .get(Relations.LAST_REWRITES, table.id())
+        .equals(Optional.ofNullable(lastRewrite));
+  }
+
+  private boolean hasSameInput(IcebergTable current) {
+    return job.plan().stages().stream()
+        .flatMap(stage -> stage.getScans().stream())
+        .filter(scan ->
+            scan.source() instanceof ScanSource.IcebergTable source
+                && !source.readsRewrittenFiles()
+                && source.metadataLocation().equals(table.metadataLocation()))
+        .allMatch(scan ->
+            current.hasSameScanInput(
+                scan, requireNonNull(job.splitsByScanId().get(scan.scanId()))));
+  }
+
+  private QueryException createConflict(String reason) {
+    return new QueryException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not commit to table \"%s\": %s".formatted(table.name(), reason));
+  }
+}

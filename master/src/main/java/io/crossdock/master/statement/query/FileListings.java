@@ -1,0 +1,38 @@
+package io.crossdock.master.statement.query;
+
+import io.crossdock.catalog.InputFormat;
+import io.crossdock.catalog.ParquetFileSet;
+import io.crossdock.catalog.TableStore;
+import io.crossdock.plan.TextFormat;
+import io.crossdock.storage.BlobInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Lists each file pattern of one statement once, so that all its scans, including the copies that
+ * the optimizer makes, read the same files while other files arrive.
+ */
+public final class FileListings {
+  private record TextPattern(String pattern, InputFormat format) {}
+
+  private final TableStore store;
+  private final Map<String, ParquetFileSet> parquetFiles = new ConcurrentHashMap<>();
+  private final Map<TextPattern, List<BlobInfo>> textFiles = new ConcurrentHashMap<>();
+
+  FileListings(TableStore store) {
+    this.store = store;
+  }
+
+  ParquetFileSet openParquetFiles(String pattern) {
+    return parquetFiles.computeIfAbsent(pattern, store::openParquetFiles);
+  }
+
+  List<BlobInfo> findTextFiles(String pattern, TextFormat format) {
+    return textFiles.computeIfAbsent(
+        new TextPattern(
+            pattern,
+            format.kind() == TextFormat.Kind.JSON ? InputFormat.JSON : InputFormat.DELIMITED),
+        key -> store.findFiles(key.pattern(), key.format()));
+  }
+}

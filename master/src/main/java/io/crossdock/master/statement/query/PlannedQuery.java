@@ -1,0 +1,138 @@
+package io.crossdock.master.statement.query;
+
+import io.crossdock.master.result.ResultColumn;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.api.SqlPlanner;
+import io.crossdock.sql.optimizer.Optimizer;
+import io.crossdock.sql.optimizer.settings.OptimizerSettings;
+import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The logical plan of the query within a statement. It can be distributed once.
+ *
+ * @param isReusable whether planning again on the same metadata would give the same plan
+ * @param hasHiddenRows see {@link DistributedPlan#hasHiddenRows}
+ * @param hasHiddenScans see {@link DistributedPlan#hasHiddenScans}
+ */
+public record PlannedQuery(
+    LogicalPlan logical,
+    IdAllocator ids,
+    boolean isReusable,
+    boolean hasHiddenRows,
+    boolean hasHiddenScans) {
+  public PlannedQuery(LogicalPlan logical, IdAllocator ids, boolean isReusable) {
+    this(logical, ids, isReusable, false, false);
+  }
+
+  /** Plans the query of a SELECT, table write or EXPLAIN; empty for other statements. */
+  public static Optional<PlannedQuery> planStatement(
+      Statement statement, List<Expression.Literal> parameters, StatementScope scope) {
+    return switch (statement) {
+      case Statement.Query query -> Optional.of(planClientQuery(query, parameters, scope));
+      case Statement.CreateTableAs create ->
+          Optional.of(planQuery(create.query(), parameters, scope));
+      case Statement.Explain explain -> planStatement(explain.statement(), parameters, scope);
+      case Statement.ChangeRows change -> {
+        Relation table = scope.getWritableTable(change.table());
+        QualifiedName target = new QualifiedName(table.schemaName(), table.name());
+        yield Optional.of(
+            runPlanner(scope, planner -> planner.planRowChange(change, target, parameters)));
+      }
+      case Statement.Insert insert -> {
+        List<TableColumn> columns =
+            scope.loadTable(scope.getWritableTable(insert.table())).getColumns();
+        yield Optional.of(
+            runPlanner(
+                scope,
+                planner ->
+                    planner.planInsert(insert.query(), columns, insert.columnNames(), parameters)));
+      }
+      default -> Optional.empty();
+    };
+  }
+
+  public static PlannedQuery planQuery(
+      ParsedQuery query, List<Expression.Literal> parameters, StatementScope scope) {
+    return runPlanner(scope, planner -> planner.planQuery(query, parameters));
+  }
+
+  public static PlannedQuery planClientQuery(
+      Statement.Query statement, List<Expression.Literal> parameters, StatementScope scope) {
+    return runPlanner(scope, planner -> planner.planClientQuery(statement.query(), parameters));
+  }
+
+  private static PlannedQuery runPlanner(
+      StatementScope scope, Function<SqlPlanner, LogicalPlan> action) {
+    CatalogResolver resolver = new CatalogResolver(scope);
+    IdAllocator ids = new IdAllocator();
+    LogicalPlan plan = action.apply(new SqlPlanner(resolver, scope.getEvaluationContext(), ids));
+    PlanEvaluator evaluator = scope.planEvaluator();
+    return new PlannedQuery(
+        plan,
+        ids,
+        !resolver.hasUnversionedInput(),
+        evaluator != null && evaluator.hasHiddenRows(),
+        evaluator != null && evaluator.hasHiddenScans());
+  }
+
+  public List<ResultColumn> getColumns() {
+    List<ResultColumn> columns = new ArrayList<>();
+    for (DataType.Field field : logical.fields()) {
+      boolean hasFixedScale =
+          field.type().precision() == 0
+              || logical.parameterTypes().isEmpty()
+              || logical.isScannedColumn(columns.size());
+      columns.add(new ResultColumn(field.name(), field.type(), hasFixedScale));
+    }
+    return columns;
+  }
+
+  /** Optimizes {@code root}, which is or contains this plan's root, for the live workers. */
+  public DistributedPlan distribute(PlanNode root, StatementScope scope) {
+    return distribute(root, scope, true);
+  }
+
+  /** {@code isExecuted} is false for a plan that is only displayed. */
+  public DistributedPlan distribute(PlanNode root, StatementScope scope, boolean isExecuted) {
+    DistributedPlan plan = optimizePlan(root, scope, isExecuted);
+    return new DistributedPlan(plan.stages(), plan.context(), hasHiddenRows, hasHiddenScans);
+  }
+
+  private DistributedPlan optimizePlan(PlanNode root, StatementScope scope, boolean isExecuted) {
+    List<LiveWorker> workers = scope.services().context().membership().getLiveWorkers();
+    OptimizerSettings settings =
+        new OptimizerSettings(
+            Math.max(1, workers.size()),
+            Math.max(1, workers.stream().mapToInt(LiveWorker::coreCount).sum()),
+            workers.stream().mapToLong(LiveWorker::memoryBytes).min().orElse(1L << 30),
+            (int) workers.stream().map(worker -> worker.address().host()).distinct().count(),
+            scope.settings().getDisabledRewrites());
+    ScanPlanner scanPlanner = scope.getScanPlanner();
+    Optimizer optimizer = new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
+    // Another master can adopt a write, and would not know which partitions its tasks have output.
+    if (root instanceof PlanNode.TableWrite || !FeatureFlag.PARTITION_CACHE.isEnabled()) {
+      return optimizer.optimize(root);
+    }
+    return scope
+        .services()
+        .jobs()
+        .createCacheRequests(scanPlanner, settings.coreCount(), isExecuted)
+        .optimizePlan(advisor -> optimizer.optimize(root, advisor));
+  }
+}

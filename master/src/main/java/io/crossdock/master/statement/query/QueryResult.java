@@ -1,0 +1,203 @@
+package io.crossdock.master.statement.query;
+
+import io.crossdock.exchange.ReadOptions;
+import io.crossdock.exchange.SegmentClient;
+import io.crossdock.exchange.SegmentLostException;
+import io.crossdock.exchange.SegmentReader;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.master.result.ResultColumn;
+import io.crossdock.master.result.StatementResult;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
+import io.crossdock.scheduler.stage.JobPlan;
+import io.crossdock.scheduler.stage.RunningJob;
+import io.crossdock.storage.IoClass;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the segments of a job's last stage in task order, as fast as the client asks for them. */
+public final class QueryResult implements StatementResult {
+  private static final int MAX_LOST_SEGMENTS = 20;
+
+  private final List<ResultColumn> columns;
+  private final List<DataType> types;
+  private final TrackedJob tracked;
+  private final RunningJob job;
+  private final SegmentClient segments;
+  private final Cancellation cancellation;
+  private final ResultMemory memory = new ResultMemory();
+  private @Nullable SegmentReader reader;
+  private @Nullable SegmentLostException segmentFailure;
+  private long readerBatchCount;
+
+  /** The batches of the current segment that were returned, also from its earlier readers. */
+  private long returnedBatchCount;
+
+  private boolean hasReadSegment;
+  private boolean isFinished;
+  private int lostSegmentCount;
+  private long rowCount;
+
+  private QueryResult(
+      List<ResultColumn> columns,
+      List<DataType> types,
+      TrackedJob tracked,
+      RunningJob job,
+      SegmentClient segments,
+      Cancellation cancellation) {
+    this.columns = columns;
+    this.types = types;
+    this.tracked = tracked;
+    this.job = job;
+    this.segments = segments;
+    this.cancellation = cancellation;
+  }
+
+  /** Starts a job of {@code defaultClass}, unless the session has set another class. */
+  public static QueryResult startQuery(
+      String sql,
+      List<ResultColumn> columns,
+      DistributedPlan plan,
+      WorkloadClass defaultClass,
+      StatementScope scope,
+      Cancellation cancellation) {
+    StatementServices services = scope.services();
+    JobPlan jobPlan = scope.resolveSplits(plan);
+    TrackedJob tracked =
+        services
+            .jobs()
+            .enqueueJob(
+                services.context().ownership().generateJobId(),
+                scope.settings().getWorkloadClass(defaultClass),
+                scope.userName(),
+                scope.getRoleId(),
+                sql,
+                cancellation);
+    try {
+      RunningJob job = tracked.start(jobPlan);
+      // The session's thread can be blocked by a client that does not read.
+      cancellation.addListener(reason -> {
+        if (reason.getSqlState() == SqlState.QUERY_CANCELED) {
+          tracked.finish(reason);
+        }
+      });
+      return new QueryResult(
+          columns,
+          plan.getRootStage().root().getOutputTypes(),
+          tracked,
+          job,
+          services.segments(),
+          cancellation);
+    } catch (RuntimeException e) {
+      tracked.finish(QueryException.from(e));
+      throw e;
+    }
+  }
+
+  public RunningJob getJob() {
+    return job;
+  }
+
+  @Override
+  public List<ResultColumn> getColumns() {
+    return columns;
+  }
+
+  @Override
+  public @Nullable RowBatch readBatch() {
+    try {
+      while (!isFinished) {
+        cancellation.throwIfCancelled();
+        RowBatch batch = reader == null ? null : readSegment(reader);
+        if (batch != null) {
+          rowCount += batch.rowCount();
+          return batch;
+        }
+        openNextSegment();
+      }
+      return null;
+    } catch (RuntimeException e) {
+      closeReader();
+      tracked.finish(QueryException.from(e));
+      throw e;
+    }
+  }
+
+  /** Returns null at the end of the segment, or if it must be requested again. */
+  private @Nullable RowBatch readSegment(SegmentReader current) {
+    try {
+      while (!current.isFinished()) {
+        RowBatch batch = current.pollBatch();
+        if (batch != null && ++readerBatchCount > returnedBatchCount) {
+          memory.setUsedBytes(
+              current.estimateBufferBytes()
+                  + batch.columns().stream().mapToLong(ColumnVector::getRetainedBytes).sum());
+          returnedBatchCount++;
+          return batch;
+        }
+        CompletableFuture<?> blocked = current.getBlockingFuture();
+        if (blocked != null) {
+          cancellation.waitFor(blocked);
+        }
+      }
+      hasReadSegment = true;
+      returnedBatchCount = 0;
+    } catch (SegmentLostException e) {
+      if (++lostSegmentCount > MAX_LOST_SEGMENTS) {
+        throw e;
+      }
+      segmentFailure = e;
+      job.reportOutputLost(e.getSegmentId());
+    }
+    return null;
+  }
+
+  private void openNextSegment() {
+    closeReader();
+    Optional<SegmentRef> next = cancellation.waitFor(job.requestNextOutput(hasReadSegment));
+    hasReadSegment = false;
+    readerBatchCount = 0;
+    // Only a copy can continue a partly returned segment: a rerun can order its rows differently.
+    if (returnedBatchCount > 0
+        && segmentFailure != null
+        && !next.map(SegmentRef::id).equals(Optional.of(segmentFailure.getSegmentId()))) {
+      throw segmentFailure;
+    }
+    if (next.isPresent()) {
+      reader =
+          segments.openReader(List.of(next.get()), types, ReadOptions.forAllInOrder(IoClass.QUERY));
+    } else {
+      isFinished = true;
+      tracked.finish(null);
+    }
+  }
+
+  private void closeReader() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+      memory.setUsedBytes(0);
+    }
+  }
+
+  @Override
+  public String getCommandTag() {
+    return "SELECT " + rowCount;
+  }
+
+  @Override
+  public void close() {
+    closeReader();
+    tracked.finish(
+        new QueryException(SqlState.QUERY_CANCELED, "the result was closed before its end"));
+  }
+}

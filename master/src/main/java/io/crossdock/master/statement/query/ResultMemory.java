@@ -1,0 +1,31 @@
+package io.crossdock.master.statement.query;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One open result's share of the heap, which it keeps for as long as its client does not read. */
+final class ResultMemory {
+  private static final long LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 2;
+
+  /** A smaller result is never refused, so that an operator can find and end the others. */
+  private static final long SMALL_RESULT_BYTES = 256 << 10;
+
+  private static final AtomicLong TOTAL_BYTES = new AtomicLong();
+
+  private long usedBytes;
+
+  /** Fails with 53200 if the result grows, and the results of this process exceed their limit. */
+  void setUsedBytes(long byteCount) {
+    long addedBytes = byteCount - usedBytes;
+    usedBytes = byteCount;
+    if (TOTAL_BYTES.addAndGet(addedBytes) > LIMIT_BYTES
+        && addedBytes > 0
+        && byteCount > SMALL_RESULT_BYTES) {
+      throw new QueryException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: the open results of this master exceed %d bytes; close cursors, or read results to their end"
+              .formatted(LIMIT_BYTES));
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.crossdock.master.statement.query;
+
+import com.google.common.math.LongMath;
+import io.crossdock.catalog.TableStore;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.FileBuckets;
+import io.crossdock.plan.KeyBounds;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.streaming.StreamService;
+import io.crossdock.vector.ScalarValue;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the scans of every kind of source.
+ *
+ * @param sizeFactor multiplies the estimates, so that tests get distributed plans for small tables
+ */
+record SourceScanPlanner(
+    TableStore files, FileListings listings, StreamService streams, int sizeFactor)
+    implements ScanPlanner {
+  /** The optimizer's guess, because a topic's size is known only when its splits are listed. */
+  private static final long ASSUMED_TOPIC_ROWS = 100_000_000;
+
+  private static final long MIN_SERIES_SPLIT_ROWS = 65_536;
+  private static final long MAX_SERIES_SPLITS = 4096;
+
+  @Override
+  public TableStatistics getStatistics(ScanSource source) {
+    TableStatistics actual = readStatistics(source);
+    if (sizeFactor == 1) {
+      return actual;
+    }
+    Map<String, TableStatistics.ColumnStatistics> columns = new HashMap<>();
+    actual
+        .columns()
+        .forEach((name, column) ->
+            columns.put(
+                name,
+                new TableStatistics.ColumnStatistics(
+                    scaleCount(column.distinctCount()),
+                    scaleCount(column.nullCount()),
+                    ScalarValue.ofNull(),
+                    ScalarValue.ofNull())));
+    return new TableStatistics(scaleCount(actual.rowCount()), columns);
+  }
+
+  @Override
+  public List<KeyBounds> listKeyBounds(PlanNode.TableScan scan, Column key) {
+    return scan.source() instanceof ScanSource.IcebergTable table
+        ? scaleRowCounts(files.loadTable(table.metadataLocation()).listKeyBounds(scan, key))
+        : List.of();
+  }
+
+  @Override
+  public @Nullable FileBuckets findFileBuckets(PlanNode.TableScan scan, Column key) {
+    FileBuckets buckets =
+        scan.source() instanceof ScanSource.IcebergTable table
+            ? files.loadTable(table.metadataLocation()).findFileBuckets(scan, key)
+            : null;
+    return buckets == null
+        ? null
+        : new FileBuckets(buckets.bucketCount(), scaleRowCounts(buckets.files()));
+  }
+
+  private List<KeyBounds> scaleRowCounts(List<KeyBounds> bounds) {
+    return bounds.stream()
+        .map(file ->
+            new KeyBounds(
+                file.filePath(), scaleCount(file.rowCount()), file.minimum(), file.maximum()))
+        .toList();
+  }
+
+  private long scaleCount(long count) {
+    return LongMath.saturatedMultiply(count, sizeFactor);
+  }
+
+  private TableStatistics readStatistics(ScanSource source) {
+    return switch (source) {
+      case ScanSource.IcebergTable _ -> files.getStatistics(source);
+      case ScanSource.ParquetFiles(String pattern) ->
+          listings.openParquetFiles(pattern).getStatistics();
+      case ScanSource.TextFiles text ->
+          new TableStatistics(
+              TextFilePlanner.planSplits(text, listings).stream()
+                  .mapToLong(FileSplit::rowCount)
+                  .sum(),
+              Map.of());
+      case ScanSource.Kafka _ -> new TableStatistics(ASSUMED_TOPIC_ROWS, Map.of());
+      case ScanSource.Series series -> new TableStatistics(series.count(), Map.of());
+    };
+  }
+
+  @Override
+  public List<Split> planSplits(PlanNode.TableScan scan) {
+    return switch (scan.source()) {
+      case ScanSource.IcebergTable _ -> files.planSplits(scan);
+      case ScanSource.ParquetFiles(String pattern) ->
+          listings.openParquetFiles(pattern).planSplits(scan);
+      case ScanSource.TextFiles text ->
+          TextFilePlanner.planSplits(text, listings).stream().<Split>map(Split.File::new).toList();
+      case ScanSource.Kafka kafka -> streams.planSourceSplits(kafka.definition());
+      case ScanSource.Series series -> {
+        long splitRows =
+            Math.max(
+                Math.ceilDiv(MIN_SERIES_SPLIT_ROWS, sizeFactor),
+                Math.ceilDiv(series.count(), MAX_SERIES_SPLITS));
+        yield LongStream.range(0, Math.ceilDiv(series.count(), splitRows))
+            .<Split>mapToObj(i ->
+                new Split.Series(
+                    i * splitRows, Math.min(splitRows, series.count() - i * splitRows)))
+            .toList();
+      }
+    };
+  }
+}

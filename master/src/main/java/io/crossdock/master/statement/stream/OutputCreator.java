@@ -1,0 +1,350 @@
+package io.crossdock.master.statement.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.catalog.IcebergTable;
+import io.crossdock.master.statement.query.StatementContext;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.access.AccessControl;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.stream.Dependency;
+import io.crossdock.metastore.stream.StartupOptions;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOptions;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.table.StoredNumerics;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.TypeModifier;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.scheduler.MasterContext;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.Privilege;
+import io.crossdock.sql.api.SqlPlanner;
+import io.crossdock.sql.optimizer.Optimizer;
+import io.crossdock.sql.optimizer.settings.OptimizerSettings;
+import io.crossdock.sql.stream.StreamPlanner;
+import io.crossdock.streaming.StreamService;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Stages one {@code CREATE MATERIALIZED VIEW} or {@code CREATE SINK}. */
+final class OutputCreator {
+
+  private final MasterContext master;
+  private final StagedStatement staged;
+  private final StatementContext context;
+  private final MetadataTransaction transaction;
+  private final StartOffsetValidator history;
+  private final String sql;
+  private final IdAllocator ids = new IdAllocator();
+  private final Set<Dependency> dependencies = new LinkedHashSet<>();
+  private final Map<String, String> joinedTableIds = new TreeMap<>();
+
+  /** The role with whose privileges the output runs. A replaced sink keeps it. */
+  private String ownerName;
+
+  OutputCreator(
+      MasterContext master,
+      StagedStatement staged,
+      StatementContext context,
+      StartOffsetValidator history,
+      String sql) {
+    this.history = history;
+    this.master = master;
+    this.staged = staged;
+    this.context = context;
+    this.sql = sql;
+    transaction = context.getTransaction();
+    ownerName = context.getEvaluationContext().userName();
+  }
+
+  private SqlPlanner createPlanner() {
+    return new SqlPlanner(
+        context.createRelationResolver(this::addReadDependency), getOwnerContext(), ids);
+  }
+
+  private EvaluationContext getOwnerContext() {
+    return context.getEvaluationContext().withUserName(ownerName);
+  }
+
+  private void addReadDependency(Relation relation, Optional<String> viewOwnerName) {
+    addDependency(
+        relation, viewOwnerName.orElse(ownerName), Privilege.SELECT, viewOwnerName.isEmpty());
+  }
+
+  private void addDependency(
+      Relation relation, String roleName, Privilege privilege, boolean isDirect) {
+    new AccessControl(transaction, roleName).checkRelation(relation, privilege);
+    dependencies.add(Dependency.of(relation, roleName, privilege, isDirect));
+  }
+
+  static String getErrorTableName(String outputName) {
+    return outputName + StreamService.ERROR_TABLE_SUFFIX;
+  }
+
+  StreamOutput createView(QualifiedName name, Statement.CreateMaterializedView statement) {
+    StreamOptions.checkOptionNames(
+        statement.options(),
+        Set.of(StreamOptions.RETENTION, StreamOptions.PARALLELISM, StreamOptions.UPDATE_MODE));
+    LogicalPlan logical = createPlanner().planQuery(statement.query(), List.of());
+    StreamPlan plan = planStream(logical);
+    AggregationPlan aggregation = plan.aggregation();
+    Duration retention = StreamOptions.getRetention(statement.options());
+    if (!retention.isZero()
+        && (aggregation == null
+            || aggregation.window() == null
+            || StreamPlan.listSteps(plan.input()).stream()
+                .anyMatch(step ->
+                    step instanceof PlanNode.TimeWindow window
+                        && window.slideMicros() < window.sizeMicros()))) {
+      throw QueryException.createUnsupported(
+          "retention on a view that is not grouped by window_start or window_end, or that uses the bounds of a HOP in expressions before the aggregation");
+    }
+    int keyGroupCount =
+        StreamOptions.getKeyGroupCount(
+            statement.options(), aggregation, master.membership().getLiveWorkers().size());
+    // Every check precedes the first file.
+    StreamOptions.isCopyOnWrite(statement.options());
+    Relations.checkNameAvailable(
+        transaction, requireNonNull(name.schema()), getErrorTableName(name.name()));
+    String outputId = staged.getNewObjectId();
+    history.startOutput(outputId, plan);
+    Relation table =
+        createTable(
+            name,
+            Relation.Kind.MATERIALIZED_VIEW,
+            logical.fields(),
+            logical.modifiers(),
+            findJobId(plan));
+    return createOutput(
+        outputId,
+        null,
+        plan,
+        table,
+        createErrorTable(name, plan),
+        keyGroupCount,
+        statement.options());
+  }
+
+  StreamOutput createSink(QualifiedName name, Statement.CreateSink statement, Relation table) {
+    StreamPlan plan = planSink(statement, table);
+    String outputId = staged.getNewObjectId();
+    history.startSink(outputId, name.name(), plan, table, statement.options());
+    return createOutput(outputId, name, plan, table, createErrorTable(name, plan), 0, Map.of());
+  }
+
+  /** Returns a sink with the id, and so the offsets, of {@code previous}. */
+  StreamOutput replaceSink(
+      StreamOutput previous, Statement.CreateSink statement, Relation table, Relation errorTable) {
+    ownerName = errorTable.ownerName();
+    StreamPlan plan = planSink(statement, table);
+    if (!findJobId(plan).equals(previous.spec().jobId())) {
+      throw QueryException.createUnsupported("CREATE OR REPLACE SINK with another source");
+    }
+    if (listJoinedTables(plan).values().stream()
+        .anyMatch(joined ->
+            joined.isErrorTable() && !previous.joinedTableIds().containsValue(joined.id()))) {
+      throw QueryException.createUnsupported(
+          "CREATE OR REPLACE SINK that adds a join with an error table");
+    }
+    joinedTableIds.putAll(previous.joinedTableIds());
+    StreamOutput sink =
+        createOutput(previous.getId(), previous.sinkName(), plan, table, errorTable, 0, Map.of());
+    return previous.status() == StreamOutput.Status.PAUSED
+        ? sink.withStatus(previous.status(), null)
+        : sink;
+  }
+
+  private StreamPlan planSink(Statement.CreateSink statement, Relation table) {
+    StreamOptions.checkOptionNames(
+        statement.options(), Set.of(StartupOptions.MODE, StreamOptions.ALLOW_DUPLICATES));
+    boolean allowsDuplicates = StreamOptions.allowsDuplicates(statement.options());
+    if (table.kind() != Relation.Kind.TABLE || table.jobId() != null) {
+      throw new QueryException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"%s\" is not a table that a sink can append to".formatted(table.name()));
+    }
+    StreamPlan plan =
+        planStream(
+            createPlanner()
+                .planInsert(
+                    statement.query(),
+                    loadTable(table).getColumns(),
+                    statement.columnNames(),
+                    List.of()));
+    if (plan.aggregation() != null) {
+      throw QueryException.createUnsupported(
+          "an aggregation in a sink, which only appends; use a materialized view");
+    }
+    if (!allowsDuplicates
+        && dependencies.stream()
+            .anyMatch(dependency -> dependency.relationId().equals(table.id()))) {
+      throw QueryException.createUnsupported(
+          "a sink that reads its target \"%s\": it cannot deduplicate, because a join does not see the rows of the latest checkpoints; WITH (%s = true) accepts that"
+              .formatted(table.name(), StreamOptions.ALLOW_DUPLICATES));
+    }
+    addDependency(table, ownerName, Privilege.INSERT, /* isDirect= */ true);
+    return plan;
+  }
+
+  private StreamPlan planStream(LogicalPlan logical) {
+    // A stream's plan has no stages, so the size of the cluster does not affect it.
+    Optimizer optimizer =
+        new Optimizer(
+            context.getScanPlanner(),
+            ids,
+            getOwnerContext().toStreamContext(),
+            new OptimizerSettings(1, 1, 1L << 30));
+    return StreamPlanner.planStream(
+        checkStoredNumbers(logical.root()), optimizer::optimizeLogical, getOwnerContext());
+  }
+
+  private Relation createErrorTable(QualifiedName name, StreamPlan plan) {
+    return createTable(
+        new QualifiedName(name.schema(), getErrorTableName(name.name())),
+        Relation.Kind.TABLE,
+        OutputSpec.ERROR_FIELDS,
+        Map.of(),
+        findJobId(plan));
+  }
+
+  /** Returns the tables by their names in {@code plan}. */
+  private Map<String, Relation> listJoinedTables(StreamPlan plan) {
+    Map<String, Relation> tables = new TreeMap<>();
+    for (PlanNode.TableScan scan : plan.getTableScans()) {
+      if (scan.source() instanceof ScanSource.IcebergTable joined) {
+        tables.put(joined.name(), findRelation(joined.name()));
+      }
+    }
+    return tables;
+  }
+
+  /**
+   * A number that the table cannot hold fails its row in the plan, instead of the file's writer.
+   */
+  private PlanNode checkStoredNumbers(PlanNode query) {
+    if (query.getOutputTypes().stream().noneMatch(StoredNumerics::needsExactCopy)) {
+      return query;
+    }
+    return new PlanNode.Project(
+        query,
+        query.getOutputColumns().stream()
+            .map(column ->
+                new PlanNode.Assignment(
+                    ids.createColumn(column.name(), column.type()),
+                    StoredNumerics.needsExactCopy(column.type())
+                        ? new Expression.Call("check_storable", List.of(column), column.type())
+                        : column))
+            .toList());
+  }
+
+  private StreamOutput createOutput(
+      String outputId,
+      @Nullable QualifiedName sinkName,
+      StreamPlan plan,
+      Relation table,
+      Relation errorTable,
+      int keyGroupCount,
+      Map<String, String> options) {
+    String stateDirectory =
+        requireNonNull((sinkName == null ? table : errorTable).directory()) + "/state";
+    OutputSpec spec =
+        new OutputSpec(
+            outputId,
+            findJobId(plan),
+            plan,
+            createTarget(table),
+            createTarget(errorTable),
+            stateDirectory,
+            keyGroupCount,
+            TimeUnit.MICROSECONDS.convert(StreamOptions.getRetention(options)),
+            StreamOptions.isCopyOnWrite(options));
+    listJoinedTables(plan).forEach((name, joined) -> joinedTableIds.put(name, joined.id()));
+    return new StreamOutput(
+        spec,
+        sinkName,
+        table.id(),
+        errorTable.id(),
+        joinedTableIds,
+        List.copyOf(dependencies),
+        errorTable.ownerName(),
+        sql,
+        System.currentTimeMillis(),
+        StreamOutput.Status.RUNNING,
+        null);
+  }
+
+  private Relation createTable(
+      QualifiedName name,
+      Relation.Kind kind,
+      List<DataType.Field> fields,
+      Map<Integer, TypeModifier> modifiers,
+      String jobId) {
+    String schemaName = requireNonNull(name.schema());
+    Relations.checkNameAvailable(transaction, schemaName, name.name());
+    List<TableColumn> columns = new ArrayList<>();
+    for (DataType.Field field : fields) {
+      // Only the length of a CHAR changes what a query reads.
+      columns.add(
+          TableColumn.of(field.name(), field.type())
+              .withModifier(field.type().isChar() ? modifiers.get(columns.size()) : null));
+    }
+    StagedStatement.CreatedTable created = staged.createTable(name, columns);
+    Relation relation =
+        new Relation(
+            created.id(),
+            schemaName,
+            name.name(),
+            kind,
+            context.getEvaluationContext().userName(),
+            created.directory(),
+            created.metadataLocation(),
+            kind == Relation.Kind.TABLE ? null : sql,
+            jobId);
+    Relations.createRelation(transaction, relation);
+    return relation;
+  }
+
+  private WriteTarget createTarget(Relation table) {
+    WriteTarget target = loadTable(table).createWriteTarget("");
+    return target.withDirectory(target.directory().replaceFirst("/$", ""));
+  }
+
+  private IcebergTable loadTable(Relation table) {
+    return master.tableStore().loadTable(requireNonNull(table.metadataLocation()));
+  }
+
+  private String findJobId(StreamPlan plan) {
+    return StreamCatalog.findJobId(transaction, plan.getSource());
+  }
+
+  private Relation findRelation(String qualifiedName) {
+    // Listing the transaction would conflict with every checkpoint, so it serves only for a table
+    // that it created.
+    return StreamCatalog.findRelationByName(transaction.getSnapshot(), qualifiedName)
+        .or(() -> StreamCatalog.findRelationByName(transaction, qualifiedName))
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,99 @@
+package io.crossdock.master.statement.stream;
+
+import io.crossdock.master.statement.dml.CopiedTables;
+import io.crossdock.master.statement.query.StatementContext;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.scheduler.MasterContext;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.streaming.offset.StartupOffsets;
+import io.crossdock.streaming.offset.TopicInspector;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One streaming statement of a transaction, which applies it again to each newer snapshot. What the
+ * statement takes from outside the metadata, that is Kafka offsets, ids and new tables, is resolved
+ * only once. Methods block. Not thread-safe.
+ */
+public final class StagedStatement {
+  record CreatedTable(String id, String directory, String metadataLocation) {}
+
+  private record TableRequest(QualifiedName name, List<TableColumn> columns) {}
+
+  private final MasterContext master;
+  private final TopicInspector topics;
+  private final CopiedTables copiedTables;
+  private final String newObjectId;
+  private final Map<TableRequest, CreatedTable> createdTables = new HashMap<>();
+  private final Map<SourceDefinition, SourceOffsets> startOffsets = new HashMap<>();
+  private final Map<SourceOffsets, SourceOffsets> offsetsAfterSkip = new HashMap<>();
+  private @Nullable Map<String, String> startupOptions;
+
+  public StagedStatement(MasterContext master, TopicInspector topics, CopiedTables copiedTables) {
+    this.master = master;
+    this.topics = topics;
+    this.copiedTables = copiedTables;
+    newObjectId = master.ownership().generateJobId();
+  }
+
+  /**
+   * Stages the statement in {@code context}'s transaction: CREATE SOURCE, MATERIALIZED VIEW or
+   * SINK; DROP, RENAME, ADD COLUMN or SWAP of those; PAUSE or RESUME JOB. May block. It is called
+   * again with each newer snapshot, and then uses the same ids and Kafka offsets. Coordinators
+   * learn of the commit through log and lease listeners.
+   *
+   * @return the command tag
+   */
+  public String stageStatement(ParsedStatement statement, StatementContext context) {
+    return new StreamStatements(master, this, context).stageStatement(statement);
+  }
+
+  /** Returns the id of the source or output that the statement creates. */
+  String getNewObjectId() {
+    return newObjectId;
+  }
+
+  /** Writes the metadata of an empty table. */
+  CreatedTable createTable(QualifiedName name, List<TableColumn> columns) {
+    return createdTables.computeIfAbsent(
+        new TableRequest(name, columns),
+        _ -> {
+          String id = master.ownership().generateJobId();
+          String directory = master.getRelationDirectory(id);
+          return new CreatedTable(
+              id, directory, master.tableStore().createTable(directory, columns, Map.of()));
+        });
+  }
+
+  /** Returns the new {@code source} with the offsets of its startup mode. */
+  SourceDefinition resolveOffsets(SourceDefinition source) {
+    if (startupOptions == null) {
+      startupOptions = StartupOffsets.resolveOptions(source, topics);
+    }
+    Map<String, String> options = new TreeMap<>(source.options());
+    options.putAll(startupOptions);
+    return source.withOptions(options);
+  }
+
+  /** See {@link StartupOffsets#readStartOffsets}. */
+  SourceOffsets readStartOffsets(SourceDefinition source) {
+    return startOffsets.computeIfAbsent(
+        source, _ -> StartupOffsets.readStartOffsets(source, topics));
+  }
+
+  /** See {@link StartupOffsets#skipMissingOffsets}. */
+  SourceOffsets skipMissingOffsets(SourceDefinition source, SourceOffsets offsets) {
+    return offsetsAfterSkip.computeIfAbsent(
+        offsets, _ -> StartupOffsets.skipMissingOffsets(source, offsets, topics));
+  }
+
+  CopiedTables getCopiedTables() {
+    return copiedTables;
+  }
+}

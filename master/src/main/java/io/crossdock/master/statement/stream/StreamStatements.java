@@ -1,0 +1,527 @@
+package io.crossdock.master.statement.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.master.statement.query.StatementContext;
+import io.crossdock.metadata.Keyspace;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.access.AccessControl;
+import io.crossdock.metastore.access.DependencyChecks;
+import io.crossdock.metastore.catalog.Grants;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.job.DurableJob;
+import io.crossdock.metastore.lease.JobKind;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.JobProgress;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOptions;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.scheduler.MasterContext;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.streaming.checkpoint.FailedJoins;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Stages one statement about a source, materialized view or sink. A statement that changes what a
+ * job runs also advances the job's epoch, which aborts the checkpoint in progress and starts a new
+ * coordinator.
+ */
+final class StreamStatements {
+
+  private final MasterContext master;
+  private final StagedStatement staged;
+  private final StatementContext context;
+  private final MetadataTransaction transaction;
+  private final StartOffsetValidator history;
+
+  StreamStatements(MasterContext master, StagedStatement staged, StatementContext context) {
+    this.master = master;
+    this.staged = staged;
+    this.context = context;
+    transaction = context.getTransaction();
+    history = new StartOffsetValidator(master, staged, context);
+  }
+
+  /** Returns the command tag. */
+  String stageStatement(ParsedStatement parsed) {
+    return switch (parsed.statement()) {
+      case Statement.CreateSource create -> {
+        createSource(create, parsed.sql());
+        yield "CREATE SOURCE";
+      }
+      case Statement.CreateMaterializedView create -> {
+        QualifiedName name = resolveName(create.name());
+        if (claimName(name, create.ifNotExists())) {
+          putOutput(
+              new OutputCreator(master, staged, context, history, parsed.sql())
+                  .createView(name, create));
+        }
+        yield "CREATE MATERIALIZED VIEW";
+      }
+      case Statement.CreateSink create -> {
+        createSink(create, parsed.sql());
+        yield "CREATE SINK";
+      }
+      case Statement.Drop drop -> {
+        // After a drop, a repeated name would resolve to the next relation on the search path.
+        drop.names().stream()
+            .map(this::resolveName)
+            .distinct()
+            .toList()
+            .forEach(name -> dropObject(drop, name));
+        yield "DROP " + formatKind(drop.kind());
+      }
+      case Statement.Rename rename -> {
+        renameObject(rename.kind(), resolveName(rename.name()), rename.newName());
+        yield "ALTER " + formatKind(rename.kind());
+      }
+      case Statement.SwapViews swap -> {
+        swapViews(resolveName(swap.name()), resolveName(swap.otherName()), swap.isForced());
+        yield "ALTER MATERIALIZED VIEW";
+      }
+      case Statement.AddColumn add when add.kind() == ObjectKind.SOURCE -> {
+        if (add.columns().size() > 1) {
+          throw QueryException.createUnsupported("several columns in one ALTER SOURCE");
+        }
+        addSourceColumn(resolveName(add.name()), add.columns().getFirst());
+        yield "ALTER SOURCE";
+      }
+      case Statement.SetOptions set -> {
+        if (set.kind() == ObjectKind.SOURCE) {
+          setSourceOptions(resolveName(set.name()), set.options());
+        } else {
+          setViewOptions(resolveName(set.name()), set.options());
+        }
+        yield "ALTER " + formatKind(set.kind());
+      }
+      case Statement.PauseJob pause -> {
+        StreamOutput output = getJob(pause.name());
+        if (output.sinkName() != null) {
+          history.stopSink(output);
+        }
+        putOutput(output.withStatus(StreamOutput.Status.PAUSED, null));
+        yield "PAUSE JOB";
+      }
+      case Statement.ResumeJob resume -> {
+        StreamOutput output = getJob(resume.name());
+        if (output.sinkName() != null) {
+          history.resumeSink(output);
+        }
+        if (resume.skipsMissingOffsets()) {
+          skipMissingOffsets(output);
+        }
+        putOutput(output.withStatus(StreamOutput.Status.RUNNING, null));
+        yield "RESUME JOB";
+      }
+      default ->
+          throw QueryException.createUnsupported("this statement on a materialized view or sink");
+    };
+  }
+
+  private void createSource(Statement.CreateSource create, String sql) {
+    QualifiedName name = resolveName(create.name());
+    if (!claimName(name, create.ifNotExists())) {
+      return;
+    }
+    List<DataType.Field> columns =
+        create.columns().stream()
+            .map(column -> new DataType.Field(column.name(), column.type()))
+            .toList();
+    Statement.Watermark watermark = create.watermark();
+    if (watermark != null) {
+      DataType type =
+          columns.stream()
+              .filter(column -> column.name().equals(watermark.columnName()))
+              .findFirst()
+              .orElseThrow(() ->
+                  new QueryException(
+                      SqlState.UNDEFINED_COLUMN,
+                      "column \"%s\" of the WATERMARK clause does not exist"
+                          .formatted(watermark.columnName())))
+              .type();
+      if (type.kind() != TypeKind.TIMESTAMP && type.kind() != TypeKind.TIMESTAMPTZ) {
+        throw new QueryException(
+            SqlState.DATATYPE_MISMATCH,
+            "column \"%s\" of the WATERMARK clause has type %s, not a timestamp type"
+                .formatted(watermark.columnName(), type));
+      }
+    }
+    SourceDefinition source =
+        new SourceDefinition(
+            name.toString(),
+            columns,
+            watermark == null ? null : watermark.columnName(),
+            watermark == null ? 0 : watermark.delayMicros(),
+            create.options(),
+            create.columns().stream()
+                .filter(Statement.ColumnDefinition::isNotNull)
+                .map(Statement.ColumnDefinition::name)
+                .toList());
+    StreamOptions.checkSourceOptions(source);
+    String jobId = staged.getNewObjectId();
+    Relations.createRelation(
+        transaction,
+        new Relation(
+            jobId,
+            requireNonNull(name.schema()),
+            name.name(),
+            Relation.Kind.SOURCE,
+            context.getEvaluationContext().userName(),
+            null,
+            null,
+            sql,
+            jobId));
+    transaction.put(StreamCatalog.SOURCES, jobId, staged.resolveOffsets(source));
+    transaction.put(StreamCatalog.PROGRESS, jobId, JobProgress.INITIAL);
+    master.ownership().createLease(transaction, jobId, JobKind.STREAM);
+  }
+
+  private void createSink(Statement.CreateSink create, String sql) {
+    QualifiedName name = resolveName(create.name());
+    StreamOutput previous =
+        create.orReplace() ? findSink(name).map(this::requireOwnership).orElse(null) : null;
+    if (previous == null && !claimName(name, create.ifNotExists())) {
+      return;
+    }
+    OutputCreator creator = new OutputCreator(master, staged, context, history, sql);
+    Relation table =
+        Relations.getRelation(
+            transaction, context.resolveSchema(create.table()), create.table().name());
+    if (previous == null) {
+      putOutput(creator.createSink(name, create, table));
+    } else {
+      StreamOutput sink =
+          creator.replaceSink(previous, create, table, getTable(previous.errorTableId()));
+      history.continueSink(previous, sink.spec().plan(), table, create.options());
+      discardUncommittedFiles(previous);
+      putOutput(sink);
+    }
+  }
+
+  private void addSourceColumn(QualifiedName name, Statement.ColumnDefinition column) {
+    String jobId = getRelation(name, ObjectKind.SOURCE).id();
+    SourceDefinition source = transaction.get(StreamCatalog.SOURCES, jobId).orElseThrow();
+    if (source.columns().stream().anyMatch(existing -> existing.name().equals(column.name()))) {
+      throw new QueryException(
+          SqlState.DUPLICATE_COLUMN,
+          "column \"%s\" specified more than once".formatted(column.name()));
+    }
+    transaction.put(
+        StreamCatalog.SOURCES,
+        jobId,
+        source.withAddedColumn(
+            new DataType.Field(column.name(), column.type()), column.isNotNull()));
+    advanceEpoch(jobId);
+  }
+
+  private void setSourceOptions(QualifiedName name, Map<String, String> changes) {
+    StreamOptions.checkOptionNames(
+        changes, Set.of(StreamOptions.PARALLELISM, StreamOptions.CHECKPOINT_INTERVAL));
+    String jobId = getRelation(name, ObjectKind.SOURCE).id();
+    SourceDefinition source = transaction.get(StreamCatalog.SOURCES, jobId).orElseThrow();
+    Map<String, String> options = new TreeMap<>(source.options());
+    options.putAll(changes);
+    SourceDefinition changed = source.withOptions(options);
+    StreamOptions.checkScheduleOptions(changed);
+    transaction.put(StreamCatalog.SOURCES, jobId, changed);
+    advanceEpoch(jobId);
+  }
+
+  /** The view's next checkpoint repartitions its state. */
+  private void setViewOptions(QualifiedName name, Map<String, String> changes) {
+    StreamOptions.checkOptionNames(changes, Set.of(StreamOptions.PARALLELISM));
+    StreamOutput output = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
+    OutputSpec spec = output.spec();
+    int keyGroupCount =
+        StreamOptions.getKeyGroupCount(changes, spec.plan().aggregation(), spec.keyGroupCount());
+    putOutput(output.withSpec(spec.withKeyGroupCount(keyGroupCount)));
+  }
+
+  private void dropObject(Statement.Drop drop, QualifiedName name) {
+    if (drop.ifExists() && findRelation(name).isEmpty() && findSink(name).isEmpty()) {
+      context.addNotice(
+          "%s \"%s\" does not exist, skipping"
+              .formatted(formatKind(drop.kind()).toLowerCase(Locale.ROOT), name.name()));
+    } else if (drop.kind() == ObjectKind.SOURCE) {
+      dropSource(getRelation(name, ObjectKind.SOURCE), drop.isCascade());
+    } else {
+      // A sink prevents dropping or replacing its table, so the table's owner can drop it too.
+      dropOutput(
+          findSink(name)
+              .filter(sink ->
+                  drop.kind() == ObjectKind.SINK
+                      && createAccessControl().canActAs(getTable(sink.tableId()).ownerName()))
+              .orElseGet(() -> getOutput(name, drop.kind())));
+    }
+  }
+
+  private void dropSource(Relation source, boolean isCascade) {
+    for (StreamOutput output : StreamCatalog.listOutputs(transaction, source.id())) {
+      if (!isCascade) {
+        throw new QueryException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop source %s because %s depends on it; use CASCADE"
+                .formatted(source.name(), StreamCatalog.getOutputName(transaction, output)));
+      }
+      dropOutput(output);
+    }
+    Relations.dropRelation(transaction, source);
+    transaction.remove(StreamCatalog.SOURCES, source.id());
+    transaction.remove(StreamCatalog.PROGRESS, source.id());
+    transaction.remove(JobLease.KEYSPACE, source.id());
+  }
+
+  /**
+   * Reading the progress makes a concurrent checkpoint a conflict, so the output's offsets and
+   * state are final.
+   */
+  private void discardUncommittedFiles(StreamOutput output) {
+
+    StreamCatalog.discardUncommittedFiles(
+        transaction,
+        output.spec(),
+        transaction.get(StreamCatalog.PROGRESS, output.spec().jobId()).orElseThrow());
+  }
+
+  private void dropOutput(StreamOutput output) {
+    discardUncommittedFiles(output);
+
+    for (Keyspace<?> keyspace : List.of(StreamCatalog.STATE_FILES, StreamCatalog.RANGES)) {
+      StreamCatalog.listState(transaction.getSnapshot(), keyspace, output.getId())
+          .keySet()
+          .forEach(key -> transaction.remove(keyspace, key));
+    }
+    staged.getCopiedTables().requireCurrentCopy(output.errorTableId());
+    if (output.sinkName() == null) {
+      staged.getCopiedTables().requireCurrentCopy(output.tableId());
+      Relations.dropRelation(transaction, getTable(output.tableId()));
+    } else {
+      history.recordDroppedSink(output);
+    }
+    Relations.dropRelation(transaction, getTable(output.errorTableId()));
+    transaction.remove(StreamCatalog.OFFSETS, output.getId());
+    transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
+    transaction.remove(StreamCatalog.START_OFFSETS, output.getId());
+    transaction.remove(StreamCatalog.SKIPPED_OFFSETS, output.getId());
+    transaction.remove(StreamCatalog.OUTPUTS, output.getId());
+    advanceEpoch(output.spec().jobId());
+  }
+
+  private void renameObject(ObjectKind kind, QualifiedName name, String newName) {
+    QualifiedName target = new QualifiedName(name.schema(), newName);
+    claimName(target, false);
+    if (kind == ObjectKind.SOURCE) {
+      Relation relation = getRelation(name, kind);
+      SourceDefinition source = transaction.get(StreamCatalog.SOURCES, relation.id()).orElseThrow();
+      transaction.put(StreamCatalog.SOURCES, relation.id(), source.withName(target.toString()));
+      Relations.renameRelation(transaction, relation, newName);
+      return;
+    }
+    StreamOutput output = getOutput(name, kind);
+    if (kind == ObjectKind.SINK) {
+      putOutput(output.withSinkName(target));
+    }
+    renameTables(output, newName);
+  }
+
+  private void swapViews(QualifiedName name, QualifiedName otherName, boolean isForced) {
+    if (!Objects.equals(name.schema(), otherName.schema()) || name.equals(otherName)) {
+      throw QueryException.createUnsupported("SWAP of views that are not two views of one schema");
+    }
+    StreamOutput view = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
+    StreamOutput other = getOutput(otherName, ObjectKind.MATERIALIZED_VIEW);
+    if (!isForced) {
+      ViewCoverage coverage = new ViewCoverage(staged, transaction, view);
+      ViewCoverage otherCoverage = new ViewCoverage(staged, transaction, other);
+      coverage.checkCoveredBy(otherCoverage);
+      otherCoverage.checkCoveredBy(coverage);
+    }
+    String temporaryName = staged.getNewObjectId();
+    renameTables(view, temporaryName);
+    renameTables(other, name.name());
+    renameTables(view, otherName.name());
+    swapGrants(view.tableId(), other.tableId());
+    swapGrants(view.errorTableId(), other.errorTableId());
+    if (!view.ownerName().equals(other.ownerName())) {
+      changeOwner(view, other.ownerName());
+      changeOwner(other, view.ownerName());
+    }
+  }
+
+  private void changeOwner(StreamOutput output, String ownerName) {
+    if (output.usesCurrentUser()) {
+      throw QueryException.createUnsupported(
+          "SWAP that changes the owner of a view whose query uses current_user: its rows are computed for role \"%s\", not \"%s\"; create both views as one role"
+              .formatted(output.ownerName(), ownerName));
+    }
+    putOutput(DependencyChecks.changeOwner(transaction, output, ownerName));
+    for (String tableId : List.of(output.tableId(), output.errorTableId())) {
+      Relations.putRelation(transaction, getTable(tableId).withOwnerName(ownerName));
+    }
+  }
+
+  /** Grants are stored by relation id, and the readers of each name must keep them. */
+  private void swapGrants(String relationId, String otherRelationId) {
+    Grants grants = Grants.getGrants(transaction, relationId);
+    transaction.put(Grants.KEYSPACE, relationId, Grants.getGrants(transaction, otherRelationId));
+    transaction.put(Grants.KEYSPACE, otherRelationId, grants);
+  }
+
+  /** A coordinator finds tables by id, so it is not affected. */
+  private void renameTables(StreamOutput output, String newName) {
+    if (output.sinkName() == null) {
+      Relations.renameRelation(transaction, getTable(output.tableId()), newName);
+    }
+    Relations.renameRelation(
+        transaction, getTable(output.errorTableId()), OutputCreator.getErrorTableName(newName));
+  }
+
+  private void skipMissingOffsets(StreamOutput output) {
+    SourceOffsets offsets = StreamCatalog.getOffsets(transaction, output.getId());
+    if (offsets.topicId() != null) {
+      SourceDefinition source =
+          transaction.get(StreamCatalog.SOURCES, output.spec().jobId()).orElseThrow();
+      SourceOffsets next = staged.skipMissingOffsets(source, offsets);
+      transaction.put(StreamCatalog.OFFSETS, output.getId(), next);
+      transaction.put(
+          StreamCatalog.SKIPPED_OFFSETS,
+          output.getId(),
+          StreamCatalog.getSkippedOffsets(transaction, output.getId()).withSkip(offsets, next));
+    }
+  }
+
+  private void putOutput(StreamOutput output) {
+    FailedJoins.cancelResume(transaction, output.tableId());
+    transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
+    transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
+    advanceEpoch(output.spec().jobId());
+  }
+
+  private void advanceEpoch(String jobId) {
+    transaction.get(JobLease.KEYSPACE, jobId).orElseThrow().advanceEpoch(transaction);
+  }
+
+  /**
+   * Returns false if the name is in use and {@code ifNotExists} is set. Sinks and relations share
+   * one namespace.
+   */
+  private boolean claimName(QualifiedName name, boolean ifNotExists) {
+    if (findRelation(name).isEmpty() && findSink(name).isEmpty()) {
+      return true;
+    }
+    if (!ifNotExists) {
+      throw new QueryException(
+          SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name.name()));
+    }
+    context.addNotice("relation \"%s\" already exists, skipping".formatted(name.name()));
+    return false;
+  }
+
+  private StreamOutput getJob(QualifiedName jobName) {
+    String name = jobName.name();
+    QualifiedName resolved = resolveName(jobName);
+    return findSink(resolved)
+        .or(() -> findRelation(resolved).flatMap(this::findView))
+        .map(this::requireOwnership)
+        .orElseThrow(() ->
+            transaction.get(DurableJob.KEYSPACE, name).isPresent()
+                ? QueryException.createUnsupported(
+                    "PAUSE JOB or RESUME JOB of the batch job \"%s\"".formatted(name))
+                : new QueryException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "materialized view or sink \"%s\" does not exist".formatted(name)));
+  }
+
+  private StreamOutput getOutput(QualifiedName name, ObjectKind kind) {
+    Optional<StreamOutput> sink = kind == ObjectKind.SINK ? findSink(name) : Optional.empty();
+    return requireOwnership(
+        sink.or(() -> findView(getRelation(name, kind)))
+            .orElseThrow(StreamStatements::createSnapshotConflict));
+  }
+
+  private AccessControl createAccessControl() {
+    return new AccessControl(transaction, context.getEvaluationContext().userName());
+  }
+
+  /** Returns {@code output}, or throws 42501. */
+  private StreamOutput requireOwnership(StreamOutput output) {
+    createAccessControl()
+        .checkOwner(
+            output.ownerName(),
+            "stream",
+            output.sinkName() == null
+                ? getTable(output.tableId()).name()
+                : output.sinkName().name());
+    return output;
+  }
+
+  /** REPEATABLE READ fixes the relations, but not the outputs. */
+  private static QueryException createSnapshotConflict() {
+    return new QueryException(
+        SqlState.SERIALIZATION_FAILURE,
+        "the materialized view or sink was created or dropped after the transaction's snapshot");
+  }
+
+  private Relation getRelation(QualifiedName name, ObjectKind kind) {
+    String kindName = formatKind(kind).toLowerCase(Locale.ROOT);
+    Optional<Relation> relation = findRelation(name);
+    if (relation.isEmpty() && findSink(name).isEmpty()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_TABLE, "%s \"%s\" does not exist".formatted(kindName, name.name()));
+    }
+    return relation
+        .filter(found -> found.kind().name().equals(kind.name()))
+        .orElseThrow(() ->
+            new QueryException(
+                SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(name.name(), kindName)));
+  }
+
+  /** Also finds a table that this transaction has created or renamed. */
+  private Relation getTable(String relationId) {
+    return StreamCatalog.readRelationById(transaction, relationId)
+        .filter(relation -> relation.id().equals(relationId))
+        .or(() -> StreamCatalog.findRelationById(transaction, relationId))
+        .orElseThrow(StreamStatements::createSnapshotConflict);
+  }
+
+  private Optional<Relation> findRelation(QualifiedName name) {
+    return Relations.findRelation(transaction, requireNonNull(name.schema()), name.name());
+  }
+
+  private Optional<StreamOutput> findView(Relation table) {
+    return transaction.list(StreamCatalog.OUTPUTS).values().stream()
+        .filter(output -> output.sinkName() == null && output.tableId().equals(table.id()))
+        .findFirst();
+  }
+
+  private Optional<StreamOutput> findSink(QualifiedName name) {
+    return transaction.list(StreamCatalog.OUTPUTS).values().stream()
+        .filter(output -> name.equals(output.sinkName()))
+        .findFirst();
+  }
+
+  private QualifiedName resolveName(QualifiedName name) {
+    return new QualifiedName(context.resolveSchema(name), name.name());
+  }
+
+  private static String formatKind(ObjectKind kind) {
+    return kind.name().replace('_', ' ');
+  }
+}

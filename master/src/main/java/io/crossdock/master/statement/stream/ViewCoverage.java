@@ -1,0 +1,122 @@
+package io.crossdock.master.statement.stream;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.stream.SkippedOffsets;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The offsets that a view has read or will read, which a swap must not hide. */
+final class ViewCoverage {
+  /** Offsets of one topic that the view has read without a gap. */
+  private record Segment(SourceOffsets start, SourceOffsets end) {
+    Range<Long> getRange(int partitionId) {
+      long startOffset = start.getNextOffset(partitionId);
+      return Range.closedOpen(startOffset, Math.max(startOffset, end.getNextOffset(partitionId)));
+    }
+
+    boolean hasSameTopic(Segment other) {
+      return Objects.equals(end.topicId(), other.end.topicId());
+    }
+  }
+
+  private final MetadataTransaction transaction;
+  private final StreamOutput view;
+
+  /** The view continues the last one. */
+  private final List<Segment> segments = new ArrayList<>();
+
+  /** Blocks if the view has not started or is not running. */
+  ViewCoverage(StagedStatement staged, MetadataTransaction transaction, StreamOutput view) {
+    this.transaction = transaction;
+    this.view = view;
+    SourceDefinition source =
+        transaction.get(StreamCatalog.SOURCES, view.spec().jobId()).orElseThrow();
+    SourceOffsets start = StreamCatalog.getStartOffsets(transaction, view);
+    SourceOffsets end = StreamCatalog.getCommittedOffsets(transaction, view);
+    SkippedOffsets skipped = StreamCatalog.getSkippedOffsets(transaction, view.getId());
+    if (end.topicId() == null) {
+      start = staged.readStartOffsets(source);
+      end = start;
+    } else if (!view.isRunning()) {
+      SourceOffsets readable = findReadableOffsets(staged, source, end);
+      skipped = skipped.withSkip(end, readable);
+      end = readable;
+    }
+    for (SkippedOffsets.Skip skip : skipped.skips()) {
+      addSegment(start, skip.before());
+      start = skip.after();
+    }
+    addSegment(start, end);
+  }
+
+  /** A view is often replaced because its topic or its Kafka cluster no longer exists. */
+  private static SourceOffsets findReadableOffsets(
+      StagedStatement staged, SourceDefinition source, SourceOffsets offsets) {
+    try {
+      return staged.skipMissingOffsets(source, offsets);
+    } catch (QueryException e) {
+      if (e.getSqlState() != SqlState.UNDEFINED_OBJECT && e.getSqlState() != SqlState.IO_ERROR) {
+        throw e;
+      }
+      return offsets;
+    }
+  }
+
+  private void addSegment(SourceOffsets start, SourceOffsets end) {
+    if (start.topicId() == null || start.topicId().equals(end.topicId())) {
+      segments.add(new Segment(start, end));
+    } else {
+      // The view changed its topic without a stored skip, at unknown offsets.
+      segments.add(new Segment(start, start));
+      segments.add(new Segment(SourceOffsets.UNRESOLVED, end));
+    }
+  }
+
+  /** Throws 55000 if this view has events that {@code other} will never have. */
+  void checkCoveredBy(ViewCoverage other) {
+    for (Segment segment : segments) {
+      List<Segment> otherSegments = other.segments.stream().filter(segment::hasSameTopic).toList();
+      if (otherSegments.isEmpty()) {
+        if (view.spec().jobId().equals(other.view.spec().jobId())) {
+          throw createError(other, "the events of the topic with id " + segment.end().topicId());
+        }
+        continue;
+      }
+      for (int partitionId : segment.end().positions().keySet()) {
+        RangeSet<Long> missing = TreeRangeSet.create(List.of(segment.getRange(partitionId)));
+        otherSegments.forEach(covering -> missing.remove(covering.getRange(partitionId)));
+        Segment last = other.segments.getLast();
+        if (last.hasSameTopic(segment)) {
+          missing.remove(Range.atLeast(last.start().getNextOffset(partitionId)));
+        }
+        if (!missing.isEmpty()) {
+          Range<Long> range = missing.asRanges().iterator().next();
+          throw createError(
+              other,
+              "offsets %d to %d of partition %d"
+                  .formatted(range.lowerEndpoint(), range.upperEndpoint() - 1, partitionId));
+        }
+      }
+    }
+  }
+
+  private QueryException createError(ViewCoverage other, String missingEvents) {
+    return new QueryException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "view %s lacks %s, which view %s covers; add FORCE to swap them anyway"
+            .formatted(
+                StreamCatalog.getOutputName(transaction, other.view),
+                missingEvents,
+                StreamCatalog.getOutputName(transaction, view)));
+  }
+}

@@ -1,6 +1,0 @@
-package io.crossdock.master.stream;
-
-import java.util.List;
-
-/** The versions of the tables that an output joins, in the order of its scans. */
-public record JoinedVersions(List<String> metadataLocations) {}

@@ -1,0 +1,2 @@
+/** The masters' replicated key-value log, on Raft. */
+package io.crossdock.metadata;

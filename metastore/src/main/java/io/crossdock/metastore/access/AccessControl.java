@@ -1,0 +1,170 @@
+package io.crossdock.metastore.access;
+
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.catalog.Grants;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.Role;
+import io.crossdock.metastore.catalog.TemporarySchema;
+import io.crossdock.sql.Statement.Privilege;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What one role may do, in one view of the metadata. Every failed check throws 42501. */
+public final class AccessControl {
+  private final MetadataView view;
+  private final boolean isSuperuser;
+  private final Set<String> roleNames = new HashSet<>();
+
+  /** A role that was dropped during its session may do nothing. */
+  public AccessControl(MetadataView view, String userName) {
+    this.view = view;
+    isSuperuser = view.get(Role.KEYSPACE, userName).map(Role::isSuperuser).orElse(false);
+    Deque<String> pending = new ArrayDeque<>(List.of(userName));
+    while (!pending.isEmpty()) {
+      view.get(Role.KEYSPACE, pending.remove())
+          .filter(role -> roleNames.add(role.name()))
+          .ifPresent(role -> pending.addAll(role.groupNames()));
+    }
+    if (!roleNames.isEmpty()) {
+      roleNames.add(Role.PUBLIC);
+    }
+  }
+
+  /** Returns whether the user is {@code roleName}, or a direct or indirect member of it. */
+  public boolean isMemberOf(String roleName) {
+    return roleNames.contains(roleName);
+  }
+
+  /** Returns whether the user has the rights of the owner {@code ownerName}. */
+  public boolean canActAs(@Nullable String ownerName) {
+    return isSuperuser || roleNames.contains(ownerName);
+  }
+
+  /** {@code action} completes the sentence "only a superuser may". */
+  public void checkSuperuser(String action) {
+    if (!isSuperuser) {
+      throw createDenied("only a superuser may " + action);
+    }
+  }
+
+  public void checkOwner(String ownerName, String kindName, String objectName) {
+    if (!canActAs(ownerName)) {
+      throw createDenied("must be owner of %s \"%s\"".formatted(kindName, objectName));
+    }
+  }
+
+  public void checkOwner(Relation relation) {
+    checkOwner(relation.ownerName(), "relation", relation.name());
+  }
+
+  /** Also requires USAGE on the relation's schema, and SELECT on the inputs of an error table. */
+  public void checkRelation(Relation relation, Privilege privilege) {
+    checkSchema(relation.schemaName(), Privilege.USAGE);
+    if (!hasPrivilege(relation.ownerName(), relation.id(), privilege)) {
+      throw createDenied(
+          "permission denied for relation \"%s\": %s is required"
+              .formatted(relation.name(), privilege));
+    }
+    if (relation.isErrorTable()) {
+      DependencyChecks.checkErrorTableInputs(this, view, relation);
+    }
+  }
+
+  /** Returns whether {@link #checkRelation} accepts SELECT. */
+  public boolean canSelect(Relation relation) {
+    if (!canReadDefinition(relation)) {
+      return false;
+    }
+    try {
+      checkRelation(relation, Privilege.SELECT);
+      return true;
+    } catch (QueryException _) {
+      return false;
+    }
+  }
+
+  public boolean canReadDefinition(Relation relation) {
+    return hasPrivilege(relation.ownerName(), relation.id(), Privilege.SELECT)
+        && hasSchemaPrivilege(relation.schemaName(), Privilege.USAGE);
+  }
+
+  private boolean hasSchemaPrivilege(String schemaName, Privilege privilege) {
+    return isSuperuser
+        || view.get(Relations.SCHEMAS, schemaName)
+            .map(schema ->
+                hasPrivilege(schema.ownerName(), Grants.buildSchemaKey(schemaName), privilege))
+            .orElse(true);
+  }
+
+  /** Accepts a missing schema, which the statement itself reports. */
+  public void checkSchema(String schemaName, Privilege privilege) {
+    if (!hasSchemaPrivilege(schemaName, privilege)) {
+      throw createDenied(
+          "permission denied for schema \"%s\": %s is required".formatted(schemaName, privilege));
+    }
+  }
+
+  /**
+   * Requires a privilege that a new role lacks: CREATE on a schema, or any on a relation, other
+   * than temporary ones.
+   */
+  public void checkAnyPrivilege(String action) {
+    if (!hasAnyPrivilege(false)) {
+      throw createDenied(
+          "permission denied to %s: a privilege on a relation, or CREATE on a schema, is required"
+              .formatted(action));
+    }
+  }
+
+  /** Returns false if the role can neither use nor create any relation. */
+  public boolean canUseWarehouse() {
+    return hasPrivilege(null, Grants.DATABASE_KEY, Privilege.TEMPORARY) || hasAnyPrivilege(true);
+  }
+
+  private boolean hasAnyPrivilege(boolean includesTemporaryTables) {
+    return canCreatePermanentTables()
+        || view.list(Relations.KEYSPACE).values().stream()
+            .filter(relation ->
+                includesTemporaryTables || !TemporarySchema.isTemporaryName(relation.schemaName()))
+            .anyMatch(relation ->
+                Stream.of(Privilege.values())
+                    .anyMatch(
+                        privilege -> hasPrivilege(relation.ownerName(), relation.id(), privilege)));
+  }
+
+  /** Temporary tables use the warehouse's space, so a role needs a grant that allows it to. */
+  public void checkTemporaryTables() {
+    if (!hasPrivilege(null, Grants.DATABASE_KEY, Privilege.TEMPORARY)
+        && !canCreatePermanentTables()) {
+      throw createDenied(
+          "permission denied to create temporary tables: TEMPORARY on the database, or CREATE on a schema, is required");
+    }
+  }
+
+  private boolean canCreatePermanentTables() {
+    return isSuperuser
+        || view.list(Relations.SCHEMAS).values().stream()
+            .filter(schema -> !TemporarySchema.isTemporaryName(schema.name()))
+            .anyMatch(schema ->
+                hasPrivilege(
+                    schema.ownerName(), Grants.buildSchemaKey(schema.name()), Privilege.CREATE));
+  }
+
+  private boolean hasPrivilege(@Nullable String ownerName, String key, Privilege privilege) {
+    return canActAs(ownerName)
+        || Grants.getGrants(view, key).entries().stream()
+            .anyMatch(grant -> grant.privilege() == privilege && isMemberOf(grant.roleName()));
+  }
+
+  private static QueryException createDenied(String message) {
+    return new QueryException(SqlState.INSUFFICIENT_PRIVILEGE, message);
+  }
+}

@@ -1,0 +1,245 @@
+package io.crossdock.metastore.garbage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.crossdock.catalog.TableStore;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.MasterRegistration;
+import io.crossdock.metastore.catalog.TemporarySchema;
+import io.crossdock.metastore.garbage.PinnedVersions.Version;
+import io.crossdock.metastore.garbage.SnapshotPins.PinnedFiles;
+import io.crossdock.metastore.warehouse.ExportUpload;
+import io.crossdock.metastore.warehouse.WarehouseLease;
+import io.crossdock.metastore.warehouse.WriteIntent;
+import io.crossdock.storage.BlobStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs on the leader: aborts the writes of failed masters, and deletes {@link Garbage} that no
+ * statement can read any more.
+ */
+public final class GarbageCollector implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GarbageCollector.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  /** A cancelled task may still finish a file, so directories are deleted again this much later. */
+  static final int SECOND_DELETION_ROUNDS = 60;
+
+  /** An attempt at a stored entry reads its blob, so a pinned one is not tried in every round. */
+  static final int STORED_ENTRY_RETRY_ROUNDS = 10;
+
+  private static final int THREADS_PER_KIND = 8;
+
+  /** Each has its own threads, so that a long deletion delays no other kind. */
+  private enum Kind {
+    FILES,
+    DIRECTORIES,
+    STORED
+  }
+
+  /** The progress of one entry that no later statement can reach. */
+  private static final class Deletion {
+    /** Only the versions that were pinned when the deletion started can contain its files. */
+    List<Version> pinnedVersions;
+
+    @Nullable CompletableFuture<Optional<Garbage>> remainder;
+    long nextRound;
+    boolean hasDeletedOnce;
+
+    Deletion(List<Version> pinnedVersions) {
+      this.pinnedVersions = pinnedVersions;
+    }
+  }
+
+  private final MetadataLog log;
+  private final BlobStore blobStore;
+  private final Function<String, PinnedFiles> pinsByMaster;
+  private final PinnedVersions pinnedVersions;
+  private final PeriodicTask task = new PeriodicTask();
+  private final Map<Kind, ExecutorService> executors;
+  private final Map<String, Deletion> deletions = new HashMap<>();
+  private volatile Consumer<List<String>> deletionListener = _ -> {};
+  private long round;
+
+  public GarbageCollector(
+      MetadataLog log,
+      BlobStore blobStore,
+      TableStore tableStore,
+      Function<String, PinnedFiles> pinsByMaster) {
+    this(
+        log,
+        blobStore,
+        tableStore,
+        pinsByMaster,
+        () ->
+            Executors.newFixedThreadPool(
+                THREADS_PER_KIND, Thread.ofPlatform().daemon().name("garbage-deleter").factory()));
+  }
+
+  GarbageCollector(
+      MetadataLog log,
+      BlobStore blobStore,
+      TableStore tableStore,
+      Function<String, PinnedFiles> pinsByMaster,
+      Supplier<ExecutorService> executorFactory) {
+    this.log = log;
+    this.blobStore = blobStore;
+    this.pinsByMaster = pinsByMaster;
+    pinnedVersions = new PinnedVersions(tableStore);
+    executors = Maps.toMap(EnumSet.allOf(Kind.class), _ -> executorFactory.get());
+  }
+
+  /** Sets the callback for the locations of deleted files and directories. */
+  public void setDeletionListener(Consumer<List<String>> listener) {
+    deletionListener = listener;
+  }
+
+  public void start(WarehouseLease lease) {
+    task.start(
+        "garbage-collector",
+        INTERVAL,
+        () -> {
+          if (lease.checkValidity()) {
+            runRound();
+          }
+        });
+  }
+
+  void runRound() {
+    round++;
+    if (log.isLeader()) {
+      abortOrphanedWrites();
+      log.update(TemporarySchema::dropOrphanedSchemas);
+      deleteGarbage();
+      ExportUpload.abortOrphanedUploads(log, blobStore);
+    }
+  }
+
+  private void abortOrphanedWrites() {
+    log.update(transaction ->
+        transaction
+            .getSnapshot()
+            .list(WriteIntent.KEYSPACE)
+            .forEach((writeId, intent) -> {
+              if (intent.isOrphaned(transaction)) {
+                WriteIntent.abortWrite(transaction, writeId);
+              }
+            }));
+  }
+
+  private void deleteGarbage() {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    List<PinnedFiles> localPins =
+        snapshot.list(MasterRegistration.KEYSPACE).keySet().stream().map(pinsByMaster).toList();
+    long oldestIndex =
+        Math.min(
+            localPins.stream().mapToLong(PinnedFiles::oldestIndex).min().orElse(0),
+            ReaderLeases.getOldestIndex(snapshot));
+    if (oldestIndex == PinnedFiles.ALL.oldestIndex()) {
+      // The versions of a master whose status is unknown must not count as released.
+      return;
+    }
+    List<Version> versions = pinnedVersions.startRound(listPinnedLocations(localPins));
+    SortedMap<String, Garbage> entries = snapshot.list(Garbage.KEYSPACE);
+    deletions.keySet().retainAll(entries.keySet());
+    Map<String, Optional<Garbage>> updates = new HashMap<>();
+    entries.forEach((key, garbage) -> {
+      if (snapshot.getVersion(Garbage.KEYSPACE.name(), key) <= oldestIndex) {
+        Optional<Garbage> remainder =
+            advanceDeletion(deletions.computeIfAbsent(key, _ -> new Deletion(versions)), garbage);
+        if (!remainder.equals(Optional.of(garbage))) {
+          updates.put(key, remainder);
+        }
+      }
+    });
+    if (!updates.isEmpty()) {
+      log.update(transaction ->
+          updates.forEach((key, remainder) ->
+              remainder.ifPresentOrElse(
+                  garbage -> transaction.put(Garbage.KEYSPACE, key, garbage),
+                  () -> transaction.remove(Garbage.KEYSPACE, key))));
+    }
+  }
+
+  private Set<String> listPinnedLocations(List<PinnedFiles> localPins) {
+    Set<String> locations = new HashSet<>();
+    localPins.forEach(pins -> locations.addAll(pins.metadataLocations()));
+    // A pin is made durable before its master releases it, so the log is read second.
+    log.readSnapshot()
+        .list(SnapshotPins.DURABLE_PINS)
+        .values()
+        .forEach(pin -> locations.addAll(pin.metadataLocations()));
+    return locations;
+  }
+
+  /** Starts an attempt if one is due, and returns what is known to remain of {@code garbage}. */
+  private Optional<Garbage> advanceDeletion(Deletion deletion, Garbage garbage) {
+    boolean isLastPass = deletion.hasDeletedOnce || garbage.directories().isEmpty();
+    if (deletion.remainder == null && round >= deletion.nextRound) {
+      deletion.pinnedVersions = deletion.pinnedVersions.stream().filter(Version::isPinned).toList();
+      deletion.remainder =
+          startAttempt(
+              new GarbageDeleter(blobStore, deletion.pinnedVersions, deletionListener),
+              garbage,
+              isLastPass);
+    }
+    if (deletion.remainder == null || !deletion.remainder.isDone()) {
+      return Optional.of(garbage);
+    }
+    Optional<Garbage> remainder = deletion.remainder.join();
+    deletion.remainder = null;
+    if (remainder.isEmpty() && !isLastPass) {
+      deletion.hasDeletedOnce = true;
+      deletion.nextRound = round + SECOND_DELETION_ROUNDS;
+      return Optional.of(garbage);
+    }
+    deletion.nextRound = round + (garbage.storedLocation() == null ? 0 : STORED_ENTRY_RETRY_ROUNDS);
+    return remainder;
+  }
+
+  private CompletableFuture<Optional<Garbage>> startAttempt(
+      GarbageDeleter deleter, Garbage garbage, boolean isLastPass) {
+    Kind kind =
+        garbage.storedLocation() != null
+            ? Kind.STORED
+            : garbage.directories().isEmpty() ? Kind.FILES : Kind.DIRECTORIES;
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return deleter.deleteGarbage(garbage, isLastPass);
+          } catch (IOException | RuntimeException e) {
+            LOGGER.warn("A deletion of garbage failed and will be repeated", e);
+            return Optional.of(garbage);
+          }
+        },
+        requireNonNull(executors.get(kind)));
+  }
+
+  @Override
+  public void close() {
+    task.close();
+    executors.values().forEach(ExecutorService::shutdownNow);
+  }
+}

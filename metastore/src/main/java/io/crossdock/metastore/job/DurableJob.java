@@ -1,0 +1,210 @@
+package io.crossdock.metastore.job;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.metadata.CatalogObject;
+import io.crossdock.metadata.Keyspace;
+import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.settings.SessionSettings;
+import io.crossdock.metastore.warehouse.WriteIntent;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The logged state of a job of CREATE JOB.
+ *
+ * @param settings those of the session that created the job
+ * @param nextDueTime the first due time that has no run yet; null without a schedule
+ * @param runs the unfinished runs and the latest finished ones, in order. They run one at a time
+ */
+public record DurableJob(
+    String jobId,
+    String name,
+    String userName,
+    String sql,
+    SessionSettings settings,
+    Instant createdAt,
+    @Nullable CronSchedule schedule,
+    @Nullable Instant nextDueTime,
+    List<JobRun> runs)
+    implements CatalogObject {
+
+  /** Jobs by name. */
+  public static final Keyspace<DurableJob> KEYSPACE =
+      new Keyspace<>("batch_jobs", DurableJob.class);
+
+  /** The stage layouts of running jobs, by {@link #buildLayoutKey}. */
+  public static final Keyspace<StageLayout> LAYOUTS =
+      new Keyspace<>("stage_layouts", StageLayout.class);
+
+  private static final int RETAINED_RUN_COUNT = 100;
+  private static final int MAX_FAILED_BACKFILL_COUNT = 1_000;
+
+  @Override
+  public String id() {
+    return jobId;
+  }
+
+  /** Returns the job id under which workers, write intents and pins know a run. */
+  public String getRunId(JobRun run) {
+    return jobId + ".r" + run.runNumber();
+  }
+
+  /** Returns the directory of the plans that the epochs of {@code run} store. */
+  public String getPlanDirectory(JobRun run, MasterConfig config) {
+    return config.resolveInWarehouse("_plans/" + getRunId(run));
+  }
+
+  public static String buildLayoutKey(String runId, int stageId) {
+    return runId + "/" + stageId;
+  }
+
+  public Optional<JobRun> findRun(long runNumber) {
+    return runs.stream().filter(run -> run.runNumber() == runNumber).findFirst();
+  }
+
+  public List<JobRun> getUnfinishedRuns() {
+    return runs.stream().filter(run -> !run.state().isTerminal()).toList();
+  }
+
+  /**
+   * Returns the runs of a backfill that failed, and whose scheduled time no later run has succeeded
+   * for. The job counts as failed while there is one.
+   */
+  public List<JobRun> listFailedBackfills() {
+    Map<Instant, JobRun> failedByTime = new LinkedHashMap<>();
+    for (JobRun run : runs) {
+      if (run.state() == JobState.SUCCEEDED) {
+        failedByTime.remove(run.scheduledTime());
+      } else if (run.state() == JobState.FAILED && run.isBackfill()) {
+        failedByTime.put(run.scheduledTime(), run);
+      }
+    }
+    return List.copyOf(failedByTime.values());
+  }
+
+  /** Returns the run whose outcome is the job's, given that {@code latest} has ended. */
+  public JobRun selectReportedRun(JobRun latest) {
+    return latest.state() == JobState.SUCCEEDED
+        ? listFailedBackfills().stream().findFirst().orElse(latest)
+        : latest;
+  }
+
+  /** Returns this job without an obligation to repeat the failed runs of a backfill. */
+  public DurableJob withoutBackfills() {
+    return withRuns(nextDueTime, runs.stream().map(JobRun::withoutBackfill).toList());
+  }
+
+  /**
+   * Returns this job with one more queued run.
+   *
+   * @throws QueryException for a new backfill while too many failed ones must be retained
+   */
+  public DurableJob withNewRun(Instant scheduledTime, boolean isBackfill, Instant now) {
+    Set<JobRun> failedBackfills = Set.copyOf(listFailedBackfills());
+    if (isBackfill
+        && failedBackfills.size() >= MAX_FAILED_BACKFILL_COUNT
+        && failedBackfills.stream().noneMatch(run -> run.scheduledTime().equals(scheduledTime))) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "job \"%s\" has %d failed backfills; repeat them, or discard them with CANCEL JOB"
+              .formatted(name, failedBackfills.size()));
+    }
+    List<JobRun> next = new ArrayList<>(runs);
+    next.add(
+        new JobRun(
+            runs.isEmpty() ? 1 : runs.getLast().runNumber() + 1,
+            JobState.QUEUED,
+            scheduledTime,
+            now,
+            null,
+            null,
+            0,
+            null,
+            null,
+            null,
+            JobCounters.ZERO,
+            isBackfill));
+    next.subList(0, Math.max(0, next.size() - RETAINED_RUN_COUNT))
+        .removeIf(run -> run.state().isTerminal() && !failedBackfills.contains(run));
+    return withRuns(nextDueTime, next);
+  }
+
+  /** Returns this job with a run for its next due time, which advances. */
+  public DurableJob withDueRun(Instant now) {
+    Instant dueTime = requireNonNull(nextDueTime);
+    return withRuns(
+        requireNonNull(schedule).getNextDueTime(dueTime), withNewRun(dueTime, false, now).runs());
+  }
+
+  /**
+   * Returns this job with its schedule's zone as the setting TimeZone, which the first release
+   * omitted. A schedule without TIME ZONE has UTC, and keeps the setting.
+   */
+  public DurableJob withScheduleTimeZone() {
+    return schedule == null || schedule.timeZone().equals("UTC")
+        ? this
+        : new DurableJob(
+            jobId,
+            name,
+            userName,
+            sql,
+            settings.withValue("timezone", schedule.timeZone()),
+            createdAt,
+            schedule,
+            nextDueTime,
+            runs);
+  }
+
+  public DurableJob withRun(JobRun changed) {
+    return withRuns(
+        nextDueTime,
+        runs.stream().map(run -> run.runNumber() == changed.runNumber() ? changed : run).toList());
+  }
+
+  private DurableJob withRuns(@Nullable Instant dueTime, List<JobRun> newRuns) {
+    return new DurableJob(
+        jobId, name, userName, sql, settings, createdAt, schedule, dueTime, List.copyOf(newRuns));
+  }
+
+  /**
+   * Ends {@code run}, and frees all that it holds. Its write is aborted unless {@code transaction}
+   * has committed it.
+   *
+   * @param failure null for success
+   * @return the job as stored
+   */
+  public DurableJob finishRun(
+      MetadataTransaction transaction,
+      JobRun run,
+      @Nullable QueryException failure,
+      JobCounters counters,
+      Instant now,
+      MasterConfig config) {
+    String runId = getRunId(run);
+    WriteIntent.abortWrite(transaction, runId);
+    transaction.remove(SnapshotPins.DURABLE_PINS, runId);
+    transaction.list(LAYOUTS).keySet().stream()
+        .filter(key -> key.startsWith(runId + "/"))
+        .forEach(key -> transaction.remove(LAYOUTS, key));
+    if (run.runNumber() == getUnfinishedRuns().getFirst().runNumber()) {
+      // A plan is written before its location is logged, and the second deletion removes a late
+      // one.
+      Garbage.addDirectory(transaction, getPlanDirectory(run, config));
+    }
+    DurableJob next = withRun(run.withOutcome(failure, counters, now));
+    transaction.put(KEYSPACE, name, next);
+    return next;
+  }
+}

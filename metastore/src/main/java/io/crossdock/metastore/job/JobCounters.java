@@ -1,0 +1,23 @@
+package io.crossdock.metastore.job;
+
+import io.crossdock.metastore.system.InternalColumn;
+
+/**
+ * Totals over the task attempts of a job.
+ *
+ * @param lostOutputCount outputs of finished tasks whose only copy was lost
+ * @param recomputedTaskCount the retries of tasks that had finished before
+ * @param hasHiddenRows whether the totals include rows that the job's role may not select
+ */
+public record JobCounters(
+    long taskCount,
+    long finishedTaskCount,
+    long retriedTaskCount,
+    long lostOutputCount,
+    long recomputedTaskCount,
+    long shuffledBytes,
+    long spilledBytes,
+    long cpuMs,
+    @InternalColumn boolean hasHiddenRows) {
+  public static final JobCounters ZERO = new JobCounters(0, 0, 0, 0, 0, 0, 0, 0, false);
+}

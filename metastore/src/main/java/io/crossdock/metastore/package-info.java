@@ -1,0 +1,2 @@
+/** Stored records and their keyspaces, transactions, garbage collection. */
+package io.crossdock.metastore;

@@ -1,0 +1,43 @@
+package io.crossdock.metastore.stream;
+
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.QualifiedName;
+import java.util.Optional;
+
+/** Finds the materialized views and sinks, in any state, whose stored plan has a table's column. */
+public final class ColumnUsers {
+  private ColumnUsers() {}
+
+  /**
+   * Returns a stream that reads {@code column} in a join or, with {@code includesWriters}, writes
+   * it.
+   */
+  public static Optional<QualifiedName> findStream(
+      MetadataView view, Relation table, TableColumn column, boolean includesWriters) {
+    return view.list(StreamCatalog.OUTPUTS).values().stream()
+        .filter(output ->
+            readsColumn(output, table, column)
+                || (includesWriters && writesColumn(output, table, column)))
+        .findFirst()
+        .map(output -> StreamCatalog.getOutputName(view, output));
+  }
+
+  private static boolean writesColumn(StreamOutput output, Relation table, TableColumn column) {
+    return output.tableId().equals(table.id())
+        && output.spec().table().columns().stream()
+            .anyMatch(written -> written.fieldId() == column.fieldId());
+  }
+
+  private static boolean readsColumn(StreamOutput output, Relation table, TableColumn column) {
+    return output.spec().plan().getTableScans().stream()
+        .filter(scan ->
+            scan.source() instanceof ScanSource.IcebergTable source
+                && (source.name().equals(table.getQualifiedName())
+                    || table.id().equals(output.joinedTableIds().get(source.name()))))
+        .flatMap(scan -> scan.columns().stream())
+        .anyMatch(scanned -> scanned.source().name().equals(column.name()));
+  }
+}

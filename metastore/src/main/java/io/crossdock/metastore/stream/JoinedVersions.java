@@ -1,0 +1,6 @@
+package io.crossdock.metastore.stream;
+
+import java.util.List;
+
+/** The versions of the tables that an output joins, in the order of its scans. */
+public record JoinedVersions(List<String> metadataLocations) {}

@@ -1,0 +1,186 @@
+package io.crossdock.metastore.stream;
+
+import io.crossdock.metadata.Keyspace;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.protocol.stream.RangeManifest;
+import io.crossdock.sql.QualifiedName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+
+/**
+ * The keyspaces of stream jobs in the replicated metadata. A job has the id of its source relation.
+ */
+public final class StreamCatalog {
+  /** By job id. */
+  public static final Keyspace<SourceDefinition> SOURCES =
+      new Keyspace<>("stream_sources", SourceDefinition.class);
+
+  /** By job id. */
+  public static final Keyspace<JobProgress> PROGRESS =
+      new Keyspace<>("stream_progress", JobProgress.class);
+
+  /**
+   * By output id. Every change also advances the job's epoch, so a coordinator's outputs are
+   * constant.
+   */
+  public static final Keyspace<StreamOutput> OUTPUTS =
+      new Keyspace<>("stream_outputs", StreamOutput.class);
+
+  /** By output id. */
+  public static final Keyspace<SourceOffsets> OFFSETS =
+      new Keyspace<>("stream_offsets", SourceOffsets.class);
+
+  /** The offsets at which each output began, by output id. */
+  public static final Keyspace<SourceOffsets> START_OFFSETS =
+      new Keyspace<>("stream_start_offsets", SourceOffsets.class);
+
+  /** By output id. */
+  public static final Keyspace<SkippedOffsets> SKIPPED_OFFSETS =
+      new Keyspace<>("stream_skipped_offsets", SkippedOffsets.class);
+
+  /** By the ids of the sink and its table, and for a replaced query also by its filter. */
+  public static final Keyspace<DroppedSink> DROPPED_SINKS =
+      new Keyspace<>("stream_dropped_sinks", DroppedSink.class);
+
+  /** By {@link #buildStateKey}, so that a checkpoint writes only the files that it changed. */
+  public static final Keyspace<StateFileManifest> STATE_FILES =
+      new Keyspace<>("stream_state_files", StateFileManifest.class);
+
+  /** By {@link #buildStateKey}. */
+  public static final Keyspace<RangeManifest> RANGES =
+      new Keyspace<>("stream_ranges", RangeManifest.class);
+
+  /** By output id, the versions of the joined tables on whose rows the output has failed. */
+  public static final Keyspace<JoinedVersions> FAILED_JOINS =
+      new Keyspace<>("stream_failed_joins", JoinedVersions.class);
+
+  /** By output id. See {@link StateRewrites}. */
+  public static final Keyspace<UncommittedRewrite> REWRITES =
+      new Keyspace<>("stream_rewrites", UncommittedRewrite.class);
+
+  private StreamCatalog() {}
+
+  public static String buildStateKey(String outputId, String name) {
+    return outputId + "/" + name;
+  }
+
+  /** Returns an output's entries of {@link #STATE_FILES} or {@link #RANGES}. */
+  public static <V> SortedMap<String, V> listState(
+      MetadataView view, Keyspace<V> keyspace, String outputId) {
+    return view.list(keyspace).subMap(outputId + "/", outputId + (char) ('/' + 1));
+  }
+
+  public static String findJobId(MetadataView view, SourceDefinition source) {
+    return view.list(SOURCES).entrySet().stream()
+        .filter(entry -> entry.getValue().equals(source))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  public static List<StreamOutput> listOutputs(MetadataView view, String jobId) {
+    return view.list(OUTPUTS).values().stream()
+        .filter(output -> output.spec().jobId().equals(jobId))
+        .toList();
+  }
+
+  /** Returns the running outputs that were created while Kafka did not answer. */
+  public static List<StreamOutput> listUnresolvedOutputs(MetadataView view, String jobId) {
+    return listOutputs(view, jobId).stream()
+        .filter(output -> output.isRunning() && getOffsets(view, output.getId()).topicId() == null)
+        .toList();
+  }
+
+  public static SourceOffsets getOffsets(MetadataView view, String outputId) {
+    return view.get(OFFSETS, outputId).orElse(SourceOffsets.UNRESOLVED);
+  }
+
+  /** Prefers the snapshot, because a read in the transaction conflicts with every checkpoint. */
+  public static SourceOffsets getCommittedOffsets(
+      MetadataTransaction transaction, StreamOutput output) {
+    return getOffsets(
+        transaction.listWrittenKeys(OFFSETS).contains(output.getId())
+            ? transaction
+            : transaction.getSnapshot(),
+        output.getId());
+  }
+
+  /**
+   * An output without stored start offsets counts as complete from its source's startup offsets.
+   */
+  public static SourceOffsets getStartOffsets(MetadataView view, StreamOutput output) {
+    return view.get(START_OFFSETS, output.getId())
+        .orElseGet(() -> StartupOptions.getOffsets(output.spec().plan().getSource()));
+  }
+
+  public static SkippedOffsets getSkippedOffsets(MetadataView view, String outputId) {
+    return view.get(SKIPPED_OFFSETS, outputId).orElse(SkippedOffsets.NONE);
+  }
+
+  public static void putStartOffsets(
+      MetadataTransaction transaction, String outputId, SourceOffsets offsets) {
+    transaction.put(START_OFFSETS, outputId, offsets);
+    transaction.put(OFFSETS, outputId, offsets);
+  }
+
+  public static Optional<Relation> findRelationById(MetadataView view, String relationId) {
+    return view.list(Relations.KEYSPACE).values().stream()
+        .filter(relation -> relation.id().equals(relationId))
+        .findFirst();
+  }
+
+  public static Optional<Relation> findRelationByName(MetadataView view, String qualifiedName) {
+    return view.list(Relations.KEYSPACE).values().stream()
+        .filter(relation -> relation.getQualifiedName().equals(qualifiedName))
+        .findFirst();
+  }
+
+  /** Like {@link #findRelationById}, but conflicts only with changes to that relation. */
+  public static Optional<Relation> readRelationById(
+      MetadataTransaction transaction, String relationId) {
+    return findRelationById(transaction.getSnapshot(), relationId)
+        .flatMap(relation ->
+            Relations.findRelation(transaction, relation.schemaName(), relation.name()));
+  }
+
+  public static QualifiedName getOutputName(MetadataView view, StreamOutput output) {
+    if (output.sinkName() != null) {
+      return output.sinkName();
+    }
+    Relation table = findRelationById(view, output.tableId()).orElseThrow();
+    return new QualifiedName(table.schemaName(), table.name());
+  }
+
+  /**
+   * Schedules the deletion of every file that tasks of earlier epochs can have written without a
+   * commit.
+   */
+  public static void discardUncommittedFiles(
+      MetadataTransaction transaction, OutputSpec spec, JobProgress progress) {
+    List<String> directories = new ArrayList<>();
+    Optional<UncommittedRewrite> rewrite = transaction.get(REWRITES, spec.outputId());
+    rewrite.ifPresent(_ -> transaction.remove(REWRITES, spec.outputId()));
+    for (String parent :
+        List.of(spec.table().directory(), spec.errorTable().directory(), spec.stateDirectory())) {
+      directories.add(spec.getCompactionDirectory(parent, progress.nextCompactionId()));
+      rewrite.ifPresent(
+          aborted -> directories.add(spec.getKeyedDirectory(parent, aborted.checkpointId())));
+      for (int i = 0; i < JobProgress.UNCOMMITTED_CHECKPOINT_COUNT; i++) {
+        directories.add(spec.getSourceDirectory(parent, progress.nextCheckpointId() + i));
+        directories.add(spec.getKeyedDirectory(parent, progress.nextCheckpointId() + i));
+      }
+    }
+    new Garbage(List.of(), directories, List.of()).addTo(transaction);
+  }
+}

@@ -1,0 +1,201 @@
+package io.crossdock.metastore.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.plan.EventFormat;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.KafkaSettings;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.Intervals;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.ValueText;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Validates and reads the {@code WITH} options of sources, views and sinks. */
+public final class StreamOptions {
+  static final String BOOTSTRAP_SERVERS = "bootstrap_servers";
+  static final String TOPIC = "topic";
+  public static final String PARALLELISM = "parallelism";
+  public static final String RETENTION = "retention";
+  public static final String UPDATE_MODE = "update_mode";
+  public static final String CHECKPOINT_INTERVAL = "checkpoint_interval";
+  public static final String ALLOW_DUPLICATES = "allow_duplicates";
+
+  private static final int DEFAULT_PARALLELISM = 8;
+
+  /** Each key group writes about 3 objects per checkpoint; see journal/live-queries.md. */
+  private static final int MAX_DEFAULT_KEY_GROUP_COUNT = 4;
+
+  private static final int MAX_PARALLELISM = 256;
+  private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration MIN_CHECKPOINT_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_DURATION = Duration.ofDays(365_000);
+
+  private StreamOptions() {}
+
+  public static void checkSourceOptions(SourceDefinition source) {
+    Map<String, String> options = new TreeMap<>(source.options());
+    options.keySet().removeIf(name -> name.startsWith(KafkaSettings.PROPERTY_PREFIX));
+    checkOptionNames(
+        options,
+        Set.of(
+            "connector",
+            BOOTSTRAP_SERVERS,
+            TOPIC,
+            "format",
+            EventFormat.DATE_ORDER,
+            EventFormat.TIMESTAMP_UNIT,
+            "sasl_username",
+            "sasl_password",
+            StartupOptions.MODE,
+            StartupOptions.TIMESTAMP,
+            StartupOptions.GROUP_ID,
+            PARALLELISM,
+            CHECKPOINT_INTERVAL));
+    for (String name : List.of("connector", BOOTSTRAP_SERVERS, TOPIC)) {
+      if (options.getOrDefault(name, "").isBlank()) {
+        throw createInvalid("a source requires the option " + name);
+      }
+    }
+    Map.of("connector", "kafka", "format", "json")
+        .forEach((name, supportedValue) -> {
+          if (!options.getOrDefault(name, supportedValue).equalsIgnoreCase(supportedValue)) {
+            throw QueryException.createUnsupported("%s '%s'".formatted(name, options.get(name)));
+          }
+        });
+    if (!KafkaSettings.getTopic(source).matches("[A-Za-z0-9._-]{1,249}")) {
+      throw createInvalid(
+          "topic '%s' is not a Kafka topic name".formatted(KafkaSettings.getTopic(source)));
+    }
+    for (String server : getBootstrapServers(source).split(",", -1)) {
+      if (!server.strip().matches("\\S+:[0-9]{1,5}")) {
+        throw createInvalid("%s entry '%s' is not host:port".formatted(BOOTSTRAP_SERVERS, server));
+      }
+    }
+    KafkaSettings.createClientProperties(source);
+    var _ = EventFormat.parseOptions(options);
+    checkScheduleOptions(source);
+  }
+
+  /** Checks the options that {@code ALTER SOURCE} can change. */
+  public static void checkScheduleOptions(SourceDefinition source) {
+    getParallelism(source);
+    if (getCheckpointInterval(source).compareTo(MIN_CHECKPOINT_INTERVAL) < 0) {
+      throw createInvalid(
+          "%s '%s' is below the minimum of %d ms"
+              .formatted(
+                  CHECKPOINT_INTERVAL,
+                  source.options().get(CHECKPOINT_INTERVAL),
+                  MIN_CHECKPOINT_INTERVAL.toMillis()));
+    }
+  }
+
+  public static void checkOptionNames(Map<String, String> options, Set<String> supportedNames) {
+    for (String name : options.keySet()) {
+      if (!supportedNames.contains(name)) {
+        throw QueryException.createUnsupported(
+            "option \"%s\"; the options of this statement are %s"
+                .formatted(name, new TreeSet<>(supportedNames)));
+      }
+    }
+  }
+
+  public static String getBootstrapServers(SourceDefinition source) {
+    return requireNonNull(source.options().get(BOOTSTRAP_SERVERS));
+  }
+
+  /** Returns the largest number of workers that read the source. */
+  public static int getParallelism(SourceDefinition source) {
+    return parseParallelism(source.options(), DEFAULT_PARALLELISM);
+  }
+
+  /** Returns a view's number of key groups, which by default follows the size of the cluster. */
+  public static int getKeyGroupCount(
+      Map<String, String> viewOptions, @Nullable AggregationPlan aggregation, int workerCount) {
+    int parallelism =
+        parseParallelism(viewOptions, Math.clamp(workerCount, 2, MAX_DEFAULT_KEY_GROUP_COUNT));
+    if (aggregation == null) {
+      return 0;
+    }
+    return aggregation.groupKeys().isEmpty() ? 1 : parallelism;
+  }
+
+  public static Duration getCheckpointInterval(SourceDefinition source) {
+    return parseDuration(source.options(), CHECKPOINT_INTERVAL, DEFAULT_CHECKPOINT_INTERVAL);
+  }
+
+  /** Returns zero if windows never expire. */
+  public static Duration getRetention(Map<String, String> viewOptions) {
+    return parseDuration(viewOptions, RETENTION, Duration.ZERO);
+  }
+
+  public static boolean isCopyOnWrite(Map<String, String> viewOptions) {
+    return parseSwitch(viewOptions, UPDATE_MODE, "merge-on-read", "copy-on-write");
+  }
+
+  public static boolean allowsDuplicates(Map<String, String> sinkOptions) {
+    return parseSwitch(sinkOptions, ALLOW_DUPLICATES, "false", "true");
+  }
+
+  /** Returns true if the sink continues at the offsets of a dropped one. */
+  public static boolean isResumed(Map<String, String> sinkOptions) {
+    return parseSwitch(sinkOptions, StartupOptions.MODE, "source", "resume");
+  }
+
+  /** Returns true if the option {@code name} is {@code otherValue}. */
+  private static boolean parseSwitch(
+      Map<String, String> options, String name, String defaultValue, String otherValue) {
+    String value = options.getOrDefault(name, defaultValue);
+    if (!value.equalsIgnoreCase(defaultValue) && !value.equalsIgnoreCase(otherValue)) {
+      throw createInvalid(
+          "%s '%s' is not '%s' or '%s'".formatted(name, value, defaultValue, otherValue));
+    }
+    return value.equalsIgnoreCase(otherValue);
+  }
+
+  private static int parseParallelism(Map<String, String> options, int defaultValue) {
+    String text = options.get(PARALLELISM);
+    if (text == null) {
+      return defaultValue;
+    }
+    int parallelism = text.matches("[0-9]{1,4}") ? Integer.parseInt(text) : 0;
+    if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
+      throw createInvalid(
+          "%s '%s' is not an integer from 1 to %d".formatted(PARALLELISM, text, MAX_PARALLELISM));
+    }
+    return parallelism;
+  }
+
+  private static Duration parseDuration(
+      Map<String, String> options, String name, Duration defaultValue) {
+    String text = options.get(name);
+    if (text == null) {
+      return defaultValue;
+    }
+    ScalarValue.Int128Value interval =
+        (ScalarValue.Int128Value) ValueText.parse(DataType.INTERVAL, text, ZoneOffset.UTC);
+    Duration duration =
+        Duration.ofDays(Intervals.getNormalizedDays(interval.high(), interval.low()))
+            .plusNanos(Intervals.getNormalizedMicros(interval.low()) * 1000);
+    if (!duration.isPositive() || duration.compareTo(MAX_DURATION) > 0) {
+      throw createInvalid(
+          "%s '%s' is not a positive interval of at most %d days"
+              .formatted(name, text, MAX_DURATION.toDays()));
+    }
+    return duration;
+  }
+
+  private static QueryException createInvalid(String message) {
+    return new QueryException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}

@@ -1,0 +1,128 @@
+package io.crossdock.metastore.stream;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.api.SqlParser;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored definition of a materialized view or sink.
+ *
+ * @param sinkName null for a view, which has the name of its table
+ * @param joinedTableIds the relation id of each joined table, by its name in the plan. It includes
+ *     those of the earlier queries of a replaced sink
+ * @param dependencies empty for an output of the first release, until {@link OutputUpgrade}
+ *     converts it
+ * @param error the cause of the status FAILED
+ */
+public record StreamOutput(
+    OutputSpec spec,
+    @Nullable QualifiedName sinkName,
+    String tableId,
+    String errorTableId,
+    Map<String, String> joinedTableIds,
+    List<Dependency> dependencies,
+    String ownerName,
+    String sql,
+    long createdMillis,
+    Status status,
+    @Nullable String error) {
+  /** Only RUNNING outputs are deployed. The others keep their state and offsets. */
+  public enum Status {
+    RUNNING,
+    PAUSED,
+    FAILED
+  }
+
+  public StreamOutput {
+    dependencies = requireNonNullElse(dependencies, List.of());
+  }
+
+  public String getId() {
+    return spec.outputId();
+  }
+
+  public boolean isRunning() {
+    return status == Status.RUNNING;
+  }
+
+  public StreamOutput withStatus(Status newStatus, @Nullable String newError) {
+    return new StreamOutput(
+        spec,
+        sinkName,
+        tableId,
+        errorTableId,
+        joinedTableIds,
+        dependencies,
+        ownerName,
+        sql,
+        createdMillis,
+        newStatus,
+        newError);
+  }
+
+  public StreamOutput withSpec(OutputSpec newSpec) {
+    return new StreamOutput(
+        newSpec,
+        sinkName,
+        tableId,
+        errorTableId,
+        joinedTableIds,
+        dependencies,
+        ownerName,
+        sql,
+        createdMillis,
+        status,
+        error);
+  }
+
+  /** The new owner takes the dependencies that {@code isDirect} accepts. */
+  public StreamOutput withOwnerName(String newOwnerName, Predicate<Dependency> isDirect) {
+    List<Dependency> newDependencies =
+        dependencies.stream()
+            .map(dependency ->
+                isDirect.test(dependency) ? dependency.withOwnerName(newOwnerName) : dependency)
+            .toList();
+    return new StreamOutput(
+        spec,
+        sinkName,
+        tableId,
+        errorTableId,
+        joinedTableIds,
+        newDependencies,
+        newOwnerName,
+        sql,
+        createdMillis,
+        status,
+        error);
+  }
+
+  /** Returns whether the query, or a plain view within it, calls {@code current_user}. */
+  public boolean usesCurrentUser() {
+    return Stream.concat(
+            Stream.of(sql),
+            dependencies.stream().flatMap(dependency -> Stream.ofNullable(dependency.viewSql())))
+        .anyMatch(SqlParser::usesCurrentUser);
+  }
+
+  public StreamOutput withSinkName(QualifiedName name) {
+    return new StreamOutput(
+        spec,
+        name,
+        tableId,
+        errorTableId,
+        joinedTableIds,
+        dependencies,
+        ownerName,
+        sql,
+        createdMillis,
+        status,
+        error);
+  }
+}

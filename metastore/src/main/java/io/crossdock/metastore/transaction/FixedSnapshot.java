@@ -1,0 +1,101 @@
+package io.crossdock.metastore.transaction;
+
+import io.crossdock.catalog.TableStore;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.catalog.Grants;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.ReplacedTables;
+import io.crossdock.metastore.catalog.ViewBinding;
+import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The snapshot of a REPEATABLE READ transaction, and the pin that protects its files. */
+record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements AutoCloseable {
+  /**
+   * Returns what a statement reads. Roles and grants are always those of {@code latest}, so that a
+   * revocation applies at once.
+   */
+  MetadataSnapshot combineWith(MetadataSnapshot latest) {
+    return latest
+        .withKeyspaceOf(snapshot, Relations.KEYSPACE)
+        .withKeyspaceOf(snapshot, Relations.SCHEMAS)
+        .withKeyspaceOf(snapshot, Relations.LAST_REWRITES)
+        .withKeyspaceOf(snapshot, ReplacedTables.KEYSPACE)
+        .withKeyspaceOf(snapshot, ViewBinding.KEYSPACE)
+        .withEntries(Grants.KEYSPACE, deriveGrantsOfRemovedRelations(latest));
+  }
+
+  /**
+   * Returns, by relation id, the grants that a removed relation had in the snapshot and that its
+   * owner's current relation of that name has too.
+   */
+  private Map<String, Grants> deriveGrantsOfRemovedRelations(MetadataSnapshot latest) {
+    Map<String, Grants> grantsById = new HashMap<>();
+    Map<String, Relation> currentRelations = latest.list(Relations.KEYSPACE);
+    currentRelations.forEach((key, current) ->
+        snapshot
+            .get(Relations.KEYSPACE, key)
+            .filter(old ->
+                !old.id().equals(current.id()) && old.ownerName().equals(current.ownerName()))
+            .ifPresent(old -> {
+              List<Grants.Grant> currentGrants = Grants.getGrants(latest, current.id()).entries();
+              grantsById.put(
+                  old.id(),
+                  new Grants(
+                      Grants.getGrants(snapshot, old.id()).entries().stream()
+                          .filter(currentGrants::contains)
+                          .toList()));
+            }));
+    // A renamed relation still has grants of its own.
+    currentRelations.values().forEach(current -> grantsById.remove(current.id()));
+    return grantsById;
+  }
+
+  /**
+   * Throws 40001 if the pin has released the version of {@code table} at {@code metadataLocation}.
+   * Only a role that had no privilege at the snapshot has such a pin.
+   */
+  void checkVersionReadable(
+      Relation table,
+      String metadataLocation,
+      MetadataSnapshot statementSnapshot,
+      TableStore store) {
+    SnapshotPins.PartialProtection protection =
+        pin.findPartialProtection(statementSnapshot).orElse(null);
+    if (protection != null
+        && !protection.metadataLocations().contains(metadataLocation)
+        && retainsVersion(snapshot, table, metadataLocation, store)
+        && !retainsVersion(protection.snapshot(), table, metadataLocation, store)) {
+      throw new QueryException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: a version of table \"%s\" expired or was dropped while the role of this transaction had no privilege"
+              .formatted(table.name()));
+    }
+  }
+
+  private static boolean retainsVersion(
+      MetadataSnapshot metadata, Relation table, String metadataLocation, TableStore store) {
+    return Stream.concat(
+            metadata.list(Relations.KEYSPACE).values().stream(),
+            metadata.list(ReplacedTables.KEYSPACE).values().stream()
+                .flatMap(tables -> tables.entries().stream())
+                .map(ReplacedTables.Entry::table))
+        .filter(relation -> relation.id().equals(table.id()))
+        .flatMap(relation -> Stream.ofNullable(relation.metadataLocation()))
+        .anyMatch(location ->
+            location.equals(metadataLocation)
+                || store.loadTable(location).getHistory().listVersions().stream()
+                    .anyMatch(point -> point.metadataLocation().equals(metadataLocation)));
+  }
+
+  @Override
+  public void close() {
+    pin.close();
+  }
+}

@@ -1,0 +1,411 @@
+package io.crossdock.metastore.warehouse;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crossdock.catalog.FileLocations;
+import io.crossdock.metadata.ClusterId;
+import io.crossdock.metadata.Keyspace;
+import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.vector.QueryException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copy of a cluster, and any other cluster, from writing and deleting in its warehouse.
+ * Each master stores a claim there when it starts, and stops if it contradicts the existing claims.
+ * The leader renews its claim, which makes every earlier copy of the log contradict it. A restore
+ * replaces the claims together with the log, so it passes.
+ *
+ * <p>A copy that is newer than the last renewal waits for the {@link TakeoverDelay}. An original
+ * that was suspended for that long has lost its {@link WarehouseLease}.
+ */
+public final class WarehouseOwnership implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarehouseOwnership.class);
+  static final Keyspace<Generation> GENERATIONS =
+      new Keyspace<>("claim_generation", Generation.class);
+  private static final String ID_KEY = "id";
+  private static final String CLAIM_DIRECTORY_NAME = "_owner";
+  private static final String CLAIM_SUFFIX = ".claim";
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * How often a master gives another one time to store a claim, or to accept an older log with
+   * TRUST_LOCAL_LOG.
+   */
+  private static final int MAX_POSTPONEMENT_COUNT = 10;
+
+  /** The warehouse is not this master's. Trying again does not help. */
+  public static final class ForeignWarehouseException extends IOException {
+    private ForeignWarehouseException(String message) {
+      super(message);
+    }
+  }
+
+  /**
+   * Counts the claims and renewals of all masters. Unlike the log index, it does not advance with
+   * the elections of a copy that is refused.
+   *
+   * @param hasMarker whether the warehouse is known to have the marker file
+   */
+  record Generation(long value, boolean hasMarker) {}
+
+  /**
+   * Where a master last started, and the index that its cluster's log had reached then.
+   *
+   * @param generation that of the last renewal; 0 in the claims of earlier releases
+   * @param directoryId see {@link TakeoverDelay#readDirectoryId}; null in the claims of earlier
+   *     releases
+   */
+  record Claim(
+      ClusterId clusterId,
+      String masterName,
+      String host,
+      String dataDirectory,
+      long logIndex,
+      long generation,
+      @Nullable String directoryId) {
+    Claim withGeneration(long value) {
+      return new Claim(clusterId, masterName, host, dataDirectory, logIndex, value, directoryId);
+    }
+  }
+
+  private final MasterConfig config;
+  private final MetadataLog log;
+  private final BlobStore blobStore;
+  private final String claimDirectory;
+  private final String ownClaimLocation;
+
+  /** An empty file that stays when an operator deletes a claim. */
+  private final String markerLocation;
+
+  private final PeriodicTask renewal = new PeriodicTask();
+  private final TakeoverDelay takeoverDelay;
+  private final WarehouseLease lease;
+
+  /** Held during the write of a renewal, and permanently after {@link #close}. */
+  private final Semaphore writePermit = new Semaphore(1);
+
+  private volatile @Nullable Claim ownClaim;
+  private int postponementCount;
+
+  public WarehouseOwnership(
+      MasterConfig config, MetadataLog log, BlobStore blobStore, LongSupplier nanoClock) {
+    takeoverDelay = new TakeoverDelay(nanoClock);
+    lease = new WarehouseLease(nanoClock, renewal::requestRun);
+    this.config = config;
+    this.log = log;
+    this.blobStore = blobStore;
+    claimDirectory = config.resolveInWarehouse(CLAIM_DIRECTORY_NAME);
+    ownClaimLocation = claimDirectory + "/" + config.name() + CLAIM_SUFFIX;
+    markerLocation = getMarkerLocation(config);
+  }
+
+  /** Returns the file that distinguishes the warehouse from an empty mount point. */
+  public static String getMarkerLocation(MasterConfig config) {
+    return config.resolveInWarehouse(CLAIM_DIRECTORY_NAME) + "/warehouse";
+  }
+
+  public WarehouseLease getLease() {
+    return lease;
+  }
+
+  /**
+   * Checks the claims and stores this master's. Call it before the master writes to the log or to
+   * the warehouse.
+   *
+   * @param hasRegisteredPeer whether another master of this cluster has passed this check and still
+   *     runs
+   */
+  public void claimWarehouse(BooleanSupplier hasRegisteredPeer) throws IOException {
+    WarehouseLease.CheckTime checkStart = lease.readClocks();
+    // Another master can store a claim meanwhile, so the log is read second.
+    Map<String, Claim> claims = readClaims();
+    MetadataSnapshot snapshot = log.readSnapshot();
+    String host = config.getLocalAddress().host();
+    String dataDirectory = config.dataDirectory().toRealPath().toString();
+    checkLocation(snapshot);
+    if (claims.isEmpty()) {
+      checkContents(snapshot);
+    }
+    for (Map.Entry<String, Claim> entry : claims.entrySet()) {
+      Claim claim = entry.getValue();
+      if (!ClusterId.findId(snapshot).equals(Optional.of(claim.clusterId()))) {
+        throw createRefusal("it belongs to another cluster", claimDirectory);
+      } else if (claim.logIndex() > snapshot.getIndex()) {
+        throw createRefusal(
+            "it has been used at log index %d, but this log ends at %d and is an older copy"
+                .formatted(claim.logIndex(), snapshot.getIndex()),
+            claimDirectory);
+      } else if (claim.masterName().equals(config.name())
+          && !(claim.host().equals(host) && claim.dataDirectory().equals(dataDirectory))) {
+        throw createRefusal(
+            "it belongs to the master in %s on %s, of which %s on %s may be a copy"
+                .formatted(claim.dataDirectory(), claim.host(), dataDirectory, host),
+            entry.getKey());
+      }
+    }
+    long claimedGeneration = getHighestGeneration(claims);
+    long loggedGeneration = getGeneration(snapshot).value();
+    if (claimedGeneration > loggedGeneration
+        && config.startupMode() != MasterConfig.StartupMode.TRUST_LOCAL_LOG) {
+      throw postponeRefusal(createOlderLogRefusal(loggedGeneration, claimedGeneration));
+    } else if (claimedGeneration < loggedGeneration && !(claims.isEmpty() && hasMarker())) {
+      checkTablesExist(snapshot);
+    }
+    String directoryId = TakeoverDelay.readDirectoryId(config.dataDirectory());
+    if (mayBeCopy(claims, directoryId)
+        && !takeoverDelay.hasEnded()
+        && !hasRegisteredPeer.getAsBoolean()) {
+      throw new IOException(
+          "%s was copied or restored, or its machine has rebooted. An original that still runs has %d s to renew its claim"
+              .formatted(dataDirectory, TakeoverDelay.DELAY.toSeconds()));
+    }
+
+    // The write advances the log index beyond that of every earlier backup.
+    long generation =
+        log.updateAndGet(transaction -> {
+          ClusterId.writeId(transaction);
+          return advanceGeneration(transaction, claimedGeneration, false);
+        });
+    ClusterId clusterId = ClusterId.findId(log.getLocalSnapshot()).orElseThrow();
+    Claim claim =
+        new Claim(
+            clusterId,
+            config.name(),
+            host,
+            dataDirectory,
+            log.getLocalSnapshot().getIndex(),
+            generation,
+            directoryId);
+    blobStore.writeAll(markerLocation, new byte[0]);
+    blobStore.replaceAll(ownClaimLocation, RecordCodec.encode(claim));
+    ownClaim = claim;
+    lease.extendLease(checkStart);
+  }
+
+  private boolean mayBeCopy(Map<String, Claim> claims, String directoryId) {
+    return config.startupMode() != MasterConfig.StartupMode.TRUST_LOCAL_LOG
+        && claims.values().stream()
+            .filter(claim -> claim.masterName().equals(config.name()))
+            .anyMatch(
+                claim -> claim.directoryId() != null && !claim.directoryId().equals(directoryId));
+  }
+
+  /**
+   * Requires that {@link #claimWarehouse} has succeeded. {@code lossListener} must stop the master,
+   * because a copy of its cluster has claimed the warehouse.
+   */
+  public void startRenewal(Consumer<ForeignWarehouseException> lossListener) {
+    renewal.start(
+        "warehouse-claim-renewal",
+        RENEWAL_INTERVAL,
+        () -> {
+          try {
+            renewClaim();
+          } catch (ForeignWarehouseException e) {
+            lossListener.accept(e);
+          } catch (IOException | QueryException e) {
+            LOGGER.warn(
+                "The renewal of {} failed and will be repeated: {}",
+                ownClaimLocation,
+                e.getMessage());
+          }
+        });
+  }
+
+  /** Checks the claims, and on the leader also renews its own. */
+  void renewClaim() throws IOException {
+    WarehouseLease.CheckTime checkStart = lease.readClocks();
+    long claimedGeneration = getHighestGeneration(readClaims());
+    if (claimedGeneration > getGeneration(log.getLocalSnapshot()).value()) {
+      checkGeneration(claimedGeneration);
+    }
+    lease.extendLease(checkStart);
+
+    // A claim below an empty mount point would make the next start accept that directory.
+    if (!log.isLeader() || !hasMarker()) {
+      return;
+    }
+    long generation = log.updateAndGet(transaction -> advanceGeneration(transaction, 0, true));
+    if (writePermit.tryAcquire()) {
+      try {
+        blobStore.writeAll(
+            ownClaimLocation,
+            RecordCodec.encode(requireNonNull(ownClaim).withGeneration(generation)));
+      } finally {
+        writePermit.release();
+      }
+    }
+  }
+
+  private void checkGeneration(long claimedGeneration) throws ForeignWarehouseException {
+    long loggedGeneration =
+        log.updateAndGet(transaction -> {
+          Generation logged = getGeneration(transaction);
+          // Only a commit proves that the generation of a refused log was current.
+          transaction.put(GENERATIONS, ID_KEY, logged);
+          return logged.value();
+        });
+    if (loggedGeneration < claimedGeneration) {
+      ForeignWarehouseException refusal =
+          createOlderLogRefusal(loggedGeneration, claimedGeneration);
+      lease.revokeLease(requireNonNull(refusal.getMessage()));
+      throw refusal;
+    }
+  }
+
+  private boolean hasMarker() throws IOException {
+    return blobStore.findInfo(markerLocation).isPresent();
+  }
+
+  private static long getHighestGeneration(Map<String, Claim> claims) {
+    return claims.values().stream().mapToLong(Claim::generation).max().orElse(0);
+  }
+
+  private static Generation getGeneration(MetadataView view) {
+    return view.get(GENERATIONS, ID_KEY).orElse(new Generation(0, false));
+  }
+
+  /**
+   * Returns a new generation, which exceeds {@code minimum}. It is logged before a claim has it.
+   */
+  private static long advanceGeneration(
+      MetadataTransaction transaction, long minimum, boolean hasMarker) {
+    Generation previous = getGeneration(transaction);
+    long value = Math.max(previous.value(), minimum) + 1;
+    transaction.put(GENERATIONS, ID_KEY, new Generation(value, hasMarker || previous.hasMarker()));
+    return value;
+  }
+
+  private ForeignWarehouseException createOlderLogRefusal(
+      long loggedGeneration, long claimedGeneration) {
+    return createRefusal(
+        "it has been claimed %d times, but this log records %d and is an older copy"
+            .formatted(claimedGeneration, loggedGeneration),
+        claimDirectory);
+  }
+
+  /**
+   * At first returns an exception after which the claim is tried again, if there are other masters.
+   */
+  private IOException postponeRefusal(ForeignWarehouseException refusal) {
+    return config.masters().size() > 1 && postponementCount++ < MAX_POSTPONEMENT_COUNT
+        ? new IOException(refusal.getMessage())
+        : refusal;
+  }
+
+  /**
+   * A log is ahead of the claims after a restore that omitted it, but also after a failed renewal
+   * or the deletion of a claim. Only the restore removes files that the log refers to.
+   */
+  private void checkTablesExist(MetadataSnapshot snapshot) throws IOException {
+    for (String location : listMetadataLocations(snapshot)) {
+      // Other masters can have replaced and deleted that version since the snapshot.
+      if (blobStore.findInfo(location).isEmpty()
+          && listMetadataLocations(log.readSnapshot()).contains(location)) {
+        throw postponeRefusal(
+            new ForeignWarehouseException(
+                "master %s cannot use the warehouse %s: it is older than the log, and lacks %s. Restore every master's directory from the same backup as the warehouse. If that file is lost, delete the claims in %s, keep or create the empty file %s, and start again"
+                    .formatted(
+                        config.name(),
+                        config.warehouseLocation(),
+                        location,
+                        claimDirectory,
+                        markerLocation)));
+      }
+    }
+  }
+
+  private static List<String> listMetadataLocations(MetadataSnapshot snapshot) {
+    return snapshot.list(Relations.KEYSPACE).values().stream()
+        .map(Relation::metadataLocation)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** The mount point of a file system that is not mounted has the right path, but no files. */
+  private void checkContents(MetadataSnapshot snapshot) throws IOException {
+    List<String> metadataLocations = listMetadataLocations(snapshot);
+    if (metadataLocations.isEmpty() && !getGeneration(snapshot).hasMarker()) {
+      return;
+    }
+    // The marker is last, because a master that has started meanwhile can replace the other files.
+    for (String location : Iterables.concat(metadataLocations, List.of(markerLocation))) {
+      if (blobStore.findInfo(location).isPresent()) {
+        return;
+      }
+    }
+    throw new ForeignWarehouseException(
+        "master %s cannot use the warehouse %s: it has none of this cluster's tables and claims. Check that it is mounted or restored. If its files are lost, create the empty file %s and start again"
+            .formatted(config.name(), config.warehouseLocation(), markerLocation));
+  }
+
+  private Map<String, Claim> readClaims() throws IOException {
+    Map<String, Claim> claimsByLocation = new TreeMap<>();
+    for (BlobInfo blob : blobStore.list(claimDirectory)) {
+      if (blob.location().endsWith(CLAIM_SUFFIX)) {
+        claimsByLocation.put(
+            blob.location(), RecordCodec.decode(blobStore.readAll(blob.location()), Claim.class));
+      }
+    }
+    return claimsByLocation;
+  }
+
+  /** The log holds absolute locations, so a copy with its own warehouse would use the original. */
+  private void checkLocation(MetadataSnapshot snapshot) throws ForeignWarehouseException {
+    List<String> directories =
+        Stream.concat(
+                snapshot.list(Relations.KEYSPACE).values().stream()
+                    .map(Relation::directory)
+                    .filter(Objects::nonNull),
+                snapshot.list(WriteIntent.KEYSPACE).values().stream().map(WriteIntent::directory))
+            .toList();
+    if (!directories.isEmpty()
+        && directories.stream()
+            .noneMatch(
+                directory -> FileLocations.isInside(directory, config.warehouseLocation()))) {
+      throw new ForeignWarehouseException(
+          "the tables of master %s are not in its warehouse %s, but in directories such as %s. Restore a backup to its original paths"
+              .formatted(config.name(), config.warehouseLocation(), directories.getFirst()));
+    }
+  }
+
+  private ForeignWarehouseException createRefusal(String reason, String claimLocation) {
+    return new ForeignWarehouseException(
+        "master %s cannot use the warehouse %s: %s. If that owner will never run again, delete %s and start again"
+            .formatted(config.name(), config.warehouseLocation(), reason, claimLocation));
+  }
+
+  /** Stops the renewals, and waits a limited time for one that is writing to the warehouse. */
+  @Override
+  public void close() {
+    renewal.close();
+    var _ = Uninterruptibles.tryAcquireUninterruptibly(writePermit, CLOSE_TIMEOUT);
+  }
+}

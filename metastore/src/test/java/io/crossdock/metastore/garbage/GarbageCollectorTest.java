@@ -1,0 +1,390 @@
+package io.crossdock.metastore.garbage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableStore;
+import io.crossdock.metadata.InMemoryMetadataLog;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.MasterRegistration;
+import io.crossdock.metastore.catalog.Grants;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.Role;
+import io.crossdock.metastore.catalog.TemporarySchema;
+import io.crossdock.metastore.warehouse.ExportUpload;
+import io.crossdock.metastore.warehouse.WriteIntent;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.sql.Statement.Privilege;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.BlobWriter;
+import io.crossdock.vector.DataType;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class GarbageCollectorTest {
+  @TempDir Path directory;
+  private final MetadataLog log = new InMemoryMetadataLog();
+  private final SnapshotPins pins = new SnapshotPins(log);
+  private final BlobStore blobStore = BlobStores.create(null);
+  private final TableStore tables = new TableStore(blobStore);
+  private final GarbageCollector collector =
+      new GarbageCollector(
+          log,
+          blobStore,
+          tables,
+          _ -> pins.getPinnedFiles(),
+          MoreExecutors::newDirectExecutorService);
+
+  @BeforeEach
+  void registerMaster() {
+    log.update(transaction ->
+        transaction.put(
+            MasterRegistration.KEYSPACE, "master", new MasterRegistration("master", 2, true)));
+  }
+
+  @Test
+  void keepsFilesWhileAPinPrecedesTheirRemoval() throws IOException {
+    Path file = createFile("table/a");
+    try (SnapshotPins.Pin pin = pins.acquirePin()) {
+      pin.narrowTo(List.of());
+      pin.widen();
+      log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+      collector.runRound();
+      assertThat(file).exists();
+    }
+    collector.runRound();
+    assertThat(file).doesNotExist();
+    assertThat(log.readSnapshot().list(Garbage.KEYSPACE)).isEmpty();
+  }
+
+  @Test
+  void keepsFilesOfRoleAfterRevocationUntilItIsDropped() throws IOException {
+    Path file = createFile("table/a");
+    Role role = new Role("id", "reader", false, true, null, List.of());
+    log.update(transaction -> {
+      transaction.put(Role.KEYSPACE, role.name(), role);
+      transaction.put(
+          Grants.KEYSPACE,
+          Grants.DATABASE_KEY,
+          new Grants(List.of(new Grants.Grant(role.name(), Privilege.TEMPORARY))));
+    });
+    try (SnapshotPins.Pin _ = pins.acquirePin(role, true)) {
+      log.update(transaction -> transaction.remove(Grants.KEYSPACE, Grants.DATABASE_KEY));
+      log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+      collector.runRound();
+      assertThat(file).exists();
+      log.update(transaction -> transaction.remove(Role.KEYSPACE, role.name()));
+      collector.runRound();
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  @Test
+  void listsVersionsOfUnprivilegedTransactionBesideOlderPins() {
+    Role role = new Role("id", "reader", false, true, null, List.of());
+    // Pins are visited in hash order, so many make it likely that an older one is first.
+    for (int i = 0; i < 100; i++) {
+      pins.acquirePin();
+    }
+    log.update(transaction -> {
+      transaction.put(Role.KEYSPACE, role.name(), role);
+      transaction.put(
+          Relations.KEYSPACE,
+          "key",
+          new Relation(
+              "table",
+              "public",
+              "t",
+              Relation.Kind.TABLE,
+              "admin",
+              "directory",
+              "version",
+              null,
+              null,
+              null,
+              null));
+    });
+    try (SnapshotPins.Pin _ = pins.acquirePin(role, true)) {
+      log.update(transaction -> Garbage.addFiles(transaction, List.of("version")));
+      assertThat(pins.getPinnedFiles().metadataLocations()).containsExactly("version");
+    }
+  }
+
+  @Test
+  void keepsTheFilesThatAFencedMasterStillPins() throws IOException {
+    Path file = createFile("table/a");
+    try (SnapshotPins.Pin _ = pins.acquirePin()) {
+      log.update(transaction -> {
+        transaction.put(
+            MasterRegistration.KEYSPACE, "paused", new MasterRegistration("paused", 1, false));
+        Garbage.addFiles(transaction, List.of(file.toString()));
+      });
+      new GarbageCollector(
+              log,
+              blobStore,
+              tables,
+              name -> name.equals("paused") ? pins.getPinnedFiles() : SnapshotPins.PinnedFiles.NONE,
+              MoreExecutors::newDirectExecutorService)
+          .runRound();
+      assertThat(file).exists();
+    }
+  }
+
+  @Test
+  void keepsOnlyTheFilesOfAVersionThatALocalOrDurablePinNames() throws IOException {
+    Path read = createFile("table/data/read");
+    Path later = createFile("table/data/later");
+    Path other = createFile("other/a");
+    Path root = directory.resolve("table");
+    String version =
+        tables.prepareCommit(
+            tables.createTable(
+                root.toString(), List.of(TableColumn.of("k", DataType.BIGINT)), Map.of()),
+            TableChange.ofAppend(
+                List.of(new WrittenFile(read.toString(), 1, 1, List.of(), List.of(), List.of()))));
+    try (SnapshotPins.Pin pin = pins.acquirePin()) {
+      pin.narrowTo(List.of(version));
+      log.update(transaction -> {
+        Garbage.addFiles(transaction, List.of(read.toString(), later.toString(), version));
+        Garbage.addDirectory(transaction, root.toString());
+        Garbage.addDirectory(transaction, other.getParent().toString());
+      });
+      collector.runRound();
+      log.update(transaction ->
+          transaction.put(
+              SnapshotPins.DURABLE_PINS, "run", new SnapshotPins.DurablePin(List.of(version))));
+    }
+    collector.runRound();
+    assertThat(List.of(read, Path.of(version))).allMatch(Files::exists);
+    assertThat(List.of(later, other)).noneMatch(Files::exists);
+
+    log.update(transaction -> transaction.remove(SnapshotPins.DURABLE_PINS, "run"));
+    collector.runRound();
+    assertThat(root).doesNotExist();
+  }
+
+  @Test
+  void dropsOnlyTheTemporarySchemasOfEndedIncarnations() {
+    for (TemporarySchema schema :
+        List.of(
+            new TemporarySchema("orphaned", "master", 1),
+            new TemporarySchema("active", "master", 2))) {
+      log.update(transaction -> {
+        transaction.put(TemporarySchema.KEYSPACE, schema.name(), schema);
+        schema.createIfMissing(transaction, "admin");
+      });
+    }
+    collector.runRound();
+    assertThat(log.readSnapshot().list(Relations.SCHEMAS)).containsOnlyKeys("active");
+    assertThat(log.readSnapshot().list(TemporarySchema.KEYSPACE)).containsOnlyKeys("active");
+  }
+
+  @Test
+  void abortsOnlyTheWritesOfEndedIncarnationsAndDeletesTheirLateFiles() throws IOException {
+    Path orphaned = createFile("orphaned/a");
+    Path active = createFile("active/a");
+    log.update(transaction -> {
+      transaction.put(
+          WriteIntent.KEYSPACE,
+          "orphaned",
+          new WriteIntent(orphaned.getParent().toString(), "master", 1, null, null));
+      transaction.put(
+          WriteIntent.KEYSPACE,
+          "active",
+          new WriteIntent(active.getParent().toString(), "master", 2, null, null));
+    });
+    collector.runRound();
+    assertThat(orphaned).doesNotExist();
+
+    Path late = createFile("orphaned/b");
+    IntStream.range(0, GarbageCollector.SECOND_DELETION_ROUNDS).forEach(_ -> collector.runRound());
+    assertThat(late).doesNotExist();
+    assertThat(active).exists();
+    assertThat(log.readSnapshot().list(WriteIntent.KEYSPACE)).containsOnlyKeys("active");
+  }
+
+  @Test
+  void deletesOnlyTheStrayFilesOfACommittedWrite() throws IOException {
+    Path committed = createFile("write/a");
+    Path stray = createFile("write/b");
+    Path partial = createFile("write/.c.uncommitted");
+    log.update(transaction ->
+        new Garbage(List.of(), List.of(stray.getParent().toString()), List.of(committed.toString()))
+            .addTo(transaction));
+    collector.runRound();
+    assertThat(committed).exists();
+    assertThat(stray).doesNotExist();
+    assertThat(partial).doesNotExist();
+  }
+
+  @Test
+  void abortsOnlyTheExportOfAFailedMaster() throws IOException {
+    String location = directory.resolve("export.csv").toString();
+    try (BlobWriter _ = startExport(location, 1);
+        BlobWriter running = startExport(location, 2)) {
+      collector.runRound();
+      running.commit();
+      assertThat(blobStore.listTemporaryFiles(directory.toString())).isEmpty();
+      assertThat(log.readSnapshot().list(ExportUpload.KEYSPACE)).hasSize(1);
+    }
+  }
+
+  private BlobWriter startExport(String location, long masterIncarnation) throws IOException {
+    BlobWriter writer = blobStore.createReplacingWriter(location);
+    writer.setUploadListener(id ->
+        log.update(transaction ->
+            transaction.put(
+                ExportUpload.KEYSPACE,
+                id,
+                new ExportUpload(location, id, "master", masterIncarnation))));
+    return writer;
+  }
+
+  private Path createFile(String name) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    return Files.createFile(directory.resolve(name));
+  }
+
+  @Test
+  void keepsTheFilesOfALeaseWhoseMasterHasFailed() throws IOException {
+    Path file = createFile("table/a");
+    new ReaderLeases(log, Duration.ofHours(1), Ticker.systemTicker()).acquireLease();
+    log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+    new ReaderLeases(log, Duration.ZERO, Ticker.systemTicker()).releaseExpiredLeases();
+    collector.runRound();
+    assertThat(file).exists();
+  }
+
+  @Test
+  void keepsFilesForTheWholeDurationOfEachReaderLease() throws IOException {
+    AtomicLong nowNanos = new AtomicLong();
+    ReaderLeases leases =
+        new ReaderLeases(
+            log,
+            Duration.ofNanos(1600),
+            new Ticker() {
+              @Override
+              public long read() {
+                return nowNanos.get();
+              }
+            });
+    Path file = createFile("table/a");
+    leases.acquireLease();
+    nowNanos.set(99);
+    leases.acquireLease();
+    log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+    nowNanos.set(99 + 1600);
+    leases.releaseExpiredLeases();
+    collector.runRound();
+    assertThat(file).exists();
+
+    nowNanos.set(1700);
+    leases.releaseExpiredLeases();
+    collector.runRound();
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void keepsLongListsOutOfTheLog() throws IOException {
+    Path stray = createFile("write/stray");
+    Path committed = createFile("write/0");
+    Path replaced = createFile("table/99999");
+    Garbage garbage =
+        new Garbage(
+            IntStream.range(0, 100_000).mapToObj(index -> directory + "/table/" + index).toList(),
+            List.of(directory + "/write"),
+            IntStream.range(0, 100_000).mapToObj(index -> directory + "/write/" + index).toList());
+    List<Garbage> entries = garbage.storeLongLists(blobStore, directory + "/lists");
+    assertThat(entries.stream().mapToInt(entry -> RecordCodec.encode(entry).length).sum())
+        .isLessThan(10_000);
+    log.update(transaction -> entries.forEach(entry -> entry.addTo(transaction)));
+    collector.runRound();
+    assertThat(committed).exists();
+    assertThat(List.of(stray, replaced)).noneMatch(Files::exists);
+
+    Path late = createFile("write/late");
+    IntStream.range(0, GarbageCollector.SECOND_DELETION_ROUNDS).forEach(_ -> collector.runRound());
+    assertThat(List.of(late, directory.resolve("lists"))).noneMatch(Files::exists);
+    assertThat(log.readSnapshot().list(Garbage.KEYSPACE)).isEmpty();
+  }
+
+  @Test
+  @Timeout(60)
+  void deletesFilesWhileTheDeletionOfADirectoryIsBlocked()
+      throws IOException, InterruptedException {
+    CountDownLatch blocked = new CountDownLatch(1);
+    BlobStore slowStore =
+        (BlobStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {BlobStore.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("deleteDirectory")) {
+                    blocked.countDown();
+                    new CountDownLatch(1).await();
+                  }
+                  return method.invoke(blobStore, arguments);
+                });
+    try (GarbageCollector concurrent =
+        new GarbageCollector(log, slowStore, tables, _ -> pins.getPinnedFiles())) {
+      log.update(transaction -> Garbage.addDirectory(transaction, directory + "/dropped"));
+      concurrent.runRound();
+      blocked.await();
+      Path file = createFile("table/a");
+      log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+      while (log.readSnapshot().list(Garbage.KEYSPACE).size() > 1) {
+        concurrent.runRound();
+        Thread.sleep(1);
+      }
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  @Test
+  void deletesGarbageOfALargeTableThatShortQueriesPinInTurn() throws IOException {
+    Path root = directory.resolve("table");
+    String first =
+        tables.prepareCommit(
+            tables.createTable(
+                root.toString(), List.of(TableColumn.of("k", DataType.BIGINT)), Map.of()),
+            createAppend(root + "/old-", 3 * PinnedVersions.LISTED_FILES_PER_ROUND));
+    String second = tables.prepareCommit(first, createAppend(root + "/new-", 1));
+    Path file = createFile("table/replaced");
+    log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+    for (String version : List.of(first, second)) {
+      assertThat(file).exists();
+      try (SnapshotPins.Pin pin = pins.acquirePin()) {
+        pin.narrowTo(List.of(version));
+        collector.runRound();
+      }
+    }
+    assertThat(file).doesNotExist();
+  }
+
+  private static TableChange createAppend(String pathPrefix, int fileCount) {
+    return TableChange.ofAppend(
+        IntStream.range(0, fileCount)
+            .mapToObj(
+                index -> new WrittenFile(pathPrefix + index, 1, 1, List.of(), List.of(), List.of()))
+            .toList());
+  }
+}

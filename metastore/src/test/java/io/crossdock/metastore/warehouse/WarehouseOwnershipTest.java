@@ -1,0 +1,308 @@
+package io.crossdock.metastore.warehouse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.metadata.ClusterId;
+import io.crossdock.metadata.InMemoryMetadataLog;
+import io.crossdock.metadata.Keyspace;
+import io.crossdock.metadata.LogLineage;
+import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.LocalFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WarehouseOwnershipTest {
+  private static final String HOST = "127.0.0.1";
+
+  @TempDir Path directory;
+  private final MetadataLog log = new InMemoryMetadataLog();
+  private long nowNanos;
+
+  @BeforeEach
+  void startOriginal() throws IOException {
+    claimWarehouse(log, HOST, "original");
+  }
+
+  @Test
+  void refusesAnotherCluster() {
+    assertThatThrownBy(() -> claimWarehouse(new InMemoryMetadataLog(), HOST, "original"))
+        .hasMessageContaining("another cluster");
+  }
+
+  /** Earlier releases logged a cluster id, but no marker. */
+  @Test
+  void distinguishesTheLogsOfTwoClustersWithoutMarkers() throws IOException {
+    LogLineage original = LogLineage.readFrom(log.readSnapshot());
+    claimWarehouse(log, HOST, "original");
+    MetadataLog otherLog = new InMemoryMetadataLog();
+    assertThat(LogLineage.readFrom(log.readSnapshot()).divergesFrom(original)).isFalse();
+    assertThat(LogLineage.readFrom(otherLog.readSnapshot()).divergesFrom(original)).isFalse();
+
+    LocalFiles.deleteRecursively(directory.resolve("warehouse"));
+    claimWarehouse(otherLog, HOST, "original");
+    assertThat(LogLineage.readFrom(otherLog.readSnapshot()).divergesFrom(original)).isTrue();
+  }
+
+  @Test
+  void refusesACopyOnAnotherHostOrPathUntilTheClaimIsDeleted() throws IOException {
+    assertThatThrownBy(() -> claimWarehouse(log, "127.0.0.2", "original"))
+        .hasMessageContaining("may be a copy");
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "copy"))
+        .hasMessageContaining("may be a copy");
+    claimWarehouse(log, HOST, "original");
+
+    Files.delete(directory.resolve("warehouse/_owner/a.claim"));
+    claimWarehouse(log, HOST, "copy");
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original"))
+        .hasMessageContaining("may be a copy");
+  }
+
+  @Test
+  void refusesABackupOfTheLogWithoutThatOfTheWarehouse() throws IOException {
+    MetadataLog backup = new InMemoryMetadataLog();
+    backup.update(transaction ->
+        log.readSnapshot()
+            .list(ClusterId.KEYSPACE)
+            .forEach((key, id) -> transaction.put(ClusterId.KEYSPACE, key, id)));
+    assertThat(backup.readSnapshot().getIndex()).isEqualTo(log.readSnapshot().getIndex());
+    claimWarehouse(log, HOST, "original");
+    assertThatThrownBy(() -> claimWarehouse(backup, HOST, "original"))
+        .hasMessageContaining("older copy");
+  }
+
+  /** Returns a log with the same index and the same entries of {@link WarehouseOwnership}. */
+  private MetadataLog copyLog() {
+    MetadataLog copy = new InMemoryMetadataLog();
+    while (copy.readSnapshot().getIndex() < log.readSnapshot().getIndex()) {
+      copy.update(transaction -> {
+        copyEntries(ClusterId.KEYSPACE, transaction);
+        copyEntries(WarehouseOwnership.GENERATIONS, transaction);
+      });
+    }
+    return copy;
+  }
+
+  private <V> void copyEntries(Keyspace<V> keyspace, MetadataTransaction transaction) {
+    log.readSnapshot()
+        .list(keyspace)
+        .forEach((key, value) -> transaction.put(keyspace, key, value));
+  }
+
+  @Test
+  void refusesAnOlderLogWhoseIndexElectionsHaveAdvanced() throws IOException {
+    MetadataLog copy = copyLog();
+    claimWarehouse(log, HOST, "original");
+    for (int i = 0; i < 10; i++) {
+      copy.update(transaction -> transaction.remove(Garbage.KEYSPACE, "none"));
+    }
+    assertThatThrownBy(() -> claimWarehouse(copy, HOST, "original"))
+        .isInstanceOf(WarehouseOwnership.ForeignWarehouseException.class)
+        .hasMessageContaining("older copy");
+  }
+
+  /** Returns the table's metadata file. */
+  private Path createTable() throws IOException {
+    Path tableDirectory = directory.resolve("warehouse/t");
+    Path metadataFile =
+        Files.createFile(
+            Files.createDirectories(tableDirectory.resolve("metadata")).resolve("0.json"));
+    log.update(transaction ->
+        Relations.putRelation(
+            transaction,
+            new Relation(
+                "t",
+                "public",
+                "t",
+                Relation.Kind.TABLE,
+                "admin",
+                tableDirectory.toString(),
+                metadataFile.toString(),
+                null,
+                null)));
+    return metadataFile;
+  }
+
+  @Test
+  void refusesAWarehouseThatIsOlderThanTheLogUntilItsClaimsAreDeleted() throws IOException {
+    Path claimFile = directory.resolve("warehouse/_owner/a.claim");
+    byte[] backup = Files.readAllBytes(claimFile);
+    claimWarehouse(log, HOST, "original");
+    Files.delete(createTable());
+    Files.write(claimFile, backup);
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original"))
+        .isInstanceOf(WarehouseOwnership.ForeignWarehouseException.class)
+        .hasMessageContainingAll("older than the log", "0.json");
+    assertThat(claimFile).hasBinaryContent(backup);
+
+    Files.delete(claimFile);
+    claimWarehouse(log, HOST, "original");
+  }
+
+  @Test
+  void acceptsALostRenewalOrADamagedTable() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    Path metadataFile = createTable();
+    Path claimFile = directory.resolve("warehouse/_owner/a.claim");
+    byte[] previousClaim = Files.readAllBytes(claimFile);
+    original.renewClaim();
+    Files.write(claimFile, previousClaim);
+    claimWarehouse(log, HOST, "original");
+
+    Files.delete(metadataFile);
+    claimWarehouse(log, HOST, "original");
+  }
+
+  @Test
+  void stopsAPausedOriginalWhoseCopyHasStarted() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    WarehouseOwnership copy = claimWarehouse(copyLog(), HOST, "original");
+    assertThatThrownBy(original::renewClaim)
+        .isInstanceOf(WarehouseOwnership.ForeignWarehouseException.class);
+    copy.renewClaim();
+  }
+
+  /** Returns a master with a copy of the log, in another directory at the original's path. */
+  private WarehouseOwnership createCopy() throws IOException {
+    Files.move(directory.resolve("original"), directory.resolve("moved"));
+    return createOwnership(copyLog(), HOST, "original", MasterConfig.StartupMode.JOIN);
+  }
+
+  private static void assertDelayed(WarehouseOwnership copy) {
+    assertThatThrownBy(() -> copy.claimWarehouse(() -> false))
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("20 s to renew");
+  }
+
+  @Test
+  void refusesACopyThatStartsBeforeTheOriginalsNextRenewal() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    WarehouseOwnership copy = createCopy();
+
+    assertDelayed(copy);
+    nowNanos += TakeoverDelay.DELAY.toNanos() - 1;
+    assertDelayed(copy);
+    original.renewClaim();
+    nowNanos++;
+
+    assertThatThrownBy(() -> copy.claimWarehouse(() -> false)).hasMessageContaining("older copy");
+    assertThat(original.getLease().checkValidity()).isTrue();
+  }
+
+  @Test
+  void doesNotDelayAMasterThatJoinsItsRunningCluster() throws IOException {
+    WarehouseOwnership replacement = createCopy();
+
+    replacement.claimWarehouse(() -> true);
+
+    assertThat(replacement.getLease().checkValidity()).isTrue();
+  }
+
+  @Test
+  void resumedOriginalNeitherDeletesNorAcknowledgesAfterATakeover() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    WarehouseOwnership copy = createCopy();
+    assertDelayed(copy);
+    nowNanos += TakeoverDelay.DELAY.toNanos();
+    copy.claimWarehouse(() -> false);
+
+    assertThat(original.getLease().checkValidity()).isFalse();
+    assertThatThrownBy(original::renewClaim).hasMessageContaining("older copy");
+    assertThatThrownBy(original.getLease()::confirmCommit).hasMessageContaining("older copy");
+    assertThat(copy.getLease().checkValidity()).isTrue();
+  }
+
+  @Test
+  void refusesAWarehouseWithoutClaimsAndTables() throws IOException {
+    Path warehouse = directory.resolve("warehouse");
+    createTable();
+
+    Path unmounted = Files.move(warehouse, directory.resolve("unmounted"));
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original"))
+        .isInstanceOf(WarehouseOwnership.ForeignWarehouseException.class)
+        .hasMessageContaining("mounted");
+    assertThat(warehouse).doesNotExist();
+
+    Files.move(unmounted, warehouse);
+    LocalFiles.deleteRecursively(warehouse.resolve("_owner"));
+    claimWarehouse(log, HOST, "original");
+  }
+
+  @Test
+  void refusesACopyOfARunningCluster() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    MetadataLog copy = copyLog();
+    original.renewClaim();
+    assertThatThrownBy(() -> claimWarehouse(copy, HOST, "original"))
+        .hasMessageContaining("older copy");
+    claimWarehouse(log, HOST, "original");
+  }
+
+  @Test
+  void acceptsATrustedLogThatLacksRenewals() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    MetadataLog survivor = copyLog();
+    original.renewClaim();
+    original.renewClaim();
+    claimWarehouse(survivor, HOST, "original", MasterConfig.StartupMode.TRUST_LOCAL_LOG);
+    claimWarehouse(survivor, HOST, "original");
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original"))
+        .hasMessageContaining("older copy");
+  }
+
+  @Test
+  void refusesAnEmptyWarehouseOfAClusterWithoutTablesUntilItIsMarked() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    original.renewClaim();
+    LocalFiles.deleteRecursively(directory.resolve("warehouse"));
+    original.renewClaim();
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original")).hasMessageContaining("mounted");
+
+    Files.createFile(
+        Files.createDirectories(directory.resolve("warehouse/_owner")).resolve("warehouse"));
+    claimWarehouse(log, HOST, "original");
+  }
+
+  private WarehouseOwnership claimWarehouse(
+      MetadataLog masterLog, String host, String dataDirectoryName) throws IOException {
+    return claimWarehouse(masterLog, host, dataDirectoryName, MasterConfig.StartupMode.JOIN);
+  }
+
+  private WarehouseOwnership claimWarehouse(
+      MetadataLog masterLog, String host, String dataDirectoryName, MasterConfig.StartupMode mode)
+      throws IOException {
+    WarehouseOwnership ownership = createOwnership(masterLog, host, dataDirectoryName, mode);
+    ownership.claimWarehouse(() -> false);
+    return ownership;
+  }
+
+  private WarehouseOwnership createOwnership(
+      MetadataLog masterLog, String host, String dataDirectoryName, MasterConfig.StartupMode mode)
+      throws IOException {
+    MasterConfig config =
+        new MasterConfig(
+            "a",
+            Map.of("a", new NodeAddress(host, 0)),
+            Files.createDirectories(directory.resolve(dataDirectoryName)),
+            directory.resolve("warehouse").toString(),
+            null,
+            "test-secret",
+            "admin",
+            "test-password",
+            mode,
+            MasterConfig.AdmissionLimits.DEFAULT);
+    return new WarehouseOwnership(config, masterLog, BlobStores.create(null), () -> nowNanos);
+  }
+}

@@ -1,0 +1,96 @@
+package io.crossdock.scheduler.admission;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.scheduler.stage.JobPlan;
+import io.crossdock.storage.BlobStores;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Estimates the demand of queries. A column of a remote file counts as cached if a query of this
+ * master has read it recently. Thread-safe.
+ */
+public final class DemandEstimator {
+  private static final int MAX_FILE_COUNT = 1 << 19;
+  private static final Duration CACHE_RESIDENCE = Duration.ofHours(1);
+  private static final int MEMORY_BYTES_PER_VALUE = 8;
+  private static final int STORED_BYTES_PER_VALUE = 2;
+
+  /** By the hash of a file's path, the bit {@code fieldId % 64} of each column that was read. */
+  private final Cache<Integer, Long> columnMasks =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_FILE_COUNT)
+          .expireAfterWrite(CACHE_RESIDENCE)
+          .build();
+
+  public QueryDemand estimateDemand(JobPlan plan) {
+    long memoryBytes = 0;
+    long uncachedBytes = 0;
+    for (Stage stage : plan.plan().stages()) {
+      // The rows of a shuffle or of key ranges become the state of a join, aggregation or window.
+      boolean retainsRows = stage.partitionCount() > 1 || stage.ranges() != null;
+      for (PlanNode.TableScan scan : listFullScans(stage)) {
+        long scanMask = getColumnMask(scan);
+        for (Map.Entry<String, Long> file : countRowsByPath(plan, scan).entrySet()) {
+          long rowCount = file.getValue();
+          memoryBytes +=
+              retainsRows ? rowCount * scan.outputs().size() * MEMORY_BYTES_PER_VALUE : 0;
+          uncachedBytes +=
+              rowCount * countUncachedColumns(file.getKey(), scanMask) * STORED_BYTES_PER_VALUE;
+        }
+      }
+    }
+    return new QueryDemand(memoryBytes, uncachedBytes);
+  }
+
+  /** Records that {@code plan} has run to its end. */
+  public void recordScans(JobPlan plan) {
+    for (Stage stage : plan.plan().stages()) {
+      for (PlanNode.TableScan scan : listFullScans(stage)) {
+        long scanMask = getColumnMask(scan);
+        for (String path : countRowsByPath(plan, scan).keySet()) {
+          columnMasks.asMap().merge(path.hashCode(), scanMask, (first, second) -> first | second);
+        }
+      }
+    }
+  }
+
+  private int countUncachedColumns(String path, long scanMask) {
+    if (!BlobStores.isRemote(path)) {
+      return 0;
+    }
+    Long cachedMask = columnMasks.getIfPresent(path.hashCode());
+    return Long.bitCount(cachedMask == null ? scanMask : scanMask & ~cachedMask);
+  }
+
+  /** A stage with a limit can end after a small part of its splits. */
+  private static List<PlanNode.TableScan> listFullScans(Stage stage) {
+    return stage.root().findNodes(PlanNode.Limit.class).isEmpty() ? stage.getScans() : List.of();
+  }
+
+  private static long getColumnMask(PlanNode.TableScan scan) {
+    long mask = 0;
+    for (PlanNode.ScanColumn column : scan.columns()) {
+      mask |= 1L << column.source().fieldId();
+    }
+    return mask;
+  }
+
+  private static Map<String, Long> countRowsByPath(JobPlan plan, PlanNode.TableScan scan) {
+    Map<String, Long> rowCounts = new HashMap<>();
+    for (Split split : plan.splitsByScanId().getOrDefault(scan.scanId(), List.of())) {
+      if (split instanceof Split.File(FileSplit file)) {
+        rowCounts.merge(file.path(), file.rowCount(), Long::sum);
+      }
+    }
+    return rowCounts;
+  }
+}

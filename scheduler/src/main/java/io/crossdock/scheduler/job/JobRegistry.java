@@ -1,0 +1,330 @@
+package io.crossdock.scheduler.job;
+
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metastore.job.JobCounters;
+import io.crossdock.metastore.job.JobState;
+import io.crossdock.metastore.lease.JobKind;
+import io.crossdock.metastore.transaction.TransactionJob;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.Transport;
+import io.crossdock.scheduler.admission.AdmissionController;
+import io.crossdock.scheduler.admission.DemandEstimator;
+import io.crossdock.scheduler.admission.DemandQueue;
+import io.crossdock.scheduler.membership.Membership;
+import io.crossdock.scheduler.stage.BoundedHistory;
+import io.crossdock.scheduler.stage.JobPlan;
+import io.crossdock.scheduler.stage.JobSpec;
+import io.crossdock.scheduler.stage.PartitionCacheRequests;
+import io.crossdock.scheduler.stage.QueryScheduler;
+import io.crossdock.scheduler.stage.RecentQueries;
+import io.crossdock.scheduler.stage.RunningJob;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admits and starts the jobs of this master's sessions, and remembers the recent ones. */
+public final class JobRegistry {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JobRegistry.class);
+  private static final int HISTORY_SIZE = 5000;
+  private static final int MAX_REMEMBERED_SQL_LENGTH = 4000;
+
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * Asks a master to cancel one of its session jobs, if it is of the role with {@code userName} and
+   * {@code roleId}, or {@code userName} is null.
+   */
+  public record CancelSessionJob(
+      String jobId, @Nullable String userName, @Nullable String roleId) {}
+
+  /** The reply to {@link CancelSessionJob}. */
+  public record CancelReply(boolean wasActive) {}
+
+  /**
+   * The queries of a durable job's run. They are reported as that run, and not as jobs of their
+   * own.
+   */
+  public static final class RunQueries {
+    private static final ScopedValue<RunQueries> CURRENT = ScopedValue.newInstance();
+
+    private final String runId;
+    private volatile @Nullable TrackedJob latest;
+
+    public RunQueries(String runId) {
+      this.runId = runId;
+    }
+
+    /** Runs {@code action}, and takes the jobs that it enqueues. */
+    public void collectQueries(Runnable action) {
+      ScopedValue.where(CURRENT, this).run(action);
+    }
+
+    public JobCounters getCounters() {
+      return Optional.ofNullable(latest)
+          .map(query -> query.running)
+          .map(RunningJob::getCounters)
+          .orElse(JobCounters.ZERO);
+    }
+
+    public @Nullable String getQueueReason() {
+      TrackedJob query = latest;
+      return query == null || query.startedAt != null ? null : query.getQueueReason();
+    }
+  }
+
+  /** A job from its admission request to its end. One thread drives it, but any may finish it. */
+  public final class TrackedJob implements TransactionJob {
+    private final String jobId;
+    private final WorkloadClass workloadClass;
+    private final String userName;
+    private final @Nullable String roleId;
+    private final String sql;
+    private final Instant submittedAt = Instant.now();
+    private final boolean isListed = !RunQueries.CURRENT.isBound();
+    private final AdmissionController.Permit permit;
+    private final Cancellation cancellation;
+    private volatile @Nullable Instant startedAt;
+    private volatile @Nullable RunningJob running;
+    private volatile DemandQueue.@Nullable Permit demandPermit;
+    private @Nullable JobPlan plan;
+    private @Nullable QueryException cancellationError;
+    private boolean isCommitting;
+
+    private TrackedJob(
+        String jobId,
+        WorkloadClass workloadClass,
+        String userName,
+        @Nullable String roleId,
+        String sql,
+        Cancellation cancellation) {
+      this.cancellation = cancellation;
+      this.jobId = jobId;
+      this.workloadClass = workloadClass;
+      this.userName = userName;
+      this.roleId = roleId;
+      this.sql =
+          sql.length() > MAX_REMEMBERED_SQL_LENGTH
+              ? sql.substring(0, MAX_REMEMBERED_SQL_LENGTH)
+              : sql;
+      permit =
+          admission.requestAdmission(
+              workloadClass, userName, /* canBeRefused= */ !RunQueries.CURRENT.isBound());
+    }
+
+    /** Blocks until the job is admitted, then starts its tasks. */
+    public RunningJob start(JobPlan plan) {
+      cancellation.waitFor(permit.getAdmission());
+      if (workloadClass == WorkloadClass.INTERACTIVE) {
+        waitForPermit(plan);
+      }
+      startedAt = Instant.now();
+      RunningJob job =
+          scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null, userName, roleId));
+      running = job;
+      this.plan = plan;
+      cancellation.addListener(job::cancel);
+      // A client that reads its result slowly, or not at all, does not keep other jobs queued.
+      job.getCompletion().whenComplete((_, _) -> releasePermits());
+      job.getFirstClientWait().thenRun(this::releasePermits);
+      return job;
+    }
+
+    @Override
+    public synchronized void startCommit() {
+      if (cancellationError != null) {
+        throw cancellationError;
+      }
+      isCommitting = true;
+    }
+
+    private boolean tryCancel(QueryException error) {
+      synchronized (this) {
+        if (isCommitting) {
+          return false;
+        }
+        cancellationError = error;
+      }
+      cancellation.cancel(error);
+      return true;
+    }
+
+    private void waitForPermit(JobPlan plan) {
+      DemandQueue.Permit requested =
+          demandQueue.requestPermit(userName, demandEstimator.estimateDemand(plan));
+      demandPermit = requested;
+      cancellation.waitFor(requested.getAdmission());
+      CompletableFuture.delayedExecutor(
+              DemandQueue.MAX_PERMIT_DURATION.toSeconds(), TimeUnit.SECONDS)
+          .execute(requested::close);
+    }
+
+    private void releasePermits() {
+      permit.close();
+      Optional.ofNullable(demandPermit).ifPresent(DemandQueue.Permit::close);
+    }
+
+    private @Nullable String getQueueReason() {
+      DemandQueue.Permit requested = demandPermit;
+      return requested == null ? permit.getQueueReason() : requested.describeWait();
+    }
+
+    /** Releases the job and records its outcome: success if {@code error} is null. Idempotent. */
+    @Override
+    public synchronized void finish(@Nullable QueryException error) {
+      if (activeJobs.get(jobId) != this) {
+        return;
+      }
+      RunningJob job = running;
+      if (job != null) {
+        job.release();
+      }
+      releasePermits();
+      JobSummary summary = buildSummary(JobState.ofOutcome(error), error);
+      if (error != null) {
+        LOGGER.info(
+            "Job {} of user {} ended with {} after {} ms: {}",
+            jobId,
+            userName,
+            error.getSqlState().getCode(),
+            summary.elapsedMs(),
+            error.getMessage().replaceAll("\\R", " "));
+      } else if (workloadClass == WorkloadClass.BATCH) {
+        LOGGER.info(
+            "Job {} of user {} succeeded after {} ms", jobId, userName, summary.elapsedMs());
+      } else if (plan != null) {
+        demandEstimator.recordScans(plan);
+        recentQueries.addQuery(plan, summary.counters().cpuMs());
+      }
+      synchronized (history) {
+        activeJobs.remove(jobId);
+        if (isListed) {
+          history.addEntry(summary);
+        }
+      }
+    }
+
+    private JobSummary buildSummary(JobState state, @Nullable QueryException error) {
+      Instant now = Instant.now();
+      RunningJob job = running;
+      return new JobSummary(
+          jobId,
+          null,
+          workloadClass == WorkloadClass.BATCH ? JobKind.BATCH : JobKind.QUERY,
+          state,
+          userName,
+          sql,
+          error == null ? null : error.getMessage(),
+          state == JobState.QUEUED ? getQueueReason() : null,
+          submittedAt,
+          Duration.between(submittedAt, Objects.requireNonNullElse(startedAt, now)).toMillis(),
+          Duration.between(submittedAt, now).toMillis(),
+          job == null ? JobCounters.ZERO : job.getCounters(),
+          roleId);
+    }
+  }
+
+  private final AdmissionController admission;
+  private final DemandEstimator demandEstimator = new DemandEstimator();
+  private final DemandQueue demandQueue;
+  private final QueryScheduler scheduler;
+  private final RecentQueries recentQueries;
+  private final Map<String, TrackedJob> activeJobs = new ConcurrentHashMap<>();
+  private final BoundedHistory<JobSummary> history =
+      new BoundedHistory<>(HISTORY_SIZE, job -> job.state() != JobState.SUCCEEDED);
+
+  public JobRegistry(
+      AdmissionController admission,
+      Membership membership,
+      QueryScheduler scheduler,
+      RecentQueries recentQueries,
+      Transport transport) {
+    this.recentQueries = recentQueries;
+    this.admission = admission;
+    demandQueue = new DemandQueue(() -> DemandQueue.computeBudget(membership.getLiveWorkers()));
+    this.scheduler = scheduler;
+    transport.registerHandler(
+        CancelSessionJob.class,
+        (request, context) -> context.reply(new CancelReply(cancelLocalJob(request))));
+  }
+
+  /** Returns whether this master or one of {@code peers} had the job and cancelled it. Blocks. */
+  public boolean cancelJob(CancelSessionJob request, List<Connection> peers) {
+    return cancelLocalJob(request)
+        || peers.stream()
+            .anyMatch(peer ->
+                peer.request(Lane.CONTROL, request, CancelReply.class, PEER_TIMEOUT)
+                    .handle(
+                        (response, failure) -> failure == null && response.message().wasActive())
+                    .join());
+  }
+
+  private boolean cancelLocalJob(CancelSessionJob request) {
+    TrackedJob job = activeJobs.get(request.jobId());
+    if (job == null
+        || (request.userName() != null
+            && !(request.userName().equals(job.userName)
+                && Objects.equals(request.roleId(), job.roleId)))) {
+      return false;
+    }
+    return job.tryCancel(
+        new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to CANCEL JOB"));
+  }
+
+  /** Enqueues a job, which the caller must finish. Throws 53000 if the queue is full. */
+  public TrackedJob enqueueJob(
+      String jobId,
+      WorkloadClass workloadClass,
+      String userName,
+      @Nullable String roleId,
+      String sql,
+      Cancellation cancellation) {
+    RunQueries run = RunQueries.CURRENT.isBound() ? RunQueries.CURRENT.get() : null;
+    TrackedJob job =
+        new TrackedJob(
+            run == null ? jobId : run.runId + "." + jobId,
+            workloadClass,
+            userName,
+            roleId,
+            sql,
+            cancellation);
+    activeJobs.put(job.jobId, job);
+    if (run != null) {
+      run.latest = job;
+    }
+    return job;
+  }
+
+  /** Returns the recently finished jobs, oldest first, and then the active ones. */
+  public List<JobSummary> listJobs() {
+    synchronized (history) {
+      List<JobSummary> summaries = new ArrayList<>(history.listEntries());
+      activeJobs.values().stream()
+          .filter(job -> job.isListed)
+          .forEach(job ->
+              summaries.add(
+                  job.buildSummary(
+                      job.startedAt == null ? JobState.QUEUED : JobState.RUNNING, null)));
+      return summaries;
+    }
+  }
+
+  public PartitionCacheRequests createCacheRequests(
+      ScanPlanner scanPlanner, int coreCount, boolean isExecuted) {
+    return new PartitionCacheRequests(scheduler, scanPlanner, coreCount, isExecuted);
+  }
+}

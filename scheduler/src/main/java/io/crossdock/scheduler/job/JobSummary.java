@@ -1,0 +1,54 @@
+package io.crossdock.scheduler.job;
+
+import io.crossdock.metastore.job.JobCounters;
+import io.crossdock.metastore.job.JobState;
+import io.crossdock.metastore.lease.JobKind;
+import io.crossdock.metastore.system.InternalColumn;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** One row of {@code system.jobs}. */
+public record JobSummary(
+    String jobId,
+    @Nullable String name,
+    JobKind kind,
+    JobState state,
+    String userName,
+    String sql,
+    @Nullable String error,
+    @Nullable String queueReason,
+    Instant submittedAt,
+    long queueMs,
+    long elapsedMs,
+    JobCounters counters,
+    @InternalColumn @Nullable String roleId) {
+  /** Creates the row of a durable job or a stream, whose role cannot be dropped. */
+  public JobSummary(
+      String jobId,
+      String name,
+      JobKind kind,
+      JobState state,
+      String userName,
+      String sql,
+      @Nullable String error,
+      @Nullable String queueReason,
+      Instant submittedAt,
+      long queueMs,
+      long elapsedMs,
+      JobCounters counters) {
+    this(
+        jobId,
+        name,
+        kind,
+        state,
+        userName,
+        sql,
+        error,
+        queueReason,
+        submittedAt,
+        queueMs,
+        elapsedMs,
+        counters,
+        null);
+  }
+}

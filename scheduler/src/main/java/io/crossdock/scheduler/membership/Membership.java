@@ -1,0 +1,23 @@
+package io.crossdock.scheduler.membership;
+
+import java.util.List;
+
+/** The workers that this master considers alive. Thread-safe. */
+public interface Membership {
+  /** Receives changes in order, one at a time. Must not block. */
+  interface Listener {
+    void onWorkerJoined(LiveWorker worker);
+
+    /** The worker is about to exit, and should get no new work. */
+    default void onWorkerDraining(LiveWorker worker) {}
+
+    /** The worker's connection closed or it was silent for too long; the connection is closed. */
+    void onWorkerLost(LiveWorker worker);
+  }
+
+  /** Returns the live workers in name order. */
+  List<LiveWorker> getLiveWorkers();
+
+  /** Adds a listener, which first receives {@code onWorkerJoined} for each live worker. */
+  void addListener(Listener listener);
+}

@@ -1,0 +1,238 @@
+package io.crossdock.scheduler.membership;
+
+import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.WorkerInfo;
+import io.crossdock.protocol.WorkerMessage;
+import io.crossdock.protocol.WorkerMessage.Heartbeat;
+import io.crossdock.protocol.WorkerMessage.Register;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.EncodedMessage;
+import io.crossdock.rpc.Lane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks the workers that are registered with this master. A worker is lost when its connection
+ * closes, or after 5 s without a heartbeat. Silence is counted in checks and not in time, so a
+ * pause of this master is not held against the workers.
+ */
+public final class WorkerRegistry implements Membership, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRegistry.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_SILENT_CHECKS = 20;
+  private static final int MAX_WORKERS_FOR_IMMEDIATE_BROADCAST = 32;
+
+  /** A worker's last known state, which outlives its registration. */
+  public record WorkerStatus(WorkerInfo worker, boolean isLive, @Nullable Heartbeat heartbeat) {}
+
+  private static final class Registration {
+    final WorkerInfo info;
+    final LiveWorker worker;
+    final AtomicInteger silentChecks = new AtomicInteger();
+    volatile @Nullable Heartbeat heartbeat;
+    boolean isDraining;
+    boolean hasDrained;
+
+    Registration(WorkerInfo info, Connection connection) {
+      this.info = info;
+      worker =
+          new LiveWorker(
+              info.name(),
+              info.incarnation(),
+              info.address(),
+              info.failureDomain(),
+              info.coreCount(),
+              info.memoryBytes(),
+              connection);
+    }
+  }
+
+  private final Map<Connection, Registration> byConnection = new ConcurrentHashMap<>();
+  private final Map<String, Registration> latestByName = new TreeMap<>();
+  private final List<Listener> listeners = new ArrayList<>();
+  private final PeriodicTask checker = new PeriodicTask();
+  private volatile List<LiveWorker> liveWorkers = List.of();
+  private volatile List<WorkerInfo> lostWorkers = List.of();
+  private final List<WorkerInfo> unsentJoins = new ArrayList<>();
+
+  public void start() {
+    checker.start("worker-checker", CHECK_INTERVAL, this::checkWorkers);
+  }
+
+  @Override
+  public List<LiveWorker> getLiveWorkers() {
+    return liveWorkers;
+  }
+
+  @Override
+  public synchronized void addListener(Listener listener) {
+    listeners.add(listener);
+    liveWorkers.forEach(listener::onWorkerJoined);
+  }
+
+  /** Returns the worker that registered on {@code connection}, unless it has been lost. */
+  public Optional<LiveWorker> findWorker(Connection connection) {
+    return Optional.ofNullable(byConnection.get(connection))
+        .map(registration -> registration.worker);
+  }
+
+  public synchronized List<WorkerStatus> listStatuses() {
+    return latestByName.values().stream()
+        .map(registration ->
+            new WorkerStatus(registration.info, isLive(registration), registration.heartbeat))
+        .toList();
+  }
+
+  /** Returns the workers that were lost before the end of any drain. Takes no lock. */
+  public List<WorkerInfo> getLostWorkers() {
+    return lostWorkers;
+  }
+
+  /** Accepts a worker, or closes its connection. */
+  public synchronized void handleRegister(Register message, Connection connection) {
+    WorkerInfo info = message.worker();
+    Registration previous = latestByName.get(info.name());
+    if (message.protocolVersion() != WorkerMessage.PROTOCOL_VERSION
+        || (previous != null
+            && isLive(previous)
+            && previous.info.incarnation() > info.incarnation())) {
+      LOGGER.warn(
+          "Refusing {} with protocol version {}: expected version {} and no live worker of that name with a later incarnation",
+          info,
+          message.protocolVersion(),
+          WorkerMessage.PROTOCOL_VERSION);
+      connection.close();
+      return;
+    }
+    for (Registration other : List.copyOf(byConnection.values())) {
+      if (other.info.name().equals(info.name()) || other.info.address().equals(info.address())) {
+        removeWorker(other, "it registered again");
+      }
+    }
+    Registration registration = new Registration(info, connection);
+    latestByName.put(info.name(), registration);
+    byConnection.put(connection, registration);
+    updateLiveWorkers();
+    LOGGER.info("Worker {} joined at {}", info.name(), info.address());
+    connection.send(
+        Lane.CONTROL,
+        new MasterMessage.WorkerList(
+            streamLiveRegistrations().map(live -> live.info).toList(), listDrainingNames()));
+    unsentJoins.add(info);
+    // In a large cluster the others learn of it at the next check, so that n joins do not cost
+    // n * n messages.
+    if (liveWorkers.size() <= MAX_WORKERS_FOR_IMMEDIATE_BROADCAST) {
+      broadcastChange(List.of());
+    }
+    listeners.forEach(listener -> listener.onWorkerJoined(registration.worker));
+    connection
+        .getCloseFuture()
+        .whenCompleteAsync(
+            (_, _) -> removeWorker(registration, "its connection closed"),
+            Thread::startVirtualThread);
+  }
+
+  public void handleHeartbeat(Heartbeat heartbeat, Connection connection) {
+    Registration registration = byConnection.get(connection);
+    if (registration != null) {
+      registration.heartbeat = heartbeat;
+      registration.silentChecks.set(0);
+      if (heartbeat.isDraining()) {
+        markDraining(registration);
+      }
+    }
+  }
+
+  public synchronized void handleDrainEnded(Connection connection) {
+    Registration registration = byConnection.get(connection);
+    if (registration != null) {
+      registration.hasDrained = true;
+    }
+  }
+
+  private synchronized void markDraining(Registration registration) {
+    if (!registration.isDraining && isLive(registration)) {
+      registration.isDraining = true;
+      broadcastChange(List.of());
+      listeners.forEach(listener -> listener.onWorkerDraining(registration.worker));
+    }
+  }
+
+  private synchronized void checkWorkers() {
+    for (Registration registration : List.copyOf(byConnection.values())) {
+      if (registration.silentChecks.incrementAndGet() > MAX_SILENT_CHECKS) {
+        removeWorker(
+            registration,
+            "it sent no heartbeat for "
+                + CHECK_INTERVAL.multipliedBy(MAX_SILENT_CHECKS).toSeconds()
+                + " s");
+      }
+    }
+    if (!unsentJoins.isEmpty()) {
+      broadcastChange(List.of());
+    }
+  }
+
+  private synchronized void removeWorker(Registration registration, String reason) {
+    if (byConnection.remove(registration.worker.connection(), registration)) {
+      LOGGER.warn("Worker {} is lost: {}", registration.info.name(), reason);
+      registration.worker.connection().close();
+      updateLiveWorkers();
+      unsentJoins.remove(registration.info);
+      broadcastChange(List.of(registration.info.name()));
+      listeners.forEach(listener -> listener.onWorkerLost(registration.worker));
+    }
+  }
+
+  private boolean isLive(Registration registration) {
+    return byConnection.get(registration.worker.connection()) == registration;
+  }
+
+  private Stream<Registration> streamLiveRegistrations() {
+    return latestByName.values().stream().filter(this::isLive);
+  }
+
+  private void updateLiveWorkers() {
+    liveWorkers = streamLiveRegistrations().map(registration -> registration.worker).toList();
+    lostWorkers =
+        latestByName.values().stream()
+            .filter(registration -> !isLive(registration) && !registration.hasDrained)
+            .map(registration -> registration.info)
+            .toList();
+  }
+
+  private Set<String> listDrainingNames() {
+    return streamLiveRegistrations()
+        .filter(registration -> registration.isDraining)
+        .map(registration -> registration.info.name())
+        .collect(Collectors.toSet());
+  }
+
+  /** Sends only the difference: whole lists would be 80 MB per change at 1,000 workers. */
+  private void broadcastChange(List<String> lostNames) {
+    EncodedMessage change =
+        EncodedMessage.of(
+            new MasterMessage.WorkerListChange(
+                List.copyOf(unsentJoins), lostNames, listDrainingNames()));
+    unsentJoins.clear();
+    liveWorkers.forEach(worker -> worker.connection().send(Lane.CONTROL, change));
+  }
+
+  @Override
+  public void close() {
+    checker.close();
+  }
+}

@@ -1,0 +1,2 @@
+/** Membership, admission, stages and tasks. */
+package io.crossdock.scheduler;

@@ -1,0 +1,118 @@
+package io.crossdock.scheduler.stage;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tasks of a stage that wait for a slot, in index order per preferred worker. Other workers
+ * take from a worker's queue only once its length, times the ticks since that worker took a task,
+ * reaches {@code localityWaitTicks}. That product estimates the last task's wait.
+ */
+final class PendingTasks {
+  private static final class WorkerQueue {
+    final TreeMap<Integer, Task> tasks = new TreeMap<>();
+    long idleTickCount;
+  }
+
+  private final int localityWaitTicks;
+  private final Map<String, WorkerQueue> byPreferredWorker = new LinkedHashMap<>();
+
+  /** The subset of {@link #byPreferredWorker} whose wait has expired. */
+  private final Map<String, WorkerQueue> expiredQueues = new LinkedHashMap<>();
+
+  private final TreeMap<Integer, Task> withoutPreference = new TreeMap<>();
+
+  PendingTasks(int localityWaitTicks) {
+    this.localityWaitTicks = localityWaitTicks;
+  }
+
+  void addTask(Task task) {
+    String worker = task.input.preferredWorker();
+    if (worker == null || task.hasPenalties()) {
+      withoutPreference.put(task.index, task);
+      return;
+    }
+    WorkerQueue queue = byPreferredWorker.computeIfAbsent(worker, _ -> new WorkerQueue());
+    queue.tasks.put(task.index, task);
+    if (localityWaitTicks == 0) {
+      expiredQueues.put(worker, queue);
+    }
+  }
+
+  boolean isEmpty() {
+    return withoutPreference.isEmpty() && byPreferredWorker.isEmpty();
+  }
+
+  /** Returns whether the tick ended the wait of a queue. */
+  boolean handleTick() {
+    int previousCount = expiredQueues.size();
+    byPreferredWorker.forEach((worker, queue) -> {
+      if (++queue.idleTickCount * queue.tasks.size() >= localityWaitTicks) {
+        expiredQueues.put(worker, queue);
+      }
+    });
+    return expiredQueues.size() > previousCount;
+  }
+
+  /** Lets any worker take the tasks that now prefer the lost worker {@code workerName}. */
+  void expireQueue(String workerName) {
+    WorkerQueue queue = byPreferredWorker.get(workerName);
+    if (queue != null) {
+      expiredQueues.put(workerName, queue);
+    }
+  }
+
+  /** Removes the first task below {@code endIndex} that prefers {@code workerName}. */
+  @Nullable Task pollPreferred(String workerName, int endIndex) {
+    WorkerQueue queue = byPreferredWorker.get(workerName);
+    if (queue == null || queue.tasks.firstKey() >= endIndex) {
+      return null;
+    }
+    queue.idleTickCount = 0;
+    if (localityWaitTicks > 0) {
+      expiredQueues.remove(workerName);
+    }
+    return pollQueue(workerName, queue);
+  }
+
+  /**
+   * Removes a task below {@code endIndex}: one without a preference that {@code isEligible}
+   * accepts, or else one from the longest queue whose wait has expired.
+   */
+  @Nullable Task pollAny(int endIndex, Predicate<Task> isEligible) {
+    Task task = pollWithoutPreference(endIndex, isEligible);
+    if (task != null) {
+      return task;
+    }
+    return expiredQueues.entrySet().stream()
+        .filter(entry -> entry.getValue().tasks.firstKey() < endIndex)
+        .max(Comparator.comparingInt(entry -> entry.getValue().tasks.size()))
+        .map(entry -> pollQueue(entry.getKey(), entry.getValue()))
+        .orElse(null);
+  }
+
+  /**
+   * Like {@link #pollAny}, but leaves the tasks that prefer a worker. One with penalties does not.
+   */
+  @Nullable Task pollWithoutPreference(int endIndex, Predicate<Task> isEligible) {
+    for (Task task : withoutPreference.headMap(endIndex).values()) {
+      if (isEligible.test(task)) {
+        return withoutPreference.remove(task.index);
+      }
+    }
+    return null;
+  }
+
+  private Task pollQueue(String workerName, WorkerQueue queue) {
+    Task task = queue.tasks.pollFirstEntry().getValue();
+    if (queue.tasks.isEmpty()) {
+      byPreferredWorker.remove(workerName);
+      expiredQueues.remove(workerName);
+    }
+    return task;
+  }
+}

@@ -1,0 +1,160 @@
+package io.crossdock.scheduler.stage;
+
+import io.crossdock.metastore.job.StageLayout;
+import io.crossdock.metastore.job.StageLayout.ProducerSlice;
+import io.crossdock.metastore.job.StageLayout.TaskInput;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Stage;
+import io.crossdock.storage.FeatureFlag;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Divides the hot partitions of a stage's probe side by producer task. Each piece reads the whole
+ * partition of the other inputs.
+ */
+final class SkewSplitter {
+  /**
+   * A hot partition exceeds both a task's target size and the mean of the others by this factor.
+   */
+  private static final double HOT_FACTOR = 1.5;
+
+  /** Each piece of a table partition is a file of its own. */
+  private static final long MIN_WRITTEN_PIECE_BYTES = 32 << 20;
+
+  private SkewSplitter() {}
+
+  /** Reduces {@code taskCount} where the pieces of a partitioned write would be small files. */
+  static long limitTaskCount(Stage stage, long taskCount, long inputBytes) {
+    return stage.root() instanceof PlanNode.TableWrite write
+            && !write.target().partitionFields().isEmpty()
+        ? Math.min(taskCount, inputBytes / MIN_WRITTEN_PIECE_BYTES)
+        : taskCount;
+  }
+
+  /**
+   * Returns the input stage whose rows can be divided among tasks in any way. Between its read and
+   * the stage's output, no operator may depend on which other rows of it the task has.
+   */
+  static Optional<Integer> findProbeStageId(Stage stage) {
+    if (!FeatureFlag.PARTITION_SPLITTING.isEnabled()) {
+      return Optional.empty();
+    }
+    // The pieces of an indeterminate stage could compute different build sides.
+    return findProbeRead(stage.root())
+        .filter(read -> !read.isReplicated() && !stage.isIndeterminate())
+        .map(PlanNode.ExchangeRead::stageId)
+        .filter(stageId ->
+            stage.getExchangeReads().stream()
+                    .filter(read -> read.stageId() == stageId && !read.isReplicated())
+                    .count()
+                == 1);
+  }
+
+  private static Optional<PlanNode.ExchangeRead> findProbeRead(PlanNode node) {
+    if (node instanceof PlanNode.TableWrite write && write.input() instanceof PlanNode.Sort sort) {
+      // This sort orders only the rows of each file.
+      return findProbeRead(sort.input());
+    }
+    boolean isDivisible =
+        switch (node) {
+          case PlanNode.Filter _,
+              PlanNode.Project _,
+              PlanNode.Expand _,
+              PlanNode.Unnest _,
+              PlanNode.TimeWindow _,
+              PlanNode.TableWrite _ ->
+              true;
+          // In a stage of several tasks, a later stage repeats it on all rows.
+          case PlanNode.TopN _ -> true;
+          case PlanNode.Aggregate aggregate -> aggregate.step().outputsStates();
+          case PlanNode.Join join -> !join.type().tracksBuildMatches();
+          case PlanNode.ExchangeRead _,
+              PlanNode.TableScan _,
+              PlanNode.Values _,
+              PlanNode.Materialize _,
+              PlanNode.Barrier _,
+              PlanNode.Sort _,
+              PlanNode.Limit _,
+              PlanNode.Window _,
+              PlanNode.UnionAll _ ->
+              false;
+        };
+    if (isDivisible) {
+      return findProbeRead(node.getInputs().getFirst());
+    }
+    return node instanceof PlanNode.ExchangeRead read ? Optional.of(read) : Optional.empty();
+  }
+
+  /**
+   * Returns a layout with the pieces first, or empty if no partition is split.
+   *
+   * @param partitionBytes the sizes of the partitions, summed over all divided inputs
+   * @param taskCount the number of tasks for an input of this size without skew
+   */
+  static Optional<StageLayout> splitHotPartitions(
+      int probeStageId, OutputSizes probe, long[] partitionBytes, long taskCount) {
+    long[] probeWeights = probe.estimateWeights();
+    long[] weights = new long[partitionBytes.length];
+    Arrays.setAll(weights, i -> partitionBytes[i] - probe.getBytes(i) + probeWeights[i]);
+    double totalWeight = Arrays.stream(weights).sum();
+    double targetWeight = Math.max(1, totalWeight / Math.max(1, taskCount));
+    List<TaskInput> pieces = new ArrayList<>();
+    List<TaskInput> ranges = new ArrayList<>();
+    int rangeStart = 0;
+    for (int partition = 0; partition < weights.length; partition++) {
+      double otherMean = (totalWeight - weights[partition]) / Math.max(1, weights.length - 1);
+      if (weights[partition] <= HOT_FACTOR * Math.max(targetWeight, otherMean)) {
+        continue;
+      }
+      // Each piece repeats the other inputs, which may at most double the partition's work.
+      long repeatedWeight = Math.max(1, weights[partition] - probeWeights[partition]);
+      long pieceCount =
+          Math.min(
+              Math.round(weights[partition] / targetWeight),
+              probeWeights[partition] / repeatedWeight);
+      int[] ends = TaskSizer.cutEvenly(probe.estimateTaskRowCounts(partition), pieceCount);
+      if (ends.length > 1) {
+        for (int i = 0; i < ends.length; i++) {
+          pieces.add(
+              new TaskInput(
+                  List.of(),
+                  partition,
+                  partition + 1,
+                  null,
+                  new ProducerSlice(probeStageId, i == 0 ? 0 : ends[i - 1], ends[i])));
+        }
+        addRanges(weights, rangeStart, partition, targetWeight, ranges);
+        rangeStart = partition + 1;
+      }
+    }
+    if (pieces.isEmpty()) {
+      return Optional.empty();
+    }
+    addRanges(weights, rangeStart, weights.length, targetWeight, ranges);
+    pieces.addAll(ranges);
+    return Optional.of(new StageLayout(pieces));
+  }
+
+  /** The tasks have half the target size, because their count is no longer whole waves. */
+  private static void addRanges(
+      long[] weights,
+      int startPartition,
+      int endPartition,
+      double targetWeight,
+      List<TaskInput> tasks) {
+    if (startPartition == endPartition) {
+      return;
+    }
+    long[] rangeWeights = Arrays.copyOfRange(weights, startPartition, endPartition);
+    int start = 0;
+    for (int end :
+        TaskSizer.cutEvenly(
+            rangeWeights, Math.round(2 * Arrays.stream(rangeWeights).sum() / targetWeight))) {
+      tasks.add(new TaskInput(List.of(), startPartition + start, startPartition + end, null, null));
+      start = end;
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.crossdock.scheduler.stage;
+
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.metastore.job.StageLayout;
+import io.crossdock.plan.table.WriteResult;
+import io.crossdock.protocol.AttemptId;
+import io.crossdock.rpc.NodeAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task of a stage. It is running, committed, or else pending. It has a second, speculative
+ * attempt only after the first has stalled.
+ */
+final class Task {
+  /** A running attempt. {@code inputVersion} identifies the commit lists that it was given. */
+  record Attempt(AttemptId id, WorkerSlots worker, long inputVersion) {
+    boolean isStalled() {
+      return worker.isStalled(id);
+    }
+  }
+
+  /** What the coordinator keeps of a successful attempt's report. */
+  record Commit(AttemptId attempt, long outputBytes, WriteResult writeResult) {}
+
+  /** A reader that finds no copy of an input is seldom the cause, so that counts much less. */
+  private static final int WORKER_FAULT_PENALTY = 16;
+
+  final int index;
+  final StageLayout.TaskInput input;
+
+  /** The workers with a confirmed copy of the committed output. */
+  final List<NodeAddress> holders = new ArrayList<>(2);
+
+  /** By worker name, the weighted count of the failures that the worker may have caused. */
+  private final Map<String, Integer> workerPenalties = new HashMap<>(0);
+
+  /** The running attempts, oldest first, each on a different worker. */
+  final List<Attempt> attempts = new ArrayList<>(1);
+
+  /** The worker that produced the committed output. */
+  @Nullable WorkerSlots producer;
+
+  int workerErrorCount;
+
+  int attemptCount;
+  int lostInputCount;
+
+  /** Whether a committed output was discarded, and no attempt has started since. */
+  boolean hasDiscardedOutput;
+
+  @Nullable Commit committed;
+
+  /** The committed output as readers are given it; null if it has no rows. */
+  @Nullable SegmentRef output;
+
+  Task(int index, StageLayout.TaskInput input) {
+    this.index = index;
+    this.input = input;
+  }
+
+  @Nullable Attempt findAttemptOn(WorkerSlots worker) {
+    return attempts.stream().filter(attempt -> attempt.worker() == worker).findAny().orElse(null);
+  }
+
+  /** An attempt failed on the worker, or the output that it stored could not be read. */
+  void recordWorkerFault(WorkerSlots worker) {
+    workerPenalties.merge(worker.getWorker().name(), WORKER_FAULT_PENALTY, Integer::sum);
+  }
+
+  /** An attempt on the worker could not read an input. The worker may be cut off from its peers. */
+  void recordLostInput(WorkerSlots worker) {
+    workerPenalties.merge(worker.getWorker().name(), 1, Integer::sum);
+  }
+
+  boolean hasPenalties() {
+    return !workerPenalties.isEmpty();
+  }
+
+  int getPenalty(WorkerSlots worker) {
+    return workerPenalties.getOrDefault(worker.getWorker().name(), 0);
+  }
+
+  /** Returns whether the committed output exists only on workers. */
+  boolean hasStoredOutput() {
+    return output != null && !output.isInline();
+  }
+}

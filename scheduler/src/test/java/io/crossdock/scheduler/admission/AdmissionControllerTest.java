@@ -1,0 +1,113 @@
+package io.crossdock.scheduler.admission;
+
+import static io.crossdock.vector.WorkloadClass.BATCH;
+import static io.crossdock.vector.WorkloadClass.INTERACTIVE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.metadata.MasterConfig.AdmissionLimits;
+import io.crossdock.scheduler.admission.AdmissionController.Permit;
+import io.crossdock.scheduler.membership.JobLoad;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionControllerTest {
+  private boolean hasWorkers = true;
+  private final AdmissionController controller =
+      new AdmissionController(new AdmissionLimits(12, 2, 24), () -> hasWorkers);
+
+  @Test
+  void queuesThenRefusesExceptAcknowledgedJobs() {
+    List<Permit> permits = submitJobs(INTERACTIVE, "ann", 36);
+    assertThat(permits.get(12).getQueueReason())
+        .isEqualTo(
+            "this master runs its limit of 12 interactive jobs; user ann has 12 running and 24 queued");
+    assertThatThrownBy(() -> submitJobs(INTERACTIVE, "ann", 1))
+        .isInstanceOfSatisfying(
+            QueryException.class, e -> assertThat(e.getSqlState().getCode()).isEqualTo("53000"));
+    assertThat(countAdmitted(submitJobs(BATCH, "ann", 1))).isOne();
+
+    Permit acknowledged = controller.requestAdmission(INTERACTIVE, "ann", false);
+    permits.getFirst().close();
+    permits.getFirst().close();
+    assertThat(countAdmitted(permits)).isEqualTo(13);
+    assertThat(acknowledged.getAdmission()).isNotDone();
+  }
+
+  @Test
+  void dividesFreedPermitsEquallyAmongUsers() {
+    List<Permit> ann = submitJobs(INTERACTIVE, "ann", 20);
+    List<Permit> bob = submitJobs(INTERACTIVE, "bob", 8);
+    List<Permit> eve = submitJobs(INTERACTIVE, "eve", 8);
+    ann.subList(0, 12).forEach(Permit::close);
+    assertThat(List.of(countAdmitted(ann) - 12, countAdmitted(bob), countAdmitted(eve)))
+        .containsOnly(4L);
+  }
+
+  @Test
+  void fullQueueRefusesTheUserWithTheMostQueuedJobs() {
+    List<Permit> ann = submitJobs(INTERACTIVE, "ann", 36);
+    Permit acknowledged = controller.requestAdmission(INTERACTIVE, "ann", false);
+    Permit bob = submitJobs(INTERACTIVE, "bob", 1).getFirst();
+    assertThat(ann.getLast().getAdmission().exceptionNow())
+        .isInstanceOfSatisfying(
+            QueryException.class,
+            e -> assertThat(e.getSqlState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES));
+    assertThat(acknowledged.getAdmission()).isNotDone();
+    ann.getFirst().close();
+    assertThat(bob.getAdmission()).isCompleted();
+  }
+
+  @Test
+  void usesWhatOtherMastersLeaveAndAlwaysItsEqualShare() {
+    setPeerLoads(new JobLoad(12, 5), JobLoad.ZERO);
+    List<Permit> permits = submitJobs(INTERACTIVE, "ann", 20);
+    assertThat(countAdmitted(permits)).isEqualTo(4);
+    setPeerLoads(new JobLoad(2, 50), JobLoad.ZERO);
+    assertThat(countAdmitted(permits)).isEqualTo(6);
+    setPeerLoads(new JobLoad(2, 0), new JobLoad(1, 0));
+    assertThat(countAdmitted(permits)).isEqualTo(9);
+    setPeerLoads(JobLoad.ZERO, JobLoad.ZERO);
+    assertThat(countAdmitted(permits)).isEqualTo(12);
+  }
+
+  @Test
+  void throttlesBatchJobsBeforeQueriesAndStopsNeither() {
+    controller.updateClusterState(List.of(), ThrottleLevel.QUERIES);
+    List<Permit> queries = submitJobs(INTERACTIVE, "ann", 12);
+    List<Permit> batchJobs = submitJobs(BATCH, "ann", 2);
+    assertThat(List.of(countAdmitted(queries), countAdmitted(batchJobs))).containsExactly(3L, 1L);
+    controller.updateClusterState(List.of(), ThrottleLevel.BATCH);
+    assertThat(List.of(countAdmitted(queries), countAdmitted(batchJobs))).containsExactly(12L, 1L);
+    assertThat(batchJobs.getLast().getQueueReason()).contains("streams lag");
+    controller.updateClusterState(List.of(), ThrottleLevel.NONE);
+    assertThat(countAdmitted(batchJobs)).isEqualTo(2);
+  }
+
+  @Test
+  void waitsForAWorker() {
+    hasWorkers = false;
+    assertThat(submitJobs(BATCH, "ann", 1).getFirst().getQueueReason())
+        .isEqualTo("no worker is live");
+  }
+
+  private void setPeerLoads(JobLoad first, JobLoad second) {
+    controller.updateClusterState(
+        List.of(Map.of(INTERACTIVE, first), Map.of(INTERACTIVE, second)), ThrottleLevel.NONE);
+  }
+
+  private List<Permit> submitJobs(WorkloadClass workloadClass, String userName, int jobCount) {
+    return IntStream.range(0, jobCount)
+        .mapToObj(_ -> controller.requestAdmission(workloadClass, userName, true))
+        .toList();
+  }
+
+  private static long countAdmitted(List<Permit> permits) {
+    return permits.stream().filter(permit -> permit.getAdmission().isDone()).count();
+  }
+}

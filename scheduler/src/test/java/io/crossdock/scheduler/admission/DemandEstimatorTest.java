@@ -1,0 +1,62 @@
+package io.crossdock.scheduler.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.plan.Column;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.scheduler.stage.JobPlan;
+import io.crossdock.vector.DataType;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DemandEstimatorTest {
+  private static final String REMOTE_PATH = "s3://bucket/file";
+
+  private final DemandEstimator estimator = new DemandEstimator();
+
+  @Test
+  void countsTheRemoteColumnsThatNoQueryHasRead() {
+    assertThat(estimator.estimateDemand(createPlan(REMOTE_PATH, 3, 1)))
+        .isEqualTo(new QueryDemand(0, 6000));
+    estimator.recordScans(createPlan(REMOTE_PATH, 2, 1));
+    assertThat(estimator.estimateDemand(createPlan(REMOTE_PATH, 3, 1)))
+        .isEqualTo(new QueryDemand(0, 2000));
+  }
+
+  @Test
+  void countsTheShuffledValuesOfALocalFileAsMemoryOnly() {
+    assertThat(estimator.estimateDemand(createPlan("/tables/file", 3, 16)))
+        .isEqualTo(new QueryDemand(24_000, 0));
+  }
+
+  /** Returns a scan of the first columns of a file with 1,000 rows. */
+  private static JobPlan createPlan(String path, int columnCount, int partitionCount) {
+    IdAllocator ids = new IdAllocator();
+    List<PlanNode.ScanColumn> columns =
+        IntStream.rangeClosed(1, columnCount)
+            .mapToObj(id ->
+                new PlanNode.ScanColumn(
+                    ids.createColumn("c" + id, DataType.BIGINT),
+                    new TableColumn(id, "c" + id, DataType.BIGINT, true, List.of())))
+            .toList();
+    List<Column> outputs = columns.stream().map(PlanNode.ScanColumn::column).toList();
+    PlanNode scan =
+        new PlanNode.TableScan(0, new ScanSource.ParquetFiles(path), columns, null, outputs, false);
+    Stage stage =
+        new Stage(0, scan, partitionCount > 1 ? outputs : List.of(), partitionCount, false);
+    return new JobPlan(
+        new DistributedPlan(List.of(stage), null),
+        Map.of(0, List.of(new Split.File(FileSplit.ofFile(path, 1, 1000, null)))),
+        Map.of(),
+        1);
+  }
+}

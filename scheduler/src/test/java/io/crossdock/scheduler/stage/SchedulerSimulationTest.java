@@ -1,0 +1,78 @@
+package io.crossdock.scheduler.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.scheduler.stage.Simulation.Faults;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Replay a failure with {@code -Dsimulation.seed=N}; run more with {@code -Dsimulation.count=N}.
+ */
+class SchedulerSimulationTest {
+  private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
+  private static final int SEED_COUNT =
+      Integer.getInteger("simulation.count", FIRST_SEED == 0 ? 2000 : 1);
+
+  @Test
+  void noJobFailsAfterOneWorkerCrash() {
+    runSeeds(Faults.ONE_CRASH);
+  }
+
+  @Test
+  void noJobFailsAfterRepeatedWorkerCrashes() {
+    runSeeds(Faults.CRASHES);
+  }
+
+  @Test
+  void onlyTheJobThatExhaustsHeapsFails() {
+    runSeeds(Faults.HEAP_EXHAUSTION);
+  }
+
+  @Test
+  void onlyStalledTasksGetASpeculativeAttempt() {
+    runSeeds(Faults.ONE_HANG);
+  }
+
+  @Test
+  void throttledBatchJobsFinishWithinTheirTaskLimit() {
+    runSeeds(Faults.THROTTLE);
+  }
+
+  @Test
+  void adoptionRepeatsNoReportedTask() {
+    runSeeds(Faults.FAILOVERS);
+  }
+
+  @Test
+  void answersAreRightOrExplicitErrorsUnderAnyFaults() {
+    runSeeds(Faults.ALL);
+  }
+
+  @Test
+  void schedulesOnAThousandWorkers() {
+    Simulation simulation = new Simulation(1, Faults.ONE_CRASH);
+    simulation.run(1000);
+    assertThat(simulation.succeededJobCount).isPositive();
+  }
+
+  private static void runSeeds(Faults faults) {
+    long succeededJobCount = 0;
+    long splitAttemptCount = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      Simulation simulation = new Simulation(seed, faults);
+      try {
+        simulation.run(2 + (int) (seed % 4));
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError(
+            "simulation.seed=%d failed with faults %s: %s".formatted(seed, faults, e.getMessage()),
+            e);
+      }
+      succeededJobCount += simulation.succeededJobCount;
+      splitAttemptCount += simulation.splitAttemptCount;
+    }
+    assertThat(splitAttemptCount)
+        .as("attempts on pieces of hot partitions")
+        .isGreaterThanOrEqualTo(SEED_COUNT / 20);
+    assertThat(succeededJobCount).isGreaterThanOrEqualTo(SEED_COUNT / 2);
+  }
+}

@@ -1,0 +1,352 @@
+package io.crossdock.scheduler.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.exchange.Replication;
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.WriteResult;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.ClassUsage;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.MasterMessage.JobInventory;
+import io.crossdock.protocol.MasterMessage.StartStage;
+import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.protocol.TaskAssignment.ProducerRange;
+import io.crossdock.protocol.TaskMetrics;
+import io.crossdock.protocol.WorkerMessage;
+import io.crossdock.protocol.WorkerMessage.FailureKind;
+import io.crossdock.protocol.WorkerMessage.StalledAttempt;
+import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.EncodedMessage;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.Response;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.vector.SqlState;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A worker that follows the protocol, and computes the lineage of each output instead of rows. */
+final class SimulatedWorker implements Connection {
+  private static final TaskMetrics METRICS = new TaskMetrics(1, 1, 1, 0, 1000, 0, 1000);
+
+  /**
+   * A unit of a stage's input: a split, a partition, or a join's partition from one producer.
+   *
+   * @param producerIndex the task of the probe side's stage, or -1 if the stage is not a join
+   */
+  record InputKey(int stageId, int index, int producerIndex) {}
+
+  /**
+   * The inputs that contributed to an output, each with a value that an indeterminate rerun
+   * changes.
+   */
+  record Lineage(Map<InputKey, Long> values) {
+    void merge(Lineage other) {
+      other.values.forEach((key, value) -> {
+        Long previous = values.put(key, value);
+        if (previous != null && !previous.equals(value)) {
+          throw new AssertionError("two indeterminate attempts of " + key + " are mixed");
+        }
+      });
+    }
+  }
+
+  private record RunningAttempt(TaskAssignment assignment, StartStage stage) {}
+
+  final Queue<MasterMessage> inbox = new ConcurrentLinkedQueue<>();
+  final Queue<WorkerMessage> outbox = new ArrayDeque<>();
+  final Set<SegmentId> segments = new LinkedHashSet<>();
+  final LiveWorker identity;
+  boolean isAlive = true;
+
+  /** Whether no attempt finishes here, although messages are handled and heartbeats sent. */
+  boolean isHung;
+
+  /** Whether the worker has exhausted its heap, and exits when its reports have been delivered. */
+  private boolean isExiting;
+
+  private static final long MILLIS_PER_HEARTBEAT = 5000;
+
+  private final Map<AttemptId, Long> stalledMillis = new HashMap<>();
+  private final Simulation simulation;
+  private final Map<String, StartStage> stages = new HashMap<>();
+  private final Map<AttemptId, RunningAttempt> running = new LinkedHashMap<>();
+  private final Map<AttemptId, TaskFinished> finished = new LinkedHashMap<>();
+  private final Queue<AttemptId> unreplicated = new ArrayDeque<>();
+
+  SimulatedWorker(Simulation simulation, int number, int coreCount) {
+    this.simulation = simulation;
+    identity =
+        new LiveWorker(
+            "worker-" + number,
+            1,
+            new NodeAddress("simulated", number),
+            "domain-" + number,
+            coreCount,
+            1L << 30,
+            this);
+  }
+
+  /** Adds the steps that this worker can take next. */
+  void collectSteps(List<Runnable> steps) {
+    if (isExiting) {
+      if (outbox.isEmpty()) {
+        steps.add(this::close);
+      }
+      return;
+    }
+    if (!inbox.isEmpty()) {
+      steps.add(() -> handleMessage(inbox.remove()));
+    }
+    if (!isHung) {
+      running.keySet().forEach(attempt -> steps.add(() -> finishAttempt(attempt)));
+    }
+    if (!unreplicated.isEmpty()) {
+      steps.add(() -> replicateOutput(unreplicated.remove()));
+    }
+  }
+
+  /** Queues a heartbeat. Stalls age only if {@code advancesTime}. */
+  void sendHeartbeat(boolean advancesTime) {
+    List<StalledAttempt> stalled = new ArrayList<>();
+    if (isHung) {
+      for (AttemptId attempt : running.keySet()) {
+        stalled.add(
+            new StalledAttempt(
+                attempt,
+                stalledMillis.merge(attempt, advancesTime ? MILLIS_PER_HEARTBEAT : 0, Long::sum)));
+      }
+    }
+    outbox.add(
+        new WorkerMessage.Heartbeat(
+            0, 0, 0, 0, ClassUsage.NONE, running.size(), false, stalled, List.of(), List.of()));
+  }
+
+  long countRunningAttempts(String jobId) {
+    return running.keySet().stream().filter(attempt -> attempt.jobId().equals(jobId)).count();
+  }
+
+  boolean isClean() {
+    return running.isEmpty() && segments.isEmpty() && stages.isEmpty();
+  }
+
+  JobInventory adoptJob(String jobId) {
+    running.keySet().removeIf(attempt -> attempt.jobId().equals(jobId));
+    return new JobInventory(
+        finished.values().stream()
+            .filter(report -> report.attempt().jobId().equals(jobId))
+            .toList(),
+        List.copyOf(segments));
+  }
+
+  private void handleMessage(MasterMessage message) {
+    switch (message) {
+      case StartStage start -> stages.put(start.jobId() + "/" + start.stage().id(), start);
+      case MasterMessage.StartTasks start -> start.tasks().forEach(this::startAttempt);
+      case MasterMessage.CancelTask cancel -> {
+        running.remove(cancel.attempt());
+        deleteSegments(cancel.attempt().getOutputSegmentId()::equals);
+        finished.remove(cancel.attempt());
+      }
+      case MasterMessage.FinishStage finish ->
+          stages.remove(finish.jobId() + "/" + finish.stageId());
+      case MasterMessage.ReleaseStage release ->
+          releaseOutputs(release.jobId(), AttemptId.getStagePrefix(release.stageId()));
+      case MasterMessage.ReleaseJob release -> releaseJob(release.jobId());
+      default -> throw new AssertionError("unexpected message " + message);
+    }
+  }
+
+  void releaseJob(String jobId) {
+    releaseOutputs(jobId, "");
+    stages.values().removeIf(stage -> stage.jobId().equals(jobId));
+  }
+
+  private void releaseOutputs(String jobId, String prefix) {
+    Predicate<SegmentId> matches = id -> id.jobId().equals(jobId) && id.name().startsWith(prefix);
+    running.keySet().removeIf(attempt -> matches.test(attempt.getOutputSegmentId()));
+    deleteSegments(matches);
+  }
+
+  private void deleteSegments(Predicate<SegmentId> matches) {
+    Set<SegmentId> own =
+        finished.keySet().stream()
+            .map(AttemptId::getOutputSegmentId)
+            .filter(matches)
+            .collect(Collectors.toSet());
+    simulation.getAliveWorkers().forEach(peer -> peer.segments.removeAll(own));
+    segments.removeIf(matches);
+  }
+
+  private void startAttempt(TaskAssignment assignment) {
+    AttemptId attempt = assignment.attempt();
+    StartStage stage = stages.get(attempt.jobId() + "/" + attempt.stageId());
+    assertThat(stage).as("stage of %s", attempt).isNotNull();
+    simulation.recordAttemptStart(attempt);
+    running.put(attempt, new RunningAttempt(assignment, stage));
+    assertThat(countRunningAttempts(attempt.jobId())).isLessThanOrEqualTo(identity.coreCount());
+  }
+
+  private void finishAttempt(AttemptId attempt) {
+    if (simulation.exhaustsHeap(attempt.jobId())) {
+      boolean isIsolated = running.get(attempt).assignment().isIsolated();
+      outbox.add(
+          new WorkerMessage.HeapExhausted(
+              isIsolated ? List.of(attempt) : List.copyOf(running.keySet()), isIsolated));
+      isExiting = true;
+      return;
+    }
+    RunningAttempt task = running.remove(attempt);
+    if (simulation.drawWorkerError()) {
+      outbox.add(
+          new WorkerMessage.TaskFailed(
+              attempt, FailureKind.WORKER_ERROR, SqlState.DISK_FULL, "injected", null, METRICS));
+      return;
+    }
+    Lineage lineage = new Lineage(new HashMap<>());
+    for (List<SegmentRef> commitList : new TreeMap<>(task.stage().inputs()).values()) {
+      for (SegmentRef input : commitList) {
+        if (!simulation.isReadable(input)) {
+          outbox.add(
+              new WorkerMessage.TaskFailed(
+                  attempt, FailureKind.LOST_INPUT, SqlState.IO_ERROR, "lost", input.id(), METRICS));
+          return;
+        }
+        lineage.merge(simulation.lineages.get(input.id()));
+      }
+      Simulation.checkEachInputOnce(commitList.stream().map(SegmentRef::id).toList(), simulation);
+    }
+    Stage stage = task.stage().stage();
+    List<InputKey> keys = listInputKeys(task.assignment(), task.stage());
+    long value = stage.isIndeterminate() ? simulation.random.nextLong() : 0;
+    keys.forEach(key -> lineage.values().put(key, value));
+    SegmentId id = attempt.getOutputSegmentId();
+    simulation.lineages.put(id, lineage);
+    simulation.inputKeys.put(id, keys);
+    simulation.taskIndexes.put(id, attempt.taskIndex());
+
+    boolean isInline = simulation.random.nextInt(5) == 0;
+    long[] partitionBytes = simulation.random.longs(stage.partitionCount(), 1, 200_000).toArray();
+    partitionBytes[partitionBytes.length / 2] *= stage.id() % 2 == 0 ? 30 : 1;
+    SegmentRef output =
+        isInline
+            ? new SegmentRef(id, List.of(), null, new byte[0])
+            : SegmentRef.of(id, List.of(identity.address()));
+    WrittenFile file = new WrittenFile(id.name(), 1, 1, List.of(), List.of(), List.of());
+    boolean isWrite = stage.root() instanceof PlanNode.TableWrite;
+    TaskFinished report =
+        new TaskFinished(
+            attempt,
+            isWrite ? null : output,
+            partitionBytes,
+            partitionBytes,
+            new WriteResult(isWrite ? List.of(file) : List.of(), List.of(), 0),
+            METRICS);
+    finished.put(attempt, report);
+    outbox.add(report);
+    if (!isInline && !isWrite) {
+      segments.add(id);
+      if (task.stage().replication() == Replication.AWAITED) {
+        replicateOutput(attempt);
+      } else {
+        unreplicated.add(attempt);
+      }
+    }
+  }
+
+  private List<InputKey> listInputKeys(TaskAssignment assignment, StartStage stage) {
+    int stageId = assignment.attempt().stageId();
+    List<InputKey> keys = new ArrayList<>();
+    assignment
+        .splits()
+        .values()
+        .forEach(splits ->
+            splits.forEach(split ->
+                keys.add(
+                    new InputKey(stageId, (int) ((Split.File) split).file().startOffset(), -1))));
+    List<Integer> producerIndexes = List.of(-1);
+    if (!stage.stage().root().findNodes(PlanNode.Join.class).isEmpty()) {
+      int probeStageId = stage.stage().getExchangeReads().getFirst().stageId();
+      List<SegmentRef> producers = stage.inputs().get(probeStageId);
+      simulation.producerCounts.put(stage.jobId() + "/" + stageId, producers.size());
+      ProducerRange range =
+          assignment
+              .producerRanges()
+              .getOrDefault(probeStageId, new ProducerRange(0, producers.size()));
+      producerIndexes =
+          producers.subList(range.first(), range.end()).stream()
+              .map(producer -> simulation.taskIndexes.get(producer.id()))
+              .toList();
+    }
+    simulation.splitAttemptCount += assignment.producerRanges().size();
+    for (int producerIndex : producerIndexes) {
+      IntStream.range(assignment.firstPartition(), assignment.endPartition())
+          .forEach(partition -> keys.add(new InputKey(stageId, partition, producerIndex)));
+    }
+    return keys;
+  }
+
+  private void replicateOutput(AttemptId attempt) {
+    List<SimulatedWorker> peers =
+        simulation.getAliveWorkers().stream().filter(peer -> peer != this).toList();
+    if (!peers.isEmpty() && segments.contains(attempt.getOutputSegmentId())) {
+      SimulatedWorker peer = peers.get(simulation.random.nextInt(peers.size()));
+      peer.segments.add(attempt.getOutputSegmentId());
+      outbox.add(new WorkerMessage.SegmentReplicated(attempt, peer.identity.address()));
+    }
+  }
+
+  @Override
+  public void send(Lane lane, Object message, ByteBuffer... payload) {
+    inbox.add(
+        (MasterMessage) (message instanceof EncodedMessage encoded ? encoded.message() : message));
+  }
+
+  @Override
+  public <R> CompletableFuture<Response<R>> request(
+      Lane lane, Object message, Class<R> responseType, Duration timeout, ByteBuffer... payload) {
+    throw new AssertionError("the scheduler sends no requests");
+  }
+
+  @Override
+  public NodeAddress getRemoteAddress() {
+    return identity.address();
+  }
+
+  @Override
+  public boolean isClosed() {
+    return !isAlive;
+  }
+
+  @Override
+  public CompletableFuture<Void> getCloseFuture() {
+    return new CompletableFuture<>();
+  }
+
+  @Override
+  public void close() {
+    isAlive = false;
+  }
+}

@@ -1,0 +1,113 @@
+package io.crossdock.scheduler.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.metastore.job.StageLayout;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.storage.CachePlacement;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TaskSizerTest {
+  @Test
+  void cutsRunsOfSimilarWeightAndIsolatesAHotPartition() {
+    assertThat(TaskSizer.cutEvenly(new long[] {1, 1, 1, 1, 1, 1}, 3)).containsExactly(2, 4, 6);
+    assertThat(TaskSizer.cutEvenly(new long[] {1, 1, 100, 1, 1, 0}, 3)).containsExactly(2, 3, 6);
+    assertThat(TaskSizer.cutEvenly(new long[0], 0)).containsExactly(0);
+  }
+
+  @Test
+  void sizesPartitionRangesForCoresAndMemory() {
+    TaskSizer sizer = new TaskSizer(createWorkers(4), 1);
+    assertThat(
+            TaskSizer.dividePartitions(
+                    fillPartitions(100), sizer.choosePartitionTaskCount(25_600, 4), "worker-2")
+                .tasks())
+        .singleElement()
+        .isEqualTo(new StageLayout.TaskInput(List.of(), 0, 256, "worker-2", null));
+    assertThat(sizer.choosePartitionTaskCount(256 << 20, 4)).isEqualTo(16);
+    assertThat(sizer.choosePartitionTaskCount(2L << 30, 4)).isEqualTo(64);
+  }
+
+  @Test
+  void narrowsAShuffleWhoseRequestsWouldBeSmall() {
+    TaskSizer sizer = new TaskSizer(createWorkers(1000), 1);
+    assertThat(sizer.choosePartitionTaskCount(256 << 20, 4)).isGreaterThan(2000);
+    assertThat(sizer.choosePartitionTaskCount(256 << 20, 1000)).isBetween(8L, 32L);
+  }
+
+  @Test
+  void placesEachSplitOnOneOfItsTwoOwnersAndBalancesTheWorkers() {
+    List<LiveWorker> workers = createWorkers(32);
+    TaskSizer sizer = new TaskSizer(workers, 1);
+    CachePlacement owners = new CachePlacement(workers.stream().map(LiveWorker::name).toList());
+    Map<Integer, String> small =
+        getPlacement(sizer.divideSplitsByWorker(createPlan(30), List.of(0)));
+    Map<Integer, String> large =
+        getPlacement(sizer.divideSplitsByWorker(createPlan(3200), List.of(0)));
+    int movedCount = 0;
+    for (int i = 0; i < 3200; i++) {
+      CachePlacement.Owners expected = owners.findOwners("file-" + i, 0);
+      String firstOwner = workers.get(expected.firstIndex()).name();
+      assertThat(small.get(i)).isEqualTo(i < 30 ? firstOwner : null);
+      assertThat(large.get(i)).isIn(firstOwner, workers.get(expected.secondIndex()).name());
+      movedCount += firstOwner.equals(large.get(i)) ? 0 : 1;
+    }
+    assertThat(movedCount).isLessThan(3200 / 20);
+    assertThat(workers)
+        .allSatisfy(worker ->
+            assertThat(Collections.frequency(large.values(), worker.name())).isLessThan(107));
+  }
+
+  @Test
+  void lossOfAWorkerMovesFewOtherSplits() {
+    Map<Integer, String> before = placeSplits(createWorkers(4));
+    Map<Integer, String> after = placeSplits(createWorkers(3));
+    assertThat(Collections.frequency(before.values(), "worker-4")).isBetween(200, 300);
+    before.values().removeIf("worker-4"::equals);
+    // The splits of a task that spans two workers' groups are the exception.
+    assertThat(
+            before.entrySet().stream().filter(entry -> !after.entrySet().contains(entry)).count())
+        .isLessThan(75);
+  }
+
+  private static Map<Integer, String> placeSplits(List<LiveWorker> workers) {
+    return getPlacement(
+        new TaskSizer(workers, 1).divideSplits(createPlan(1000), List.of(0), false));
+  }
+
+  private static JobPlan createPlan(int splitCount) {
+    List<Split> splits =
+        IntStream.range(0, splitCount)
+            .<Split>mapToObj(i -> new Split.File(FileSplit.ofFile("file-" + i, 1, 100_000, null)))
+            .toList();
+    return new JobPlan(null, Map.of(0, splits), Map.of(), 1);
+  }
+
+  private static Map<Integer, String> getPlacement(StageLayout layout) {
+    Map<Integer, String> placement = new HashMap<>();
+    layout
+        .tasks()
+        .forEach(task ->
+            task.splits()
+                .forEach(split -> placement.put(split.splitIndex(), task.preferredWorker())));
+    return placement;
+  }
+
+  private static long[] fillPartitions(long bytes) {
+    return LongStream.generate(() -> bytes).limit(256).toArray();
+  }
+
+  private static List<LiveWorker> createWorkers(int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(number -> new SimulatedWorker(null, number, 4).identity)
+        .toList();
+  }
+}

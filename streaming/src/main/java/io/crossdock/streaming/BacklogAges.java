@@ -1,0 +1,35 @@
+package io.crossdock.streaming;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
+
+/**
+ * Measures how long an output has stayed at one offset before the end of a partition. That is a
+ * lower bound of its lag, also if its worker cannot reach Kafka and knows no later event.
+ * Thread-safe.
+ */
+final class BacklogAges {
+  private record Key(String outputId, int partitionId) {}
+
+  private record Observation(long committedOffset, long timeNanos) {}
+
+  /** The expiry removes the entries of dropped outputs. */
+  private final Cache<Key, Observation> firstObservations =
+      CacheBuilder.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
+
+  /** Returns the time since the partition was first seen to end after {@code committedOffset}. */
+  Duration recordBacklog(String outputId, int partitionId, long committedOffset) {
+    Observation first =
+        firstObservations
+            .asMap()
+            .merge(
+                new Key(outputId, partitionId),
+                new Observation(committedOffset, System.nanoTime()),
+                (earlier, current) ->
+                    earlier.committedOffset() == committedOffset ? earlier : current);
+    return Duration.ofNanos(System.nanoTime() - requireNonNull(first).timeNanos());
+  }
+}

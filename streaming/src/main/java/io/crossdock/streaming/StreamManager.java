@@ -1,0 +1,309 @@
+package io.crossdock.streaming;
+
+import io.crossdock.metadata.MasterThreads;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.lease.JobKind;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.lease.JobOwnership;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.system.SystemTable;
+import io.crossdock.metastore.warehouse.WarehouseOwnership;
+import io.crossdock.plan.SecretCipher;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.scheduler.MasterContext;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.membership.Membership;
+import io.crossdock.streaming.checkpoint.CheckpointCoordinator;
+import io.crossdock.streaming.checkpoint.CheckpointCoordinator.Event;
+import io.crossdock.streaming.checkpoint.IcebergStreamTables;
+import io.crossdock.streaming.checkpoint.StreamTables;
+import io.crossdock.streaming.offset.AdminClients;
+import io.crossdock.streaming.offset.GroupOffsetPublisher;
+import io.crossdock.streaming.offset.StartupOffsets;
+import io.crossdock.streaming.offset.TopicInspector;
+import io.crossdock.streaming.placement.JobHistory;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs a {@link CheckpointCoordinator}, on its own virtual thread, for each stream lease of this
+ * master.
+ */
+public final class StreamManager implements StreamService {
+  private static final Duration GROUP_OFFSET_INTERVAL = Duration.ofSeconds(2);
+  private static final long SPLIT_OFFSET_COUNT = 1_000_000;
+
+  /** Together, the attempts of a statement outlast the replacement of a silent broker. */
+  private static final int KAFKA_ATTEMPT_COUNT = 3;
+
+  private static final Duration CLIENT_EVICTION_INTERVAL = Duration.ofSeconds(2);
+
+  private final MasterContext context;
+  private final StreamTables tables;
+  private final AdminClients adminClients;
+  private final TopicInspector topics;
+  private final StreamSystemTables systemTables;
+  private final GroupOffsetPublisher publisher;
+
+  private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
+  private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, LiveWorker> workers = new ConcurrentHashMap<>();
+  private final Set<NodeAddress> drainingWorkers = ConcurrentHashMap.newKeySet();
+  private final Executor executor =
+      command -> Thread.ofVirtual().name("stream-table-commit").start(command);
+  private final long originNanos = System.nanoTime();
+  private final PeriodicTask groupOffsetTask = new PeriodicTask();
+  private final PeriodicTask clientEvictionTask = new PeriodicTask();
+  private volatile boolean closed;
+
+  private StreamManager(MasterContext context) {
+    this.context = context;
+    adminClients = new AdminClients(new SecretCipher(context.config().nodeSecret()));
+    topics = new TopicInspector(adminClients, KAFKA_ATTEMPT_COUNT);
+    TopicInspector periodicInspector = new TopicInspector(adminClients, 1);
+    systemTables = new StreamSystemTables(context.log(), periodicInspector, this::getOwnedJobs);
+    publisher = new GroupOffsetPublisher(periodicInspector);
+    tables =
+        new IcebergStreamTables(
+            context.tableStore(),
+            context.pins(),
+            WarehouseOwnership.getMarkerLocation(context.config()));
+  }
+
+  public static StreamService start(MasterContext context) {
+    StreamManager manager = new StreamManager(context);
+    context
+        .transport()
+        .registerHandler(
+            StreamReport.class,
+            (report, _) ->
+                manager.postEvent(report.job(), new CheckpointCoordinator.ReportReceived(report)));
+    context.membership().addListener(manager.new WorkerListener());
+    context.ownership().addListener(JobKind.STREAM, manager.new LeaseListener());
+    manager.clientEvictionTask.start(
+        "kafka-client-eviction",
+        CLIENT_EVICTION_INTERVAL,
+        () ->
+            manager.adminClients.retainClients(
+                context.log().getLocalSnapshot().list(StreamCatalog.SOURCES).values()));
+    manager.groupOffsetTask.start(
+        "group-offsets",
+        GROUP_OFFSET_INTERVAL,
+        () ->
+            manager.publisher.publishOffsets(
+                context.log().getLocalSnapshot(), manager.getOwnedJobs().keySet()));
+    return manager;
+  }
+
+  @Override
+  public TopicInspector getTopicInspector() {
+    return topics;
+  }
+
+  @Override
+  public SourceDefinition getSourceDefinition(MetadataView view, Relation source) {
+    return view.get(StreamCatalog.SOURCES, source.id())
+        .orElseThrow(() ->
+            new QueryException(
+                SqlState.UNDEFINED_TABLE, "source \"%s\" was dropped".formatted(source.name())));
+  }
+
+  @Override
+  public List<Split> planSourceSplits(SourceDefinition source) {
+    List<Split> splits = new ArrayList<>();
+    for (Split.Kafka partition : StartupOffsets.readQueryRanges(source, topics)) {
+      for (long offset = partition.startOffset();
+          offset < partition.endOffset();
+          offset += SPLIT_OFFSET_COUNT) {
+        splits.add(
+            partition.withRange(
+                offset, Math.min(partition.endOffset(), offset + SPLIT_OFFSET_COUNT)));
+      }
+    }
+    return splits;
+  }
+
+  @Override
+  public List<SourceProgress> listSourceProgress() {
+    return systemTables.listSourceProgress();
+  }
+
+  @Override
+  public List<SystemTable<?>> getSystemTables() {
+    return systemTables.getTables();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    eventQueues.values().forEach(queue -> queue.add(new CheckpointCoordinator.LeaseLost()));
+    groupOffsetTask.close();
+    clientEvictionTask.close();
+    adminClients.close();
+  }
+
+  private Map<String, JobHistory> getOwnedJobs() {
+    Map<String, JobHistory> owned = new TreeMap<>();
+    context
+        .log()
+        .getLocalSnapshot()
+        .list(JobLease.KEYSPACE)
+        .forEach((jobId, lease) -> {
+          if (lease.kind() == JobKind.STREAM && isLocal(lease)) {
+            owned.put(jobId, histories.getOrDefault(jobId, new JobHistory()));
+          }
+        });
+    return owned;
+  }
+
+  private boolean isLocal(JobLease lease) {
+    return lease.masterName().equals(context.config().name());
+  }
+
+  private void postEvent(JobEpoch job, Event event) {
+    BlockingQueue<Event> queue = eventQueues.get(job);
+    if (queue != null) {
+      queue.add(event);
+    }
+  }
+
+  private SourceOffsets readStartOffsets(String jobId, SourceDefinition source) {
+    long createdMillis =
+        StreamCatalog.listUnresolvedOutputs(context.log().getLocalSnapshot(), jobId).stream()
+            .mapToLong(StreamOutput::createdMillis)
+            .min()
+            .orElse(0);
+    return StartupOffsets.readDelayedStartOffsets(source, createdMillis, topics);
+  }
+
+  private void runCoordinator(JobLease lease, BlockingQueue<Event> events, JobHistory history) {
+    ClusterEnvironment environment = new ClusterEnvironment();
+    CheckpointCoordinator coordinator =
+        new CheckpointCoordinator(
+            lease,
+            environment,
+            context.log(),
+            tables,
+            source -> readStartOffsets(lease.jobId(), source),
+            executor,
+            history);
+    try {
+      while (coordinator.getState() != CheckpointCoordinator.State.STOPPED) {
+        Event event =
+            events.poll(
+                Math.max(0, coordinator.getDeadlineMillis() - environment.getMonotonicMillis()),
+                TimeUnit.MILLISECONDS);
+        coordinator.handleEvent(event == null ? new CheckpointCoordinator.TimerFired() : event);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private final class ClusterEnvironment implements CheckpointCoordinator.Environment {
+    @Override
+    public long getMonotonicMillis() {
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - originNanos);
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return System.currentTimeMillis();
+    }
+
+    @Override
+    public List<NodeAddress> getLiveWorkers() {
+      return List.copyOf(workers.keySet());
+    }
+
+    @Override
+    public boolean isDraining(NodeAddress worker) {
+      return drainingWorkers.contains(worker);
+    }
+
+    @Override
+    public void sendCommand(NodeAddress address, StreamCommand command) {
+      LiveWorker worker = workers.get(address);
+      if (worker != null) {
+        worker.connection().send(Lane.CONTROL, command);
+      }
+    }
+  }
+
+  private final class WorkerListener implements Membership.Listener {
+    @Override
+    public void onWorkerJoined(LiveWorker worker) {
+      drainingWorkers.remove(worker.address());
+      workers.put(worker.address(), worker);
+    }
+
+    @Override
+    public void onWorkerDraining(LiveWorker worker) {
+      drainingWorkers.add(worker.address());
+      eventQueues
+          .values()
+          .forEach(queue -> queue.add(new CheckpointCoordinator.WorkerDraining(worker.address())));
+    }
+
+    @Override
+    public void onWorkerLost(LiveWorker worker) {
+      if (workers.remove(worker.address(), worker)) {
+        drainingWorkers.remove(worker.address());
+      }
+      eventQueues
+          .values()
+          .forEach(queue -> queue.add(new CheckpointCoordinator.WorkerLost(worker.address())));
+    }
+  }
+
+  private final class LeaseListener implements JobOwnership.Listener {
+    @Override
+    public void onLeaseAcquired(JobLease lease) {
+      if (!closed) {
+        JobEpoch job = new JobEpoch(lease.jobId(), lease.epoch());
+        BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+        eventQueues.put(job, events);
+        JobHistory history = histories.computeIfAbsent(lease.jobId(), _ -> new JobHistory());
+        // The coordinator encodes the plans, which can be as deep as a session permits.
+        MasterThreads.startThread("stream-" + job, () -> runCoordinator(lease, events, history));
+      }
+    }
+
+    @Override
+    public void onLeaseLost(JobLease lease) {
+      BlockingQueue<Event> events = eventQueues.remove(new JobEpoch(lease.jobId(), lease.epoch()));
+      if (events != null) {
+        events.add(new CheckpointCoordinator.LeaseLost());
+      }
+      if (context
+          .log()
+          .getLocalSnapshot()
+          .get(JobLease.KEYSPACE, lease.jobId())
+          .filter(StreamManager.this::isLocal)
+          .isEmpty()) {
+        histories.remove(lease.jobId());
+      }
+    }
+  }
+}

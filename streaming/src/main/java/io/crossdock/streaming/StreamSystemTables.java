@@ -1,0 +1,308 @@
+package io.crossdock.streaming;
+
+import com.google.common.collect.Maps;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.job.JobState;
+import io.crossdock.metastore.lease.JobKind;
+import io.crossdock.metastore.stream.CheckpointSummary;
+import io.crossdock.metastore.stream.JobProgress;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOptions;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.system.SystemTable;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.KafkaSettings;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.scheduler.job.JobSummary;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.streaming.StreamService.SourceProgress;
+import io.crossdock.streaming.offset.TopicInspector;
+import io.crossdock.streaming.placement.JobHistory;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that stream jobs contribute to system tables. */
+final class StreamSystemTables {
+  private static final Duration END_OFFSET_TIMEOUT = Duration.ofSeconds(1);
+
+  /** One row of {@code system.checkpoints}. */
+  public record CheckpointRow(
+      String jobId,
+      long checkpointId,
+      String state,
+      @Nullable Instant completedAt,
+      long durationMs,
+      long alignmentMs,
+      long maxBufferedBytes,
+      long snapshotBytes,
+      @Nullable String error) {}
+
+  /**
+   * One row of {@code system.source_offsets}. The end offset and the lag are NULL while Kafka does
+   * not answer, and if its log does not contain the committed offset.
+   */
+  public record SourceOffsetRow(
+      String jobId,
+      String viewName,
+      String topic,
+      int partitionId,
+      long committedOffset,
+      @Nullable Long endOffset,
+      @Nullable Double lagSeconds,
+      @Nullable Long checkpointId,
+      @Nullable String schemaName) {}
+
+  /** One row of {@code system.streams}. It comes from the log, so it needs no owning master. */
+  public record StreamRow(
+      String jobId,
+      @Nullable String schemaName,
+      String name,
+      StreamOutput.Status state,
+      String userName,
+      @Nullable String error,
+      long checkpointIntervalMs) {}
+
+  private final MetadataLog log;
+  private final TopicInspector topics;
+  private final BacklogAges backlogAges = new BacklogAges();
+  private final Supplier<Map<String, JobHistory>> ownedJobs;
+
+  StreamSystemTables(
+      MetadataLog log, TopicInspector topics, Supplier<Map<String, JobHistory>> ownedJobs) {
+    this.log = log;
+    this.topics = topics;
+    this.ownedJobs = ownedJobs;
+  }
+
+  List<SystemTable<?>> getTables() {
+    return List.of(
+        new SystemTable<>("checkpoints", CheckpointRow.class, true, this::listCheckpoints),
+        new SystemTable<>("source_offsets", SourceOffsetRow.class, false, this::listOffsets),
+        new SystemTable<>("streams", StreamRow.class, false, this::listStreams),
+        new SystemTable<>("jobs", JobSummary.class, true, this::listJobs));
+  }
+
+  private List<CheckpointRow> listCheckpoints() {
+    List<CheckpointRow> rows = new ArrayList<>();
+    ownedJobs
+        .get()
+        .forEach((jobId, history) -> {
+          // The log has the last completed checkpoint, also one of another master or one whose
+          // commit had an unknown outcome.
+          SortedMap<Long, CheckpointSummary> summaries = new TreeMap<>();
+          history
+              .getCheckpoints()
+              .forEach(summary -> summaries.put(summary.checkpointId(), summary));
+          log.getLocalSnapshot()
+              .get(StreamCatalog.PROGRESS, jobId)
+              .map(JobProgress::lastCheckpoint)
+              .ifPresent(logged ->
+                  summaries.merge(
+                      logged.checkpointId(),
+                      logged,
+                      (known, _) -> known.error() == null ? known : logged));
+          for (CheckpointSummary summary : summaries.values()) {
+            boolean isCompleted = summary.error() == null;
+            rows.add(
+                new CheckpointRow(
+                    jobId,
+                    summary.checkpointId(),
+                    isCompleted ? "completed" : "aborted",
+                    isCompleted ? Instant.ofEpochMilli(summary.endMillis()) : null,
+                    summary.durationMs(),
+                    summary.alignmentMs(),
+                    summary.maxBufferedBytes(),
+                    summary.snapshotBytes(),
+                    summary.error()));
+          }
+        });
+    return rows;
+  }
+
+  /** Returns one row per view or sink. Those of one source have the same job id and counters. */
+  private List<JobSummary> listJobs() {
+    MetadataSnapshot snapshot = log.readSnapshot();
+    Map<String, JobHistory> histories = ownedJobs.get();
+    List<JobSummary> rows = new ArrayList<>();
+    for (StreamOutput output : snapshot.list(StreamCatalog.OUTPUTS).values()) {
+      JobHistory history = histories.get(output.spec().jobId());
+      if (history != null) {
+        JobState state =
+            switch (output.status()) {
+              case RUNNING -> JobState.RUNNING;
+              case PAUSED -> JobState.QUEUED;
+              case FAILED -> JobState.FAILED;
+            };
+        rows.add(
+            new JobSummary(
+                output.spec().jobId(),
+                StreamCatalog.getOutputName(snapshot, output).name(),
+                JobKind.STREAM,
+                state,
+                output.ownerName(),
+                output.sql(),
+                output.isRunning() ? history.getLastError() : output.error(),
+                state == JobState.QUEUED ? "paused" : null,
+                Instant.ofEpochMilli(output.createdMillis()),
+                0,
+                System.currentTimeMillis() - output.createdMillis(),
+                history.getCounters()));
+      }
+    }
+    return rows;
+  }
+
+  private List<StreamRow> listStreams() {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    List<StreamRow> rows = new ArrayList<>();
+    snapshot
+        .list(StreamCatalog.SOURCES)
+        .forEach((jobId, source) -> {
+          for (StreamOutput output : StreamCatalog.listOutputs(snapshot, jobId)) {
+            QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
+            rows.add(
+                new StreamRow(
+                    jobId,
+                    name.schema(),
+                    name.name(),
+                    output.status(),
+                    output.ownerName(),
+                    output.error(),
+                    StreamOptions.getCheckpointInterval(source).toMillis()));
+          }
+        });
+    return rows;
+  }
+
+  private List<SourceOffsetRow> listOffsets() {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    Map<String, SourceOffsets> endOffsetsByJob = readAllEndOffsets(snapshot, _ -> true);
+    List<SourceOffsetRow> rows = new ArrayList<>();
+    snapshot
+        .list(StreamCatalog.SOURCES)
+        .forEach((jobId, source) -> {
+          List<StreamOutput> outputs = StreamCatalog.listOutputs(snapshot, jobId);
+          SourceOffsets endOffsets = endOffsetsByJob.getOrDefault(jobId, SourceOffsets.UNRESOLVED);
+          outputs.forEach(output ->
+              addOffsetRows(snapshot, output, KafkaSettings.getTopic(source), endOffsets, rows));
+        });
+    return rows;
+  }
+
+  /** See {@link StreamService#listSourceProgress}. */
+  List<SourceProgress> listSourceProgress() {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    Map<String, SourceOffsets> endOffsetsByJob =
+        readAllEndOffsets(snapshot, StreamOutput::isRunning);
+    List<SourceProgress> progress = new ArrayList<>();
+    snapshot
+        .list(StreamCatalog.SOURCES)
+        .forEach((jobId, source) -> {
+          List<StreamOutput> outputs =
+              StreamCatalog.listOutputs(snapshot, jobId).stream()
+                  .filter(StreamOutput::isRunning)
+                  .toList();
+          Map<Integer, Long> endOffsets =
+              Maps.transformValues(
+                  endOffsetsByJob.getOrDefault(jobId, SourceOffsets.UNRESOLVED).positions(),
+                  SourceOffsets.Position::nextOffset);
+          if (endOffsets.isEmpty()) {
+            return;
+          }
+          for (StreamOutput output : outputs) {
+            Map<Integer, Long> committedOffsets = new HashMap<>();
+            StreamCatalog.getOffsets(snapshot, output.getId())
+                .positions()
+                .forEach((partitionId, position) ->
+                    committedOffsets.put(partitionId, position.nextOffset()));
+            endOffsets.forEach((partitionId, endOffset) -> {
+              long committedOffset = committedOffsets.getOrDefault(partitionId, 0L);
+              if (committedOffset < endOffset) {
+                backlogAges.recordBacklog(output.getId(), partitionId, committedOffset);
+              }
+            });
+            progress.add(
+                new SourceProgress(
+                    output.getId(),
+                    StreamOptions.getCheckpointInterval(source),
+                    committedOffsets,
+                    endOffsets));
+          }
+        });
+    return progress;
+  }
+
+  private void addOffsetRows(
+      MetadataSnapshot snapshot,
+      StreamOutput output,
+      String topic,
+      SourceOffsets endOffsets,
+      List<SourceOffsetRow> rows) {
+    QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
+    Long checkpointId =
+        snapshot
+            .get(StreamCatalog.PROGRESS, output.spec().jobId())
+            .map(JobProgress::lastCheckpoint)
+            .map(CheckpointSummary::checkpointId)
+            .orElse(null);
+    SourceOffsets committed = StreamCatalog.getOffsets(snapshot, output.getId());
+    boolean isSameTopic =
+        committed.topicId() == null || committed.topicId().equals(endOffsets.topicId());
+    SortedMap<Integer, SourceOffsets.Position> positions = new TreeMap<>(committed.positions());
+    endOffsets
+        .positions()
+        .keySet()
+        .forEach(partitionId ->
+            positions.putIfAbsent(
+                partitionId, new SourceOffsets.Position(0, -1, output.createdMillis())));
+    positions.forEach((partitionId, position) -> {
+      SourceOffsets.Position end = isSameTopic ? endOffsets.positions().get(partitionId) : null;
+      Long endOffset =
+          end == null || end.nextOffset() < position.nextOffset() ? null : end.nextOffset();
+      Double lagSeconds = null;
+      if (endOffset != null) {
+        lagSeconds =
+            position.nextOffset() >= endOffset
+                ? 0
+                : Math.max(
+                        backlogAges
+                            .recordBacklog(output.getId(), partitionId, position.nextOffset())
+                            .toMillis(),
+                        System.currentTimeMillis() - position.timeMillis())
+                    / 1000.0;
+      }
+      rows.add(
+          new SourceOffsetRow(
+              output.spec().jobId(),
+              name.name(),
+              topic,
+              partitionId,
+              position.nextOffset(),
+              endOffset,
+              lagSeconds,
+              checkpointId,
+              name.schema()));
+    });
+  }
+
+  /** Returns the end offsets of each job with a selected output. */
+  private Map<String, SourceOffsets> readAllEndOffsets(
+      MetadataSnapshot snapshot, Predicate<StreamOutput> isSelected) {
+    Map<String, SourceDefinition> sources = new HashMap<>(snapshot.list(StreamCatalog.SOURCES));
+    sources
+        .keySet()
+        .removeIf(
+            jobId -> StreamCatalog.listOutputs(snapshot, jobId).stream().noneMatch(isSelected));
+    return topics.readEndOffsets(sources, END_OFFSET_TIMEOUT);
+  }
+}

@@ -1,0 +1,392 @@
+package io.crossdock.streaming.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.access.DependencyChecks;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.CheckpointSummary;
+import io.crossdock.metastore.stream.JobProgress;
+import io.crossdock.metastore.stream.JoinedVersions;
+import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.UncommittedRewrite;
+import io.crossdock.metastore.transaction.CommitQueue;
+import io.crossdock.metastore.warehouse.WriteIntent;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
+import io.crossdock.vector.QueryException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log entries of one epoch of a job. Each is conditional on the lease, so a superseded
+ * coordinator changes nothing. Every method blocks. Not thread-safe.
+ */
+final class CheckpointLog {
+  /** A table expires its old snapshots with every tenth commit of this epoch. */
+  private static final int EXPIRY_COMMIT_INTERVAL = 10;
+
+  /** The longest that one statement's commit to a sink's table can delay a checkpoint. */
+  private static final Duration COMMIT_TICKET_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The job as of its last completed checkpoint. {@code outputs} are running and have offsets. */
+  record EpochStart(
+      SourceDefinition source,
+      List<StreamOutput> outputs,
+      Map<String, UncommittedRewrite> rewrites,
+      JobProgress progress,
+      MetadataSnapshot snapshot) {}
+
+  /** A finished compaction of the table {@code tableId}. {@code changes} is null if it failed. */
+  record Compaction(String tableId, String directory, @Nullable FileChanges changes) {}
+
+  private record TableUpdate(String outputId, FileChanges changes) {}
+
+  private record Preparation(
+      String baseLocation, PreparedCommit commit, boolean includesCompaction) {}
+
+  private final MetadataLog log;
+  private final CommitQueue commitQueue;
+  private final StreamTables tables;
+  private final JobLease lease;
+  private final Executor executor;
+  private final Map<String, Integer> commitCounts = new HashMap<>();
+
+  /** {@code executor} prepares the commits of several tables concurrently. */
+  CheckpointLog(MetadataLog log, StreamTables tables, JobLease lease, Executor executor) {
+    this.log = log;
+    commitQueue = new CommitQueue(log, lease.masterName(), COMMIT_TICKET_TIMEOUT, executor);
+    this.tables = tables;
+    this.lease = lease;
+    this.executor = executor;
+  }
+
+  List<StreamOutput> listUnresolvedOutputs(MetadataSnapshot snapshot) {
+    return StreamCatalog.listUnresolvedOutputs(snapshot, lease.jobId());
+  }
+
+  /** Sets the offsets of the outputs of {@link #listUnresolvedOutputs}. */
+  void resolveOutputs(SourceOffsets startOffsets) {
+    log.update(transaction -> {
+      lease.verify(transaction);
+      listUnresolvedOutputs(transaction.getSnapshot())
+          .forEach(
+              output -> StreamCatalog.putStartOffsets(transaction, output.getId(), startOffsets));
+    });
+  }
+
+  /**
+   * Skips the ids that earlier epochs can have used, and discards their files.
+   *
+   * @param startOffsetReader gives the offsets of the unresolved outputs, if there is no other to
+   *     run
+   */
+  EpochStart beginEpoch(Function<SourceDefinition, SourceOffsets> startOffsetReader) {
+    MetadataSnapshot current = log.readSnapshot();
+    int unresolvedCount = listUnresolvedOutputs(current).size();
+    if (unresolvedCount > 0
+        && unresolvedCount
+            == StreamCatalog.listOutputs(current, lease.jobId()).stream()
+                .filter(StreamOutput::isRunning)
+                .count()) {
+      resolveOutputs(
+          startOffsetReader.apply(current.get(StreamCatalog.SOURCES, lease.jobId()).orElseThrow()));
+    }
+    return log.updateAndGet(transaction -> {
+      lease.verify(transaction);
+      MetadataSnapshot snapshot = transaction.getSnapshot();
+      JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
+      List<StreamOutput> outputs =
+          new ArrayList<>(StreamCatalog.listOutputs(snapshot, lease.jobId()));
+      outputs.forEach(
+          output -> StreamCatalog.discardUncommittedFiles(transaction, output.spec(), previous));
+      outputs.removeAll(listUnresolvedOutputs(snapshot));
+      JobProgress progress =
+          new JobProgress(
+              previous.nextCheckpointId() + JobProgress.UNCOMMITTED_CHECKPOINT_COUNT,
+              previous.nextCompactionId() + 1,
+              previous.nowMicros(),
+              previous.lastCheckpoint());
+      transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
+      outputs.removeIf(output -> !output.isRunning());
+      Map<String, UncommittedRewrite> rewrites =
+          StateRewrites.planRewrites(snapshot, outputs, progress.nextCheckpointId());
+      rewrites.forEach(
+          (outputId, rewrite) -> transaction.put(StreamCatalog.REWRITES, outputId, rewrite));
+      return new EpochStart(
+          snapshot.get(StreamCatalog.SOURCES, lease.jobId()).orElseThrow(),
+          List.copyOf(outputs),
+          rewrites,
+          progress,
+          snapshot);
+    });
+  }
+
+  /** Starts the next epoch, with the outputs that {@link FailedJoins} can resume. */
+  void resumeFailedJoins() {
+    log.update(transaction -> {
+      lease.advanceEpoch(transaction);
+      FailedJoins.resumeOutputs(transaction, lease.jobId());
+    });
+  }
+
+  /** Starts the next epoch, without the outputs whose ids are the keys of {@code outputErrors}. */
+  void endEpoch(Map<String, String> outputErrors, Map<String, JoinedVersions> failedJoins) {
+    log.update(transaction -> {
+      lease.advanceEpoch(transaction);
+      failedJoins.forEach(
+          (outputId, versions) -> transaction.put(StreamCatalog.FAILED_JOINS, outputId, versions));
+      outputErrors.forEach((outputId, error) ->
+          transaction.put(
+              StreamCatalog.OUTPUTS,
+              outputId,
+              transaction
+                  .get(StreamCatalog.OUTPUTS, outputId)
+                  .orElseThrow()
+                  .withStatus(StreamOutput.Status.FAILED, error)));
+    });
+  }
+
+  /**
+   * The commit point: one entry with the offsets, the state manifests and the metadata of every
+   * changed table. If this throws, the outcome may be unknown, and the epoch must end.
+   */
+  void commitCheckpoint(
+      List<StreamOutput> outputs,
+      PendingCheckpoint checkpoint,
+      Supplier<CheckpointSummary> summary,
+      @Nullable Compaction compaction) {
+    // A view can write state without a row, so the check of its table's files does not cover this.
+    tables.checkFilesVisible(
+        checkpoint.getKeyGroups().stream()
+            .flatMap(keyed -> keyed.changes().updatedFiles().stream())
+            .map(file -> file.segment().blobLocation())
+            .toList());
+    Map<String, TableUpdate> updates = collectTableUpdates(outputs, checkpoint);
+    updates
+        .entrySet()
+        .removeIf(update ->
+            update.getValue().changes().isEmpty()
+                && (compaction == null || !compaction.tableId().equals(update.getKey())));
+    updates.keySet().forEach(tableId -> commitCounts.merge(tableId, 1, Integer::sum));
+    Map<String, Preparation> preparations = new ConcurrentHashMap<>();
+    commitQueue.updateInOrder(transaction -> {
+      lease.verify(transaction);
+      // This snapshot is later than every event of the checkpoint, so none that follows a
+      // revocation is committed.
+      DependencyChecks.checkOutputs(transaction.getSnapshot(), outputs);
+      swapTables(
+          transaction,
+          updates,
+          compaction,
+          ViewErasure.findRewrittenTables(transaction.getSnapshot(), checkpoint),
+          preparations);
+      if (compaction != null
+          && !requireNonNull(preparations.get(compaction.tableId())).includesCompaction()) {
+        Garbage.addDirectory(transaction, compaction.directory());
+      }
+      writeOffsets(transaction, checkpoint);
+      writeState(transaction, checkpoint);
+      JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
+      if (previous.nextCheckpointId() != checkpoint.getId()) {
+        throw new IllegalStateException(
+            "job %s expects checkpoint %d, not %d"
+                .formatted(lease.jobId(), previous.nextCheckpointId(), checkpoint.getId()));
+      }
+      transaction.put(
+          StreamCatalog.PROGRESS,
+          lease.jobId(),
+          new JobProgress(
+              checkpoint.getId() + 1,
+              previous.nextCompactionId() + (compaction == null ? 0 : 1),
+              checkpoint.getNowMicros(),
+              summary.get()));
+    });
+  }
+
+  /** Returns the changes by table id. Several sinks can append to one table. */
+  private static Map<String, TableUpdate> collectTableUpdates(
+      List<StreamOutput> outputs, PendingCheckpoint checkpoint) {
+    Map<String, StreamOutput> outputsById =
+        outputs.stream().collect(Collectors.toMap(StreamOutput::getId, output -> output));
+    Map<String, TableUpdate> updates = new TreeMap<>();
+    for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
+      for (StreamReport.OutputProgress progress : source.outputs()) {
+        addChanges(
+            updates,
+            requireNonNull(outputsById.get(progress.outputId())),
+            FileChanges.ofAppend(progress.dataFiles()),
+            FileChanges.ofAppend(progress.errorFiles()));
+      }
+    }
+    for (StreamReport.KeyGroupCheckpointed keyed : checkpoint.getKeyGroups()) {
+      addChanges(
+          updates,
+          requireNonNull(outputsById.get(keyed.outputId())),
+          keyed.changes().dataChanges(),
+          keyed.changes().errorChanges());
+    }
+    return updates;
+  }
+
+  private static void addChanges(
+      Map<String, TableUpdate> updates,
+      StreamOutput output,
+      FileChanges dataChanges,
+      FileChanges errorChanges) {
+    Map.of(output.tableId(), dataChanges, output.errorTableId(), errorChanges)
+        .forEach((tableId, changes) ->
+            updates.merge(
+                tableId,
+                new TableUpdate(output.getId(), changes),
+                (first, _) ->
+                    new TableUpdate(
+                        first.changes().isEmpty() ? output.getId() : first.outputId(),
+                        first.changes().combineWith(changes))));
+  }
+
+  /**
+   * After a conflict, prepares again only the tables whose metadata another writer has replaced.
+   */
+  private void swapTables(
+      MetadataTransaction transaction,
+      Map<String, TableUpdate> updates,
+      @Nullable Compaction compaction,
+      Set<String> erasedTableIds,
+      Map<String, Preparation> preparations) {
+    List<Relation> relations = new ArrayList<>();
+    Map<CompletableFuture<?>, String> outputIdsByPreparation = new LinkedHashMap<>();
+    updates.forEach((tableId, update) -> {
+      Relation relation =
+          StreamCatalog.readRelationById(transaction, tableId)
+              .orElseThrow(() ->
+                  new OutputFailedException(update.outputId(), "the target table was dropped"));
+      relations.add(relation);
+      String baseLocation = requireNonNull(relation.metadataLocation());
+      Preparation previous = preparations.get(tableId);
+      FileChanges compacted =
+          compaction != null
+                  && compaction.tableId().equals(tableId)
+                  && !WriteIntent.isRewriting(transaction, tableId)
+              ? compaction.changes()
+              : null;
+      if (previous == null
+          || !previous.baseLocation().equals(baseLocation)
+          || (previous.includesCompaction() && compacted == null)) {
+        boolean expiresSnapshots =
+            commitCounts.getOrDefault(tableId, 0) % EXPIRY_COMMIT_INTERVAL == 0;
+        outputIdsByPreparation.put(
+            CompletableFuture.runAsync(
+                () -> {
+                  Preparation prepared =
+                      prepareTable(baseLocation, update.changes(), compacted, expiresSnapshots);
+                  preparations.put(
+                      tableId, erasedTableIds.contains(tableId) ? addErasure(prepared) : prepared);
+                },
+                executor),
+            update.outputId());
+      }
+    });
+    outputIdsByPreparation.forEach((preparation, outputId) -> {
+      try {
+        preparation.join();
+      } catch (CompletionException e) {
+        throw new TableCommitException(outputId, QueryException.from(e));
+      }
+    });
+    List<String> unreferencedFiles = new ArrayList<>();
+    for (Relation relation : relations) {
+      PreparedCommit commit = requireNonNull(preparations.get(relation.id())).commit();
+      Relations.putRelation(transaction, relation.withMetadataLocation(commit.metadataLocation()));
+      unreferencedFiles.addAll(commit.unreferencedFiles());
+    }
+    Garbage.addFiles(transaction, unreferencedFiles);
+  }
+
+  /** Omits the compaction if a statement has changed one of its input files. */
+  private Preparation prepareTable(
+      String baseLocation,
+      FileChanges changes,
+      @Nullable FileChanges compacted,
+      boolean expiresSnapshots) {
+    if (compacted != null && tables.containsWholeFiles(baseLocation, compacted.removedFiles())) {
+      return new Preparation(
+          baseLocation, tables.prepareCompaction(baseLocation, changes, compacted), true);
+    }
+    return new Preparation(
+        baseLocation,
+        changes.isEmpty()
+            ? new PreparedCommit(baseLocation, List.of())
+            : tables.prepareCommit(baseLocation, changes, expiresSnapshots),
+        false);
+  }
+
+  private Preparation addErasure(Preparation prepared) {
+    return new Preparation(
+        prepared.baseLocation(),
+        tables.prepareErasure(prepared.commit()),
+        prepared.includesCompaction());
+  }
+
+  private static void writeOffsets(MetadataTransaction transaction, PendingCheckpoint checkpoint) {
+    for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
+      for (StreamReport.OutputProgress progress : source.outputs()) {
+        transaction.put(
+            StreamCatalog.OFFSETS,
+            progress.outputId(),
+            StreamCatalog.getOffsets(transaction, progress.outputId())
+                .mergeWith(progress.offsets()));
+      }
+    }
+  }
+
+  private static void writeState(MetadataTransaction transaction, PendingCheckpoint checkpoint) {
+    List<String> obsoletePaths = new ArrayList<>();
+    for (StreamReport.KeyGroupCheckpointed keyed : checkpoint.getKeyGroups()) {
+      for (String rangeId : keyed.changes().removedRangeIds()) {
+        transaction.remove(
+            StreamCatalog.RANGES, StreamCatalog.buildStateKey(keyed.outputId(), rangeId));
+      }
+      for (String name : keyed.changes().removedFileNames()) {
+        transaction.remove(
+            StreamCatalog.STATE_FILES, StreamCatalog.buildStateKey(keyed.outputId(), name));
+      }
+      for (StateFileManifest file : keyed.changes().updatedFiles()) {
+        transaction.put(
+            StreamCatalog.STATE_FILES,
+            StreamCatalog.buildStateKey(keyed.outputId(), file.segment().name()),
+            file);
+      }
+      obsoletePaths.addAll(keyed.changes().obsoletePaths());
+      if (transaction.getSnapshot().get(StreamCatalog.REWRITES, keyed.outputId()).isPresent()) {
+        transaction.remove(StreamCatalog.REWRITES, keyed.outputId());
+      }
+    }
+    Garbage.addFiles(transaction, obsoletePaths);
+  }
+}

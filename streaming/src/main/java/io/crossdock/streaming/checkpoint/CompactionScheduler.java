@@ -1,0 +1,125 @@
+package io.crossdock.streaming.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the small files that checkpoints append, one table of the job at a time. Not thread-safe.
+ */
+final class CompactionScheduler {
+  private static final int CHECK_INTERVAL_FILES = 16;
+
+  private record Target(String tableId, OutputSpec spec, WriteTarget table) {}
+
+  private final MetadataLog log;
+  private final StreamTables tables;
+  private final JobEpoch job;
+  private final Map<String, StreamOutput> outputs = new HashMap<>();
+  // The files appended since each table was last examined, least recently examined first.
+  private final Map<Target, Integer> appendedFileCounts = new LinkedHashMap<>();
+  private long nextCompactionId;
+  private @Nullable Target runningTarget;
+  private StreamCommand.@Nullable CompactFiles runningCommand;
+  private CheckpointLog.@Nullable Compaction finished;
+
+  CompactionScheduler(
+      MetadataLog log, StreamTables tables, JobEpoch job, CheckpointLog.EpochStart start) {
+    this.log = log;
+    this.tables = tables;
+    this.job = job;
+    start.outputs().forEach(output -> outputs.put(output.getId(), output));
+    nextCompactionId = start.progress().nextCompactionId();
+  }
+
+  /** Returns the compaction that the next checkpoint must include. */
+  CheckpointLog.@Nullable Compaction getFinishedCompaction() {
+    return finished;
+  }
+
+  void recordResult(StreamReport.FilesCompacted result) {
+    if (runningTarget != null
+        && runningCommand != null
+        && result.compactionId() == nextCompactionId) {
+      List<String> inputPaths =
+          runningCommand.fileGroups().stream().flatMap(List::stream).map(FileSplit::path).toList();
+      finished =
+          new CheckpointLog.Compaction(
+              runningTarget.tableId(),
+              runningCommand.target().directory(),
+              result.error() == null
+                  ? new FileChanges(result.files(), inputPaths, List.of())
+                  : null);
+    }
+  }
+
+  /**
+   * Notes a commit, which included {@link #getFinishedCompaction}, and returns a compaction to
+   * start. Blocks.
+   */
+  StreamCommand.@Nullable CompactFiles planAfterCommit(PendingCheckpoint checkpoint) {
+    countAppendedFiles(checkpoint);
+    if (finished != null) {
+      nextCompactionId++;
+      finished = null;
+      runningCommand = null;
+    }
+    if (runningCommand != null) {
+      return null;
+    }
+    runningTarget =
+        appendedFileCounts.entrySet().stream()
+            .filter(entry -> entry.getValue() >= CHECK_INTERVAL_FILES)
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse(null);
+    if (runningTarget != null) {
+      Target target = runningTarget;
+      appendedFileCounts.remove(target);
+      List<List<FileSplit>> fileGroups =
+          StreamCatalog.findRelationById(log.getLocalSnapshot(), target.tableId())
+              .map(Relation::metadataLocation)
+              .map(location -> tables.findSmallFiles(location, target.spec().outputId()))
+              .orElse(List.of());
+      if (!fileGroups.isEmpty()) {
+        String directory =
+            target.spec().getCompactionDirectory(target.table().directory(), nextCompactionId);
+        runningCommand =
+            new StreamCommand.CompactFiles(
+                job, nextCompactionId, target.table().withDirectory(directory), fileGroups);
+      }
+    }
+    return runningCommand;
+  }
+
+  private void countAppendedFiles(PendingCheckpoint checkpoint) {
+    for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
+      for (StreamReport.OutputProgress progress : source.outputs()) {
+        StreamOutput output = requireNonNull(outputs.get(progress.outputId()));
+        appendedFileCounts.merge(
+            new Target(output.tableId(), output.spec(), output.spec().table()),
+            progress.dataFiles().size(),
+            Integer::sum);
+        appendedFileCounts.merge(
+            new Target(output.errorTableId(), output.spec(), output.spec().errorTable()),
+            progress.errorFiles().size(),
+            Integer::sum);
+      }
+    }
+  }
+}

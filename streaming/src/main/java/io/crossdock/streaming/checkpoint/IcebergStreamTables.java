@@ -1,0 +1,228 @@
+package io.crossdock.streaming.checkpoint;
+
+import io.crossdock.catalog.DataFileInfo;
+import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableEdit;
+import io.crossdock.catalog.TableStore;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The table operations of coordinators, on Iceberg tables. */
+public final class IcebergStreamTables implements StreamTables {
+  /** Running queries do not depend on this: their files are deleted only after they end. */
+  private static final int RETAINED_SNAPSHOT_COUNT = 5;
+
+  /** Compaction considers only this many of a table's newest files. */
+  private static final int EXAMINED_FILE_COUNT = 1 << 15;
+
+  private static final long MAX_INPUT_FILE_BYTES = 32L << 20;
+  private static final long MAX_OUTPUT_FILE_BYTES = 128L << 20;
+  private static final int MAX_GROUP_FILE_COUNT = 256;
+  private static final int MAX_GROUP_COUNT = 16;
+
+  /**
+   * Files merge only with files of their size tier, so a row is rewritten once per factor of 8 in
+   * size.
+   */
+  private static final int TIER_BITS = 3;
+
+  private record Tier(List<ScalarValue> partitionValues, int level) {}
+
+  private final TableStore store;
+  private final SnapshotPins pins;
+  private final String markerLocation;
+
+  public IcebergStreamTables(TableStore store, SnapshotPins pins, String markerLocation) {
+    this.store = store;
+    this.pins = pins;
+    this.markerLocation = markerLocation;
+  }
+
+  @Override
+  public SnapshotPins.Pin acquirePin() {
+    return pins.acquirePin();
+  }
+
+  @Override
+  public PreparedCommit prepareCommit(
+      String baseLocation, FileChanges changes, boolean expiresSnapshots) {
+    TableChange change = toTableChange(changes);
+    if (!expiresSnapshots) {
+      return new PreparedCommit(store.prepareCommit(baseLocation, change), List.of());
+    }
+    TableStore.PreparedVersion expiry =
+        store.prepareCommitAndExpire(baseLocation, change, RETAINED_SNAPSHOT_COUNT);
+    return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
+  }
+
+  @Override
+  public PreparedCommit prepareCompaction(
+      String baseLocation, FileChanges changes, FileChanges compacted) {
+    TableStore.PreparedVersion expiry =
+        store.prepareCompaction(
+            baseLocation,
+            toTableChange(changes),
+            toTableChange(compacted),
+            RETAINED_SNAPSHOT_COUNT);
+    return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
+  }
+
+  @Override
+  public PreparedCommit prepareErasure(PreparedCommit commit) {
+    TableStore.PreparedVersion expiry =
+        store.prepareEdit(
+            commit.metadataLocation(), new TableEdit.ExpireSnapshots(Instant.MAX), true);
+    return new PreparedCommit(
+        expiry.metadataLocation(),
+        Stream.concat(commit.unreferencedFiles().stream(), expiry.unreferencedFiles().stream())
+            .distinct()
+            .toList());
+  }
+
+  private TableChange toTableChange(FileChanges changes) {
+    TableChange change =
+        new TableChange(
+            changes.addedFiles(), changes.removedFiles(), changes.deletionVectors(), false);
+    store.checkFilesVisible(change);
+    return change;
+  }
+
+  @Override
+  public List<List<FileSplit>> findSmallFiles(String metadataLocation, String outputId) {
+    // Files of other writers can have columns that were added after the output was created.
+    return groupSmallFiles(
+        store
+            .loadTable(metadataLocation)
+            .listNewestFiles(
+                EXAMINED_FILE_COUNT, path -> OutputSpec.isAppendedFile(outputId, path)));
+  }
+
+  static List<List<FileSplit>> groupSmallFiles(List<DataFileInfo> files) {
+    Map<Tier, List<FileSplit>> openGroups = new LinkedHashMap<>();
+    List<List<FileSplit>> groups = new ArrayList<>();
+    for (DataFileInfo file : files) {
+      if (file.sizeBytes() < MAX_INPUT_FILE_BYTES && file.deletionVector() == null) {
+        Tier tier =
+            new Tier(
+                file.partitionValues(),
+                (Long.SIZE - Long.numberOfLeadingZeros(file.sizeBytes())) / TIER_BITS);
+        List<FileSplit> group = openGroups.computeIfAbsent(tier, _ -> new ArrayList<>());
+        group.add(file.toSplit());
+        if (group.size() == MAX_GROUP_FILE_COUNT
+            || group.stream().mapToLong(FileSplit::fileSizeBytes).sum() >= MAX_OUTPUT_FILE_BYTES) {
+          groups.add(group);
+          openGroups.remove(tier);
+        }
+      }
+    }
+    openGroups.values().stream()
+        .filter(group -> group.size() >= 1 << TIER_BITS)
+        .forEach(groups::add);
+    return groups.stream().limit(MAX_GROUP_COUNT).toList();
+  }
+
+  @Override
+  public void checkFilesVisible(List<String> locations) {
+    store.checkFilesVisible(locations);
+  }
+
+  @Override
+  public boolean isWarehouseMounted() {
+    try {
+      checkFilesVisible(List.of(markerLocation));
+      return true;
+    } catch (QueryException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public boolean containsWholeFiles(String metadataLocation, List<String> paths) {
+    return store.loadTable(metadataLocation).describeFiles(Set.copyOf(paths)).stream()
+        .filter(file -> file.deletionVector() == null)
+        .map(DataFileInfo::path)
+        .collect(Collectors.toSet())
+        .containsAll(paths);
+  }
+
+  @Override
+  public CheckpointInterval.JoinedTable bindScan(
+      String outputId, PlanNode.TableScan scan, @Nullable Relation table) {
+    PlanNode.TableScan bound = scan;
+    if (scan.source() instanceof ScanSource.IcebergTable source) {
+      if (table == null || table.metadataLocation() == null) {
+        throw new OutputFailedException(
+            outputId, "the joined table %s was dropped".formatted(source.name()));
+      }
+      List<TableColumn> tableColumns = store.loadTable(table.metadataLocation()).getColumns();
+      List<PlanNode.ScanColumn> columns =
+          scan.columns().stream()
+              .map(column ->
+                  new PlanNode.ScanColumn(
+                      column.column(),
+                      findColumn(outputId, source.name(), tableColumns, column.source())))
+              .toList();
+      bound =
+          new PlanNode.TableScan(
+              scan.scanId(),
+              new ScanSource.IcebergTable(source.name(), table.metadataLocation()),
+              columns,
+              scan.filter(),
+              scan.outputs(),
+              true);
+      return new CheckpointInterval.JoinedTable(outputId, bound, store.planSplits(bound));
+    }
+    return new CheckpointInterval.JoinedTable(
+        outputId, bound, List.of(new Split.Series(0, ((ScanSource.Series) scan.source()).count())));
+  }
+
+  private static TableColumn replaceJsonb(TableColumn column) {
+    return new TableColumn(
+        column.fieldId(),
+        column.name(),
+        column.type().replaceType(DataType.JSONB, DataType.JSON),
+        column.nullable(),
+        column.children().stream().map(IcebergStreamTables::replaceJsonb).toList());
+  }
+
+  /**
+   * Matches by name, because a table that was replaced has new field ids. A plan of the first
+   * release has json for jsonb, and reads the column's text as that.
+   */
+  private static TableColumn findColumn(
+      String outputId, String tableName, List<TableColumn> tableColumns, TableColumn expected) {
+    return tableColumns.stream()
+        .filter(column ->
+            column.name().equals(expected.name())
+                && (column.type().equals(expected.type())
+                    || replaceJsonb(column).type().equals(expected.type())))
+        .findFirst()
+        .map(column -> column.type().equals(expected.type()) ? column : replaceJsonb(column))
+        .orElseThrow(() ->
+            new OutputFailedException(
+                outputId,
+                "the joined table %s no longer has the column %s of type %s"
+                    .formatted(tableName, expected.name(), expected.type())));
+  }
+}

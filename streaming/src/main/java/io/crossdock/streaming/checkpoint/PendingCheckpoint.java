@@ -1,0 +1,207 @@
+package io.crossdock.streaming.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.stream.CheckpointSummary;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.StreamReport.Acknowledgement;
+import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
+import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
+import io.crossdock.streaming.placement.SlowWorkerDetector.TaskTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the acknowledgements of one checkpoint. Not thread-safe. */
+final class PendingCheckpoint {
+  record KeyGroupId(String outputId, int keyGroup) {}
+
+  private final long id;
+  private final long nowMicros;
+  private final long startMillis;
+  private final Map<String, List<Integer>> keyGroupWorkers;
+  private final Set<Integer> pendingSources = new TreeSet<>();
+  private final Map<KeyGroupId, Integer> pendingKeyGroupWorkers;
+  private final Set<KeyGroupId> blockedKeyGroups = new HashSet<>();
+  private final List<SourceCheckpointed> sources = new ArrayList<>();
+  private final List<KeyGroupCheckpointed> keyGroups = new ArrayList<>();
+
+  /** {@code keyGroupWorkers} has the worker index of each key group, by output id. */
+  PendingCheckpoint(
+      long id,
+      long nowMicros,
+      long startMillis,
+      int workerCount,
+      Map<String, List<Integer>> keyGroupWorkers,
+      Set<String> rewritingOutputIds) {
+    this.id = id;
+    this.keyGroupWorkers = keyGroupWorkers;
+    this.nowMicros = nowMicros;
+    this.startMillis = startMillis;
+    IntStream.range(0, workerCount).forEach(pendingSources::add);
+    pendingKeyGroupWorkers = indexKeyGroups(keyGroupWorkers);
+    pendingKeyGroupWorkers.keySet().removeIf(key -> rewritingOutputIds.contains(key.outputId()));
+  }
+
+  /** Returns the worker index of each key group, in a mutable map. */
+  static Map<KeyGroupId, Integer> indexKeyGroups(Map<String, List<Integer>> keyGroupWorkers) {
+    Map<KeyGroupId, Integer> workers = new HashMap<>();
+    keyGroupWorkers.forEach((outputId, workerIndexes) -> {
+      for (int keyGroup = 0; keyGroup < workerIndexes.size(); keyGroup++) {
+        workers.put(new KeyGroupId(outputId, keyGroup), workerIndexes.get(keyGroup));
+      }
+    });
+    return workers;
+  }
+
+  void addRewrites(List<KeyGroupCheckpointed> results) {
+    keyGroups.addAll(results);
+  }
+
+  /** Returns false for a duplicate, or an acknowledgement of another checkpoint. */
+  boolean addAcknowledgement(Acknowledgement acknowledgement) {
+    return acknowledgement.checkpointId() == getId()
+        && switch (acknowledgement) {
+          case SourceCheckpointed source ->
+              pendingSources.remove(source.workerIndex()) && sources.add(source);
+          case KeyGroupCheckpointed keyed ->
+              pendingKeyGroupWorkers.remove(new KeyGroupId(keyed.outputId(), keyed.keyGroup()))
+                      != null
+                  && keyGroups.add(keyed);
+        };
+  }
+
+  boolean isWaitingFor(String outputId, int keyGroup) {
+    return pendingKeyGroupWorkers.containsKey(new KeyGroupId(outputId, keyGroup));
+  }
+
+  void markBlocked(String outputId, int keyGroup) {
+    blockedKeyGroups.add(new KeyGroupId(outputId, keyGroup));
+  }
+
+  void markUnblocked(String outputId, int keyGroup) {
+    blockedKeyGroups.remove(new KeyGroupId(outputId, keyGroup));
+  }
+
+  boolean isFullyAcknowledged() {
+    return pendingSources.isEmpty() && pendingKeyGroupWorkers.isEmpty();
+  }
+
+  /**
+   * Returns the workers that delay the checkpoint. A blocked keyed task takes no input, and so can
+   * delay all source tasks. Other keyed tasks count only when no source task can be delaying them.
+   */
+  Set<Integer> getStalledWorkerIndexes() {
+    Map<KeyGroupId, Integer> blockedWorkers =
+        Maps.filterKeys(pendingKeyGroupWorkers, blockedKeyGroups::contains);
+    if (!blockedWorkers.isEmpty()) {
+      return new TreeSet<>(blockedWorkers.values());
+    }
+    return new TreeSet<>(
+        pendingSources.isEmpty() ? pendingKeyGroupWorkers.values() : pendingSources);
+  }
+
+  long getId() {
+    return id;
+  }
+
+  /** Returns the view that changes the most state files, if any does. */
+  Optional<String> findLargestStateChange() {
+    return getKeyGroups().stream()
+        .collect(
+            Collectors.toMap(
+                KeyGroupCheckpointed::outputId,
+                keyed ->
+                    keyed.changes().updatedFiles().size()
+                        + keyed.changes().removedFileNames().size(),
+                Integer::sum))
+        .entrySet()
+        .stream()
+        .filter(entry -> entry.getValue() > 0)
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey);
+  }
+
+  /** Returns the outputs that have read beyond their offsets in {@code committed}. */
+  List<String> listAdvancedOutputIds(MetadataView committed) {
+    return getSources().stream()
+        .flatMap(source -> source.outputs().stream())
+        .filter(progress ->
+            progress.offsets().isPast(StreamCatalog.getOffsets(committed, progress.outputId())))
+        .map(StreamReport.OutputProgress::outputId)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the time up to which this checkpoint has expired windows. */
+  long getNowMicros() {
+    return nowMicros;
+  }
+
+  List<SourceCheckpointed> getSources() {
+    return sources;
+  }
+
+  List<KeyGroupCheckpointed> getKeyGroups() {
+    return keyGroups;
+  }
+
+  List<TaskTime> listKeyedTimes() {
+    return keyGroups.stream()
+        .map(keyed ->
+            new TaskTime(keyed.outputId(), getWorkerIndex(keyed), keyed.snapshotNanos(), 1))
+        .toList();
+  }
+
+  /** Returns the first interval whose joined tables a task may still read. */
+  long getFirstUnloadedId() {
+    return sources.stream()
+        .mapToLong(SourceCheckpointed::firstUnloadedId)
+        .reduce(id + 1, Math::min);
+  }
+
+  /** Omits the tasks that are loading tables, whose time does not depend on their events. */
+  List<TaskTime> listSourceTimes() {
+    return sources.stream()
+        .filter(source -> source.firstUnloadedId() == Long.MAX_VALUE)
+        .map(source ->
+            new TaskTime("", source.workerIndex(), source.cpuNanos(), source.eventCount()))
+        .toList();
+  }
+
+  private int getWorkerIndex(KeyGroupCheckpointed keyed) {
+    return requireNonNull(keyGroupWorkers.get(keyed.outputId())).get(keyed.keyGroup());
+  }
+
+  /** Returns the largest sum, over the gates of one worker, of their peak undelivered bytes. */
+  private long getMaxBufferedBytes() {
+    Map<Integer, Long> bytesByWorker = new HashMap<>();
+    keyGroups.forEach(
+        keyed -> bytesByWorker.merge(getWorkerIndex(keyed), keyed.maxBufferedBytes(), Long::sum));
+    return bytesByWorker.values().stream().reduce(0L, Math::max);
+  }
+
+  CheckpointSummary buildSummary(long endMillis, @Nullable String error) {
+    return new CheckpointSummary(
+        getId(),
+        endMillis,
+        endMillis - startMillis,
+        TimeUnit.NANOSECONDS.toMillis(
+            keyGroups.stream().mapToLong(KeyGroupCheckpointed::alignmentNanos).max().orElse(0)),
+        getMaxBufferedBytes(),
+        keyGroups.stream().mapToLong(keyed -> keyed.changes().snapshotBytes()).sum(),
+        error);
+  }
+}

@@ -1,0 +1,119 @@
+package io.crossdock.streaming.checkpoint;
+
+import com.google.common.collect.Maps;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.UncommittedRewrite;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The views that rewrite their state beside the checkpoints of an epoch, after a rescale, an
+ * erasure or an upgrade. They take no events. The checkpoint after the last rewrite commits all of
+ * them and ends the epoch. Not thread-safe.
+ */
+final class StateRewrites {
+  /**
+   * A smaller rewrite is part of the first checkpoint, which keeps all outputs at equal offsets.
+   */
+  private static final long MAX_CHECKPOINT_REWRITE_BYTES = 32L << 20;
+
+  private static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(20);
+  private static final int MAX_TIMEOUT_DOUBLINGS = 6;
+
+  private final Set<String> outputIds;
+  private final Duration timeout;
+  private final Map<PendingCheckpoint.KeyGroupId, Integer> pendingWorkers;
+  private final List<KeyGroupCheckpointed> results = new ArrayList<>();
+  private long lastProgressMillis;
+
+  StateRewrites(
+      Map<String, UncommittedRewrite> rewrites,
+      Map<String, List<Integer>> keyGroupWorkers,
+      long nowMillis) {
+    outputIds = rewrites.keySet();
+    int abortCount =
+        rewrites.values().stream().mapToInt(UncommittedRewrite::abortCount).max().orElse(0);
+    timeout = INITIAL_TIMEOUT.multipliedBy(1L << Math.min(abortCount, MAX_TIMEOUT_DOUBLINGS));
+    lastProgressMillis = nowMillis;
+    pendingWorkers =
+        PendingCheckpoint.indexKeyGroups(Maps.filterKeys(keyGroupWorkers, outputIds::contains));
+  }
+
+  /** Returns the rewrites by output id; none unless one of {@code outputs} would otherwise wait. */
+  static Map<String, UncommittedRewrite> planRewrites(
+      MetadataSnapshot snapshot, List<StreamOutput> outputs, long checkpointId) {
+    Set<String> selected =
+        outputs.stream()
+            .filter(output -> needsLargeRewrite(snapshot, output))
+            .map(StreamOutput::getId)
+            .collect(Collectors.toSet());
+    return selected.size() == outputs.size()
+        ? Map.of()
+        : Maps.toMap(
+            selected,
+            outputId ->
+                new UncommittedRewrite(
+                    checkpointId,
+                    snapshot
+                        .get(StreamCatalog.REWRITES, outputId)
+                        .map(aborted -> aborted.abortCount() + 1)
+                        .orElse(0)));
+  }
+
+  /** The manifests of the first format version have no sizes. */
+  private static boolean needsLargeRewrite(MetadataSnapshot snapshot, StreamOutput output) {
+    int keyGroupCount = output.spec().keyGroupCount();
+    long byteCount =
+        StreamCatalog.listState(snapshot, StreamCatalog.STATE_FILES, output.getId())
+            .values()
+            .stream()
+            .filter(file ->
+                file.hasStaleRows()
+                    || file.segment().getFirstKeyGroup(keyGroupCount)
+                        != file.segment().getLastKeyGroup(keyGroupCount))
+            .mapToLong(file -> file.segment().sizeBytes())
+            .sum();
+    return byteCount > MAX_CHECKPOINT_REWRITE_BYTES
+        || !StreamCatalog.listState(snapshot, StreamCatalog.RANGES, output.getId()).isEmpty();
+  }
+
+  Set<String> getOutputIds() {
+    return outputIds;
+  }
+
+  /** Ignores the reports of other tasks. */
+  void recordReport(StreamReport report, long nowMillis) {
+    if (report instanceof KeyGroupCheckpointed result
+        && pendingWorkers.remove(
+                new PendingCheckpoint.KeyGroupId(result.outputId(), result.keyGroup()))
+            != null) {
+      results.add(result);
+    } else if (report instanceof StreamReport.CheckpointProgressed progress
+        && pendingWorkers.containsKey(
+            new PendingCheckpoint.KeyGroupId(progress.outputId(), progress.keyGroup()))) {
+      lastProgressMillis = nowMillis;
+    }
+  }
+
+  /** Returns none until all key groups have finished, because they share their input files. */
+  List<KeyGroupCheckpointed> getResults() {
+    return pendingWorkers.isEmpty() ? results : List.of();
+  }
+
+  /**
+   * Returns the workers of the unfinished key groups, unless one has progressed within the timeout.
+   */
+  Set<Integer> findStalledWorkerIndexes(long nowMillis) {
+    return nowMillis - lastProgressMillis > timeout.toMillis()
+        ? Set.copyOf(pendingWorkers.values())
+        : Set.of();
+  }
+}

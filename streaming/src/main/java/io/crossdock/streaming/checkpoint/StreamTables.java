@@ -1,0 +1,54 @@
+package io.crossdock.streaming.checkpoint;
+
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.FileChanges;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The table operations of a coordinator. Thread-safe. They block, and make nothing visible. */
+public interface StreamTables {
+  /**
+   * Metadata that the log does not reference yet.
+   *
+   * @param unreferencedFiles the files that only expired snapshots used
+   */
+  record PreparedCommit(String metadataLocation, List<String> unreferencedFiles) {}
+
+  PreparedCommit prepareCommit(String baseLocation, FileChanges changes, boolean expiresSnapshots);
+
+  /** Prepares one commit of {@code changes} and {@code compacted}, and expires snapshots. */
+  PreparedCommit prepareCompaction(String baseLocation, FileChanges changes, FileChanges compacted);
+
+  /** Extends {@code commit} by the expiry of all earlier snapshots and their bounds. */
+  PreparedCommit prepareErasure(PreparedCommit commit);
+
+  /**
+   * Returns the small files that the output has appended, as lists that should each become one
+   * file.
+   */
+  List<List<FileSplit>> findSmallFiles(String metadataLocation, String outputId);
+
+  /** Throws 58030 unless the master sees the local files at {@code locations}. */
+  void checkFilesVisible(List<String> locations);
+
+  /** Returns false if the warehouse is local and the master does not see its marker file. */
+  boolean isWarehouseMounted();
+
+  /** Returns true if the table has each of {@code paths}, with no deleted rows. */
+  boolean containsWholeFiles(String metadataLocation, List<String> paths);
+
+  /**
+   * Binds {@code scan} to the current snapshot of {@code table}.
+   *
+   * @throws OutputFailedException if the table no longer has the scan's columns
+   */
+  CheckpointInterval.JoinedTable bindScan(
+      String outputId, PlanNode.TableScan scan, @Nullable Relation table);
+
+  /** See {@link SnapshotPins#acquirePin}. */
+  SnapshotPins.Pin acquirePin();
+}

@@ -1,0 +1,186 @@
+package io.crossdock.streaming.migration;
+
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.ViewBinding;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.Dependency;
+import io.crossdock.metastore.stream.RelationIndex;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.sql.Statement.Privilege;
+import io.crossdock.vector.DataType;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the materialized views and sinks of the first release, which have no dependencies. */
+public final class OutputUpgrade {
+  /** Resolves the names in the statement that created an output. */
+  public interface InputResolver {
+    /** Returns the relations that the query names; for an invalid query, those before the error. */
+    List<ViewBinding.Input> listInputs(
+        MetadataTransaction transaction, String createSql, List<String> searchPath);
+  }
+
+  private final InputResolver inputResolver;
+
+  public OutputUpgrade(InputResolver inputResolver) {
+    this.inputResolver = inputResolver;
+  }
+
+  /** Requires that the plain views have their bindings. */
+  public void upgradeOutputs(MetadataLog log) {
+    log.readSnapshot()
+        .list(StreamCatalog.OUTPUTS)
+        .forEach((outputId, output) -> {
+          if (output.dependencies().isEmpty()) {
+            log.update(transaction ->
+                transaction
+                    .get(StreamCatalog.OUTPUTS, outputId)
+                    .filter(current -> current.dependencies().isEmpty())
+                    .ifPresent(current -> upgradeOutput(transaction, current)));
+          }
+        });
+  }
+
+  private void upgradeOutput(MetadataTransaction transaction, StreamOutput output) {
+    OutputSpec spec = output.spec();
+    if (!StreamCatalog.listState(transaction, StreamCatalog.RANGES, output.getId()).isEmpty()) {
+      spec = spec.withPlan(JsonStateUpgrade.upgradePlan(spec.plan()));
+    }
+    StreamOutput upgraded =
+        new StreamOutput(
+            spec,
+            output.sinkName(),
+            output.tableId(),
+            output.errorTableId(),
+            output.joinedTableIds(),
+            findDependencies(transaction, output),
+            output.ownerName(),
+            output.sql(),
+            output.createdMillis(),
+            output.status(),
+            output.error());
+    if (dependsOnArrivalOrder(spec.plan().aggregation())) {
+      upgraded =
+          upgraded.withStatus(
+              StreamOutput.Status.FAILED,
+              "an aggregate with DISTINCT of INTERVAL depends on whether 1 day or 24 hours arrives first; replace the view, or accept that with RESUME JOB");
+    }
+    transaction.put(StreamCatalog.OUTPUTS, output.getId(), upgraded);
+    // The second release computed wrong rows from the correct states of such a plan.
+    StreamCatalog.listState(transaction, StreamCatalog.STATE_FILES, output.getId())
+        .forEach((key, file) -> {
+          if (file.segment().storeIndex() == 0) {
+            transaction.put(StreamCatalog.STATE_FILES, key, file.withStaleRows());
+          }
+        });
+    transaction
+        .get(JobLease.KEYSPACE, spec.jobId())
+        .ifPresent(lease -> lease.advanceEpoch(transaction));
+  }
+
+  private static boolean dependsOnArrivalOrder(@Nullable AggregationPlan aggregation) {
+    return aggregation != null
+        && aggregation.calls().stream()
+            .anyMatch(call -> call.isDistinct() && call.output().type().equals(DataType.INTERVAL));
+  }
+
+  /**
+   * The plan does not show the plain views that the query read, and the creator's search path was
+   * not stored. So a search path counts only if the query then reads every relation of the plan.
+   * Without one, the owner needs SELECT on those relations themselves.
+   */
+  private List<Dependency> findDependencies(MetadataTransaction transaction, StreamOutput output) {
+    RelationIndex relations = new RelationIndex(transaction.getSnapshot());
+    Relation source = relations.findById(output.spec().jobId()).orElseThrow();
+    Set<String> scannedIds = new HashSet<>(Set.of(source.id()));
+    output
+        .joinedTableIds()
+        .forEach((name, id) ->
+            scannedIds.add(relations.findByNameOrId(name, id).map(Relation::id).orElse(id)));
+    Stream<Dependency> reads =
+        listSearchPaths(transaction, output).stream()
+            .map(searchPath ->
+                listReads(
+                    transaction,
+                    inputResolver.listInputs(transaction, output.sql(), searchPath),
+                    output.ownerName()))
+            .filter(candidate ->
+                candidate.stream()
+                    .map(Dependency::relationId)
+                    .collect(Collectors.toSet())
+                    .containsAll(scannedIds))
+            .findFirst()
+            .map(Set::stream)
+            .orElseGet(() -> listDirectReads(output, source));
+    Stream<Dependency> writes =
+        relations
+            .findById(output.tableId())
+            .filter(_ -> output.sinkName() != null)
+            .map(table -> Dependency.of(table, output.ownerName(), Privilege.INSERT))
+            .stream();
+    return Stream.concat(reads, writes).toList();
+  }
+
+  private static Stream<Dependency> listDirectReads(StreamOutput output, Relation source) {
+    return Stream.concat(
+        Stream.of(Dependency.of(source, output.ownerName(), Privilege.SELECT)),
+        output.joinedTableIds().entrySet().stream()
+            .map(table ->
+                new Dependency(
+                    table.getValue(),
+                    table.getKey(),
+                    Relation.Kind.TABLE,
+                    output.ownerName(),
+                    Privilege.SELECT,
+                    null,
+                    null)));
+  }
+
+  /** Returns for each schema a path that starts with it, with the likeliest schemas first. */
+  private static List<List<String>> listSearchPaths(
+      MetadataTransaction transaction, StreamOutput output) {
+    Set<String> schemaNames =
+        new LinkedHashSet<>(List.of(output.ownerName(), Relations.DEFAULT_SCHEMA));
+    schemaNames.addAll(transaction.getSnapshot().list(Relations.SCHEMAS).keySet());
+    return schemaNames.stream()
+        .map(first -> Stream.concat(Stream.of(first), schemaNames.stream()).toList())
+        .toList();
+  }
+
+  /** Returns the reads of {@code inputs}, and those of the plain views among them at any depth. */
+  private static Set<Dependency> listReads(
+      MetadataTransaction transaction, List<ViewBinding.Input> inputs, String roleName) {
+    Set<Dependency> reads = new LinkedHashSet<>();
+    addReads(transaction, inputs, roleName, reads);
+    return reads;
+  }
+
+  private static void addReads(
+      MetadataTransaction transaction,
+      List<ViewBinding.Input> inputs,
+      String roleName,
+      Set<Dependency> reads) {
+    for (ViewBinding.Input input : inputs) {
+      Relation relation =
+          Relations.findRelation(transaction, input.schemaName(), input.writtenName().name())
+              .orElse(null);
+      if (relation != null && reads.add(Dependency.of(relation, roleName, Privilege.SELECT))) {
+        transaction
+            .get(ViewBinding.KEYSPACE, relation.id())
+            .ifPresent(
+                binding -> addReads(transaction, binding.inputs(), relation.ownerName(), reads));
+      }
+    }
+  }
+}

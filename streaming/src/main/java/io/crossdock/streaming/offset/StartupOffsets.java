@@ -1,0 +1,285 @@
+package io.crossdock.streaming.offset;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.crossdock.metastore.stream.StartupOptions;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.vector.CancellationCheck;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.ValueText;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The offsets at which a source begins. They are resolved once, by {@code CREATE SOURCE}, and
+ * stored among its options, so that every view and query of the source reads the same events.
+ */
+public final class StartupOffsets {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+  private static final Duration CLOCK_POLL_INTERVAL = Duration.ofMillis(50);
+
+  private StartupOffsets() {}
+
+  /**
+   * Returns the options that store the offsets of the startup mode of {@code source}. Blocks unless
+   * that is {@code earliest}.
+   */
+  public static Map<String, String> resolveOptions(SourceDefinition source, TopicInspector topics) {
+    Map<String, String> options = source.options();
+    String mode = options.getOrDefault(StartupOptions.MODE, "earliest").toLowerCase(Locale.ROOT);
+    if (!Set.of("earliest", "latest", "timestamp", "group_offsets").contains(mode)) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s '%s' is not 'earliest', 'latest', 'timestamp' or 'group_offsets'"
+              .formatted(StartupOptions.MODE, mode));
+    }
+    Map.of("timestamp", StartupOptions.TIMESTAMP, "group_offsets", StartupOptions.GROUP_ID)
+        .forEach((requiringMode, name) -> {
+          if (mode.equals(requiringMode) && !options.containsKey(name)) {
+            throw new QueryException(
+                SqlState.INVALID_PARAMETER_VALUE,
+                "%s '%s' requires the option %s"
+                    .formatted(StartupOptions.MODE, requiringMode, name));
+          }
+        });
+    if (options.containsKey(StartupOptions.TIMESTAMP) && !mode.equals("timestamp")) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the option %s requires %s 'timestamp'"
+              .formatted(StartupOptions.TIMESTAMP, StartupOptions.MODE));
+    }
+    if (mode.equals("earliest")) {
+      return Map.of();
+    }
+    TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
+    Map<Integer, SourceOffsets.Position> positions =
+        switch (mode) {
+          case "group_offsets" -> readGroupPositions(source, topic, topics);
+          case "timestamp" -> readTimestampPositions(source, topic, topics);
+          default -> readLatestPositions(source, topic, topics);
+        };
+    Joiner.MapJoiner joiner = Joiner.on(',').withKeyValueSeparator(':');
+    return Map.of(
+        StartupOptions.RESOLVED_TOPIC_ID,
+        topic.topicId(),
+        StartupOptions.RESOLVED_OFFSETS,
+        joiner.join(Maps.transformValues(positions, SourceOffsets.Position::nextOffset)),
+        StartupOptions.RESOLVED_EPOCHS,
+        joiner.join(Maps.transformValues(positions, SourceOffsets.Position::leaderEpoch)));
+  }
+
+  /** Starts before any open transaction, because its records become visible later. */
+  private static Map<Integer, SourceOffsets.Position> readLatestPositions(
+      SourceDefinition source, TopicInspector.TopicState topic, TopicInspector topics) {
+    Map<Integer, SourceOffsets.Position> positions =
+        topics.readHighWatermarks(source, topic, TIMEOUT);
+    for (Split.Kafka partition : topic.partitions()) {
+      positions.computeIfPresent(
+          partition.partitionId(),
+          (_, end) ->
+              new SourceOffsets.Position(
+                  partition.endOffset(), end.leaderEpoch(), end.timeMillis()));
+    }
+    return positions;
+  }
+
+  private static Map<Integer, SourceOffsets.Position> readTimestampPositions(
+      SourceDefinition source, TopicInspector.TopicState topic, TopicInspector topics) {
+    String text = requireNonNull(source.options().get(StartupOptions.TIMESTAMP));
+    long millis =
+        Math.ceilDiv(
+            ((ScalarValue.LongValue) ValueText.parse(DataType.TIMESTAMPTZ, text, ZoneOffset.UTC))
+                .value(),
+            1000);
+    if (millis > System.currentTimeMillis() + MAX_CLOCK_SKEW.toMillis()) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s '%s' is in the future, so it has no offsets yet; a time without a zone is in UTC"
+              .formatted(StartupOptions.TIMESTAMP, text));
+    }
+    // Until then, the end of a partition precedes events that the source must not read.
+    while (System.currentTimeMillis() < millis) {
+      CancellationCheck.throwIfCancelled();
+      Uninterruptibles.sleepUninterruptibly(CLOCK_POLL_INTERVAL);
+    }
+    Map<Integer, SourceOffsets.Position> positions =
+        topics.readHighWatermarks(source, topic, TIMEOUT);
+    positions.putAll(
+        topics.findOffsetsAtTime(source, positions.keySet(), Math.max(0, millis), TIMEOUT));
+    return positions;
+  }
+
+  /** Kafka accepts any committed offset, so each is compared with the log. */
+  private static Map<Integer, SourceOffsets.Position> readGroupPositions(
+      SourceDefinition source, TopicInspector.TopicState topic, TopicInspector topics) {
+    String groupId = requireNonNull(source.options().get(StartupOptions.GROUP_ID));
+    Map<Integer, SourceOffsets.Position> positions =
+        topics.readGroupOffsets(source, groupId, TIMEOUT);
+    Map<Integer, SourceOffsets.Position> ends = topics.readHighWatermarks(source, topic, TIMEOUT);
+    positions.keySet().retainAll(ends.keySet());
+    Map<Integer, SourceOffsets.Position> rewound =
+        topics.rewindTruncatedPositions(source, positions, TIMEOUT);
+    positions.replaceAll((partitionId, position) -> {
+      SourceOffsets.Position end = requireNonNull(ends.get(partitionId));
+      long validOffset =
+          Math.min(end.nextOffset(), requireNonNull(rewound.get(partitionId)).nextOffset());
+      if (validOffset < position.nextOffset()) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "consumer group \"%s\" has offset %d in partition %d, but the log ends or was truncated at offset %d"
+                .formatted(groupId, position.nextOffset(), partitionId, validOffset));
+      }
+      return new SourceOffsets.Position(validOffset, end.leaderEpoch(), end.timeMillis());
+    });
+    return positions;
+  }
+
+  public static boolean continuesConsumerGroup(SourceDefinition source) {
+    return "group_offsets".equalsIgnoreCase(source.options().get(StartupOptions.MODE));
+  }
+
+  /** Returns the offsets of a new view or sink, which are those at which a query starts. Blocks. */
+  public static SourceOffsets readStartOffsets(SourceDefinition source, TopicInspector topics) {
+    return findStartOffsets(source, topics.inspectTopic(source, TIMEOUT));
+  }
+
+  private static SourceOffsets findStartOffsets(
+      SourceDefinition source, TopicInspector.TopicState topic) {
+    Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
+    SourceOffsets startup = StartupOptions.getOffsets(source);
+    for (Split.Kafka range : findReadableRanges(startup, topic)) {
+      SourceOffsets.Position position =
+          topic.topicId().equals(startup.topicId())
+              ? startup.positions().get(range.partitionId())
+              : null;
+      SourceOffsets.Position start =
+          position == null || range.startOffset() == 0
+              ? new SourceOffsets.Position(range.startOffset(), -1, System.currentTimeMillis())
+              : position.withNextOffset(range.startOffset());
+      positions.put(range.partitionId(), addLeaderEpoch(start, range));
+    }
+    return new SourceOffsets(topic.topicId(), positions);
+  }
+
+  /**
+   * Gives a {@code position} without a leader epoch the current one of {@code partition}, so that a
+   * reader detects a later truncation. No truncation affects offset 0.
+   */
+  private static SourceOffsets.Position addLeaderEpoch(
+      SourceOffsets.Position position, Split.Kafka partition) {
+    Integer leaderEpoch = partition.leaderEpoch();
+    return position.leaderEpoch() >= 0 || position.nextOffset() == 0 || leaderEpoch == null
+        ? position
+        : new SourceOffsets.Position(position.nextOffset(), leaderEpoch, position.timeMillis());
+  }
+
+  /**
+   * Like {@link #readStartOffsets}, for an output that has waited for Kafka since {@code
+   * createdMillis}. A partition that retains no earlier record can have lost later ones. It keeps
+   * its startup offset, so that the reader reports the deleted range. Blocks.
+   */
+  public static SourceOffsets readDelayedStartOffsets(
+      SourceDefinition source, long createdMillis, TopicInspector topics) {
+    TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
+    Map<Integer, SourceOffsets.Position> firstLater =
+        topics.findOffsetsAtTime(
+            source,
+            topic.partitions().stream().map(Split.Kafka::partitionId).toList(),
+            createdMillis,
+            TIMEOUT);
+    List<Split.Kafka> requiredRanges =
+        topic.partitions().stream()
+            .map(partition -> {
+              SourceOffsets.Position later = firstLater.get(partition.partitionId());
+              long creationOffset = later == null ? partition.endOffset() : later.nextOffset();
+              return partition.startOffset() < creationOffset
+                  ? partition
+                  : partition.withRange(0, partition.endOffset());
+            })
+            .toList();
+    return findStartOffsets(source, new TopicInspector.TopicState(topic.topicId(), requiredRanges));
+  }
+
+  /**
+   * Moves each of {@code offsets} to the first unread record that the log has. A topic that was
+   * created again starts at its beginning. Blocks.
+   */
+  public static SourceOffsets skipMissingOffsets(
+      SourceDefinition source, SourceOffsets offsets, TopicInspector topics) {
+    TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
+    Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
+    if (topic.topicId().equals(offsets.topicId())) {
+      positions.putAll(topics.rewindTruncatedPositions(source, offsets.positions(), TIMEOUT));
+    }
+    Map<Integer, SourceOffsets.Position> ends = topics.readHighWatermarks(source, topic, TIMEOUT);
+    for (Split.Kafka partition : topic.partitions()) {
+      long endOffset = requireNonNull(ends.get(partition.partitionId())).nextOffset();
+      SourceOffsets.Position position =
+          positions.getOrDefault(
+              partition.partitionId(),
+              new SourceOffsets.Position(0, -1, System.currentTimeMillis()));
+      long offset = Math.clamp(position.nextOffset(), partition.startOffset(), endOffset);
+      positions.put(
+          partition.partitionId(), addLeaderEpoch(position.withNextOffset(offset), partition));
+    }
+    return new SourceOffsets(topic.topicId(), positions);
+  }
+
+  /**
+   * Returns the offset ranges that a query reads. A partition that was truncated below its startup
+   * offset starts at the truncation, because all records from there on are newer. Blocks.
+   */
+  public static List<Split.Kafka> readQueryRanges(SourceDefinition source, TopicInspector topics) {
+    TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
+    SourceOffsets start = StartupOptions.getOffsets(source);
+    // Only a later leader can have truncated the log.
+    Map<Integer, SourceOffsets.Position> unverified = new TreeMap<>();
+    for (Split.Kafka partition : topic.partitions()) {
+      SourceOffsets.Position position = start.positions().get(partition.partitionId());
+      if (position != null
+          && position.leaderEpoch() >= 0
+          && partition.leaderEpoch() != null
+          && partition.leaderEpoch() > position.leaderEpoch()) {
+        unverified.put(partition.partitionId(), position);
+      }
+    }
+    if (!unverified.isEmpty() && topic.topicId().equals(start.topicId())) {
+      start =
+          start.mergeWith(
+              new SourceOffsets(
+                  topic.topicId(), topics.rewindTruncatedPositions(source, unverified, TIMEOUT)));
+    }
+    return findReadableRanges(start, topic);
+  }
+
+  /** Returns the offset ranges that {@code topic} still has, from {@code start} on. */
+  private static List<Split.Kafka> findReadableRanges(
+      SourceOffsets start, TopicInspector.TopicState topic) {
+    return topic.partitions().stream()
+        .map(partition -> {
+          SourceOffsets.Position position =
+              topic.topicId().equals(start.topicId())
+                  ? start.positions().get(partition.partitionId())
+                  : null;
+          return position == null
+              ? partition
+              : partition.withRange(
+                  Math.max(partition.startOffset(), position.nextOffset()), partition.endOffset());
+        })
+        .toList();
+  }
+}

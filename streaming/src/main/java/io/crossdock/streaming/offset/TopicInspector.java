@@ -1,0 +1,354 @@
+package io.crossdock.streaming.offset;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.crossdock.metastore.stream.StreamOptions;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.KafkaSettings;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.rpc.Failures;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the offsets of topics and accesses those of consumer groups. Thread-safe. Every method
+ * blocks, and its timeout applies to each attempt of a request.
+ */
+public final class TopicInspector {
+  /** The committed records of each partition. */
+  record TopicState(String topicId, List<Split.Kafka> partitions) {}
+
+  private interface AdminCall<T> {
+    T call(Admin admin, String topic) throws ExecutionException, InterruptedException;
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopicInspector.class);
+
+  private final AdminClients clients;
+  private final int maxAttemptCount;
+
+  /** A request that times out is repeated with a new client, up to {@code maxAttemptCount}. */
+  public TopicInspector(AdminClients clients, int maxAttemptCount) {
+    this.clients = clients;
+    this.maxAttemptCount = maxAttemptCount;
+  }
+
+  TopicState inspectTopic(SourceDefinition source, Duration timeout) {
+    TopicDescription description = describeTopic(source, timeout);
+    List<Integer> partitionIds = listPartitionIds(description);
+    Map<Integer, Long> starts = listOffsets(source, partitionIds, OffsetSpec.earliest(), timeout);
+    Map<Integer, SourceOffsets.Position> ends =
+        listPositions(
+            source, partitionIds, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED, timeout);
+    return new TopicState(
+        description.topicId().toString(),
+        partitionIds.stream()
+            .map(id -> {
+              SourceOffsets.Position end = requireNonNull(ends.get(id));
+              return new Split.Kafka(
+                  description.topicId().toString(),
+                  id,
+                  requireNonNull(starts.get(id)),
+                  end.nextOffset(),
+                  end.leaderEpoch() < 0 ? null : end.leaderEpoch());
+            })
+            .toList());
+  }
+
+  /**
+   * Returns, for each key of {@code sources}, the end of the committed records, or no position
+   * after an error. All requests are concurrent, so their timeouts do not add up.
+   */
+  public Map<String, SourceOffsets> readEndOffsets(
+      Map<String, SourceDefinition> sources, Duration timeout) {
+    Map<String, SourceOffsets> endOffsets = new ConcurrentHashMap<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      sources.forEach((key, source) ->
+          executor.execute(() -> endOffsets.put(key, tryReadEndOffsets(source, timeout))));
+    }
+    return endOffsets;
+  }
+
+  private SourceOffsets tryReadEndOffsets(SourceDefinition source, Duration timeout) {
+    try {
+      TopicDescription description = describeTopic(source, timeout);
+      return new SourceOffsets(
+          description.topicId().toString(),
+          listPositions(
+              source,
+              listPartitionIds(description),
+              OffsetSpec.latest(),
+              IsolationLevel.READ_COMMITTED,
+              timeout));
+    } catch (QueryException e) {
+      LOGGER.debug("The end offsets of source {} are unknown", source.name(), e);
+      return SourceOffsets.UNRESOLVED;
+    }
+  }
+
+  /** Returns the end of each partition, after any open transaction, with its leader's epoch. */
+  Map<Integer, SourceOffsets.Position> readHighWatermarks(
+      SourceDefinition source, TopicState topic, Duration timeout) {
+    return listPositions(
+        source,
+        topic.partitions().stream().map(Split.Kafka::partitionId).toList(),
+        OffsetSpec.latest(),
+        IsolationLevel.READ_UNCOMMITTED,
+        timeout);
+  }
+
+  /**
+   * Returns the first offset whose record has at least the timestamp, for each partition that has
+   * one. The record can belong to an open transaction, or follow one.
+   */
+  Map<Integer, SourceOffsets.Position> findOffsetsAtTime(
+      SourceDefinition source,
+      Collection<Integer> partitionIds,
+      long epochMillis,
+      Duration timeout) {
+    Map<Integer, SourceOffsets.Position> positions =
+        listPositions(
+            source,
+            partitionIds,
+            OffsetSpec.forTimestamp(epochMillis),
+            IsolationLevel.READ_UNCOMMITTED,
+            timeout);
+    positions.values().removeIf(position -> position.nextOffset() < 0);
+    return positions;
+  }
+
+  /**
+   * Returns the offsets that a consumer group has committed in the topic. Fails if there are none.
+   */
+  Map<Integer, SourceOffsets.Position> readGroupOffsets(
+      SourceDefinition source, String groupId, Duration timeout) {
+    return callAdmin(
+        source,
+        (admin, topic) -> {
+          Map<Integer, SourceOffsets.Position> offsets = new TreeMap<>();
+          admin
+              .listConsumerGroupOffsets(
+                  groupId,
+                  new ListConsumerGroupOffsetsOptions().timeoutMs((int) timeout.toMillis()))
+              .partitionsToOffsetAndMetadata()
+              .get()
+              .forEach((partition, offset) -> {
+                if (partition.topic().equals(topic) && offset != null) {
+                  offsets.put(
+                      partition.partition(), createPosition(offset.offset(), offset.leaderEpoch()));
+                }
+              });
+          if (offsets.isEmpty()) {
+            throw new QueryException(
+                SqlState.UNDEFINED_OBJECT,
+                "consumer group \"%s\" has no offsets in topic \"%s\"".formatted(groupId, topic));
+          }
+          return offsets;
+        });
+  }
+
+  /**
+   * Returns {@code positions}, with each one beyond a truncation moved to the offset from which the
+   * log has other records. Only a consumer can compare leader epochs.
+   */
+  Map<Integer, SourceOffsets.Position> rewindTruncatedPositions(
+      SourceDefinition source, Map<Integer, SourceOffsets.Position> positions, Duration timeout) {
+    return callAdmin(
+        source,
+        (_, topic) -> {
+          try (KafkaConsumer<byte[], byte[]> consumer =
+              new KafkaConsumer<>(
+                  KafkaSettings.createConsumerProperties(
+                      clients.getCipher().decryptOptions(source)),
+                  new ByteArrayDeserializer(),
+                  new ByteArrayDeserializer())) {
+            consumer.assign(
+                positions.keySet().stream().map(id -> new TopicPartition(topic, id)).toList());
+            // This also loads the leaders, without which the consumer does not validate a position.
+            consumer.endOffsets(consumer.assignment(), timeout).forEach(consumer::seek);
+            Map<Integer, SourceOffsets.Position> rewound = new TreeMap<>(positions);
+            rewound.replaceAll((id, position) ->
+                position.leaderEpoch() < 0
+                    ? position
+                    : position.withNextOffset(
+                        validatePosition(
+                            consumer, new TopicPartition(topic, id), position, timeout)));
+            return rewound;
+          }
+        });
+  }
+
+  private static long validatePosition(
+      KafkaConsumer<?, ?> consumer,
+      TopicPartition partition,
+      SourceOffsets.Position position,
+      Duration timeout) {
+    consumer.seek(
+        partition,
+        new OffsetAndMetadata(position.nextOffset(), Optional.of(position.leaderEpoch()), ""));
+    try {
+      return consumer.position(partition, timeout);
+    } catch (LogTruncationException e) {
+      // Without a divergent offset, the log has no record of the position's epoch or a later one.
+      OffsetAndMetadata divergence = e.divergentOffsets().get(partition);
+      long offset = divergence == null ? position.nextOffset() : divergence.offset();
+      // Otherwise the validation of the next partition would report this one again.
+      consumer.seek(partition, offset);
+      return offset;
+    }
+  }
+
+  /** Fails while the group has members. */
+  void writeGroupOffsets(
+      SourceDefinition source, String groupId, Map<Integer, Long> offsets, Duration timeout) {
+    callAdmin(
+        source,
+        (admin, topic) -> {
+          Map<TopicPartition, OffsetAndMetadata> request = new HashMap<>();
+          offsets.forEach((partitionId, offset) ->
+              request.put(new TopicPartition(topic, partitionId), new OffsetAndMetadata(offset)));
+          admin
+              .alterConsumerGroupOffsets(
+                  groupId,
+                  request,
+                  new AlterConsumerGroupOffsetsOptions().timeoutMs((int) timeout.toMillis()))
+              .all()
+              .get();
+          return request;
+        });
+  }
+
+  private TopicDescription describeTopic(SourceDefinition source, Duration timeout) {
+    return callAdmin(
+        source,
+        (admin, topic) ->
+            requireNonNull(
+                admin
+                    .describeTopics(
+                        List.of(topic),
+                        new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis()))
+                    .allTopicNames()
+                    .get()
+                    .get(topic)));
+  }
+
+  private static List<Integer> listPartitionIds(TopicDescription description) {
+    return description.partitions().stream().map(TopicPartitionInfo::partition).toList();
+  }
+
+  private Map<Integer, Long> listOffsets(
+      SourceDefinition source,
+      Collection<Integer> partitionIds,
+      OffsetSpec spec,
+      Duration timeout) {
+    return Maps.transformValues(
+        listPositions(source, partitionIds, spec, IsolationLevel.READ_COMMITTED, timeout),
+        SourceOffsets.Position::nextOffset);
+  }
+
+  private static SourceOffsets.Position createPosition(long offset, Optional<Integer> leaderEpoch) {
+    return new SourceOffsets.Position(offset, leaderEpoch.orElse(-1), System.currentTimeMillis());
+  }
+
+  private Map<Integer, SourceOffsets.Position> listPositions(
+      SourceDefinition source,
+      Collection<Integer> partitionIds,
+      OffsetSpec spec,
+      IsolationLevel isolationLevel,
+      Duration timeout) {
+    return callAdmin(
+        source,
+        (admin, topic) -> {
+          Map<Integer, SourceOffsets.Position> offsets = new TreeMap<>();
+          admin
+              .listOffsets(
+                  partitionIds.stream()
+                      .collect(Collectors.toMap(id -> new TopicPartition(topic, id), _ -> spec)),
+                  new ListOffsetsOptions(isolationLevel).timeoutMs((int) timeout.toMillis()))
+              .all()
+              .get()
+              .forEach((partition, info) ->
+                  offsets.put(
+                      partition.partition(), createPosition(info.offset(), info.leaderEpoch())));
+          return offsets;
+        });
+  }
+
+  private <T> T callAdmin(SourceDefinition source, AdminCall<T> call) {
+    String topic = KafkaSettings.getTopic(source);
+    String servers = StreamOptions.getBootstrapServers(source);
+    try {
+      return callWithRetries(source, call);
+    } catch (ExecutionException | KafkaException e) {
+      Throwable cause = Failures.unwrap(e);
+      if (cause instanceof UnknownTopicOrPartitionException) {
+        throw new QueryException(
+            SqlState.UNDEFINED_OBJECT,
+            "topic \"%s\" does not exist at %s".formatted(topic, servers),
+            cause);
+      }
+      throw new QueryException(
+          SqlState.IO_ERROR,
+          "cannot access the offsets of topic \"%s\" at %s: %s"
+              .formatted(topic, servers, cause.getMessage()),
+          cause);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new QueryException(
+          SqlState.QUERY_CANCELED,
+          "interrupted while reading the offsets of topic \"%s\"".formatted(topic),
+          e);
+    }
+  }
+
+  private <T> T callWithRetries(SourceDefinition source, AdminCall<T> call)
+      throws ExecutionException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      Admin admin = clients.acquireClient(source);
+      try {
+        return call.call(admin, KafkaSettings.getTopic(source));
+      } catch (ExecutionException | KafkaException e) {
+        if (attempt == maxAttemptCount || !(Failures.unwrap(e) instanceof TimeoutException)) {
+          throw e;
+        }
+        // The client may keep choosing an unreachable broker.
+        clients.evictClient(admin);
+      } finally {
+        clients.releaseClient(admin);
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Checkpoints, placement and Kafka offsets of stream jobs. */
+package io.crossdock.streaming;

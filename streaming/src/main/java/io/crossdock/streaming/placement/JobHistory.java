@@ -1,0 +1,180 @@
+package io.crossdock.streaming.placement;
+
+import io.crossdock.metastore.job.JobCounters;
+import io.crossdock.metastore.stream.CheckpointSummary;
+import io.crossdock.rpc.NodeAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What one master remembers about a job across its epochs. Thread-safe. */
+public final class JobHistory {
+  private static final int RETAINED_CHECKPOINT_COUNT = 1000;
+  private static final Duration INITIAL_CHECKPOINT_TIMEOUT = Duration.ofSeconds(20);
+  private static final int MAX_TIMEOUT_DOUBLINGS = 6;
+  private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(5);
+  private static final Duration EXCLUSION_PERIOD = Duration.ofMinutes(1);
+
+  /**
+   * Only a return shows whether a worker is still slow, and each return delays some checkpoints.
+   */
+  private static final Duration SLOW_EXCLUSION_PERIOD = Duration.ofMinutes(5);
+
+  private static final Duration MAX_SLOW_EXCLUSION_PERIOD = Duration.ofHours(1);
+
+  /** A few checkpoints can complete before a restarted output reaches the event that fails it. */
+  private static final int RECOVERY_CHECKPOINT_COUNT = 20;
+
+  /** A resume restarts all outputs, and a table can keep changing without being corrected. */
+  private static final Duration MIN_RESUME_INTERVAL = Duration.ofSeconds(30);
+
+  private record SlowExclusion(long endMillis, long periodMillis) {}
+
+  private final Deque<CheckpointSummary> checkpoints = new ArrayDeque<>();
+  private final Map<NodeAddress, Long> exclusionEndMillis = new HashMap<>();
+  private final Map<NodeAddress, SlowExclusion> slowExclusions = new HashMap<>();
+  private final Map<String, Integer> outputFailureCounts = new HashMap<>();
+  private final RetentionClock retentionClock = new RetentionClock();
+  private int consecutiveFailureCount;
+  private long consecutiveCheckpointCount;
+  private int timeoutDoublings;
+  private @Nullable String lastError;
+  private long nextResumeMillis = Long.MIN_VALUE;
+  private long taskCount;
+  private long restartedTaskCount;
+  private long cpuNanos;
+
+  public RetentionClock getRetentionClock() {
+    return retentionClock;
+  }
+
+  public synchronized void recordDeployment(int deployedTaskCount) {
+    taskCount = deployedTaskCount;
+    restartedTaskCount += consecutiveFailureCount > 0 ? deployedTaskCount : 0;
+  }
+
+  public synchronized void recordCpuTime(long nanos) {
+    cpuNanos += nanos;
+  }
+
+  public synchronized void recordCheckpoint(CheckpointSummary summary) {
+    if (checkpoints.size() == RETAINED_CHECKPOINT_COUNT) {
+      checkpoints.removeFirst();
+    }
+    checkpoints.addLast(summary);
+    if (summary.error() == null) {
+      consecutiveFailureCount = 0;
+      if (++consecutiveCheckpointCount >= RECOVERY_CHECKPOINT_COUNT) {
+        outputFailureCounts.clear();
+      }
+      lastError = null;
+      if (timeoutDoublings > 0 && summary.durationMs() < getCheckpointTimeout().toMillis() / 4) {
+        timeoutDoublings--;
+      }
+    }
+  }
+
+  public synchronized void recordFailure(String error) {
+    consecutiveFailureCount++;
+    consecutiveCheckpointCount = 0;
+    lastError = error;
+  }
+
+  /**
+   * Returns the number of failures of the output since it last made progress, this one included.
+   */
+  public synchronized int recordOutputFailure(String outputId) {
+    return outputFailureCounts.merge(outputId, 1, Integer::sum);
+  }
+
+  /** Returns false if the previous resume of failed outputs is too recent. */
+  public synchronized boolean tryRecordResume(long nowMillis) {
+    if (nowMillis < nextResumeMillis) {
+      return false;
+    }
+    nextResumeMillis = nowMillis + MIN_RESUME_INTERVAL.toMillis();
+    return true;
+  }
+
+  public synchronized void recordOutputProgress(String outputId) {
+    outputFailureCounts.remove(outputId);
+  }
+
+  /**
+   * Doubles the timeout, so that a checkpoint that is slow but not stalled completes in a later
+   * epoch.
+   */
+  public synchronized void recordTimeout(Collection<NodeAddress> stalledWorkers, long nowMillis) {
+    timeoutDoublings = Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutDoublings + 1);
+    stalledWorkers.forEach(worker -> excludeWorker(worker, nowMillis));
+  }
+
+  public synchronized void excludeWorker(NodeAddress worker, long nowMillis) {
+    exclusionEndMillis.merge(worker, nowMillis + EXCLUSION_PERIOD.toMillis(), Math::max);
+  }
+
+  /** Doubles the period for a worker that is slow again within one period of its return. */
+  public synchronized void excludeSlowWorker(NodeAddress worker, long nowMillis) {
+    slowExclusions.values().removeIf(past -> past.endMillis() + past.periodMillis() <= nowMillis);
+    SlowExclusion previous = slowExclusions.get(worker);
+    if (previous == null || previous.endMillis() <= nowMillis) {
+      long periodMillis =
+          previous == null
+              ? SLOW_EXCLUSION_PERIOD.toMillis()
+              : Math.min(2 * previous.periodMillis(), MAX_SLOW_EXCLUSION_PERIOD.toMillis());
+      slowExclusions.put(worker, new SlowExclusion(nowMillis + periodMillis, periodMillis));
+      exclusionEndMillis.put(worker, nowMillis + periodMillis);
+    }
+  }
+
+  /**
+   * Returns the workers that are not excluded, or all of them if that would leave only a minority.
+   */
+  public synchronized List<NodeAddress> filterUsableWorkers(
+      List<NodeAddress> workers, long nowMillis) {
+    exclusionEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
+    List<NodeAddress> healthy =
+        workers.stream().filter(worker -> !exclusionEndMillis.containsKey(worker)).toList();
+    return healthy.size() * 2 >= workers.size() ? healthy : workers;
+  }
+
+  public synchronized Duration getCheckpointTimeout() {
+    return INITIAL_CHECKPOINT_TIMEOUT.multipliedBy(1L << timeoutDoublings);
+  }
+
+  /** Returns zero after the first failure, and then a delay that doubles from 100 ms. */
+  public synchronized Duration getRestartDelay() {
+    return Duration.ofMillis(
+        consecutiveFailureCount <= 1
+            ? 0
+            : Math.min(MAX_RESTART_DELAY.toMillis(), 25L << Math.min(consecutiveFailureCount, 16)));
+  }
+
+  public synchronized List<CheckpointSummary> getCheckpoints() {
+    return List.copyOf(checkpoints);
+  }
+
+  /** Returns the latest failure, unless a checkpoint has completed since. */
+  public synchronized @Nullable String getLastError() {
+    return lastError;
+  }
+
+  public synchronized JobCounters getCounters() {
+    return new JobCounters(
+        taskCount,
+        0,
+        restartedTaskCount,
+        0,
+        0,
+        0,
+        0,
+        TimeUnit.NANOSECONDS.toMillis(cpuNanos),
+        false);
+  }
+}

@@ -1,0 +1,287 @@
+package io.crossdock.streaming.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.crossdock.metadata.InMemoryMetadataLog;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.streaming.placement.JobHistory;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.lang.reflect.InvocationHandler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs the job of {@link CheckpointSimulation} on one worker, in simulated time. */
+class CheckpointCoordinatorTest {
+  private static final String JOB_ID = CheckpointSimulation.JOB_ID;
+  private static final NodeAddress WORKER = new NodeAddress("worker", 0);
+  private static final long START_MILLIS = Duration.ofDays(20_000).toMillis();
+
+  private final InMemoryMetadataLog log = new InMemoryMetadataLog();
+  private final SimulatedTables tables = new SimulatedTables(this::injectTableFault);
+  private final SimulatedWorkers workers = new SimulatedWorkers(tables, () -> 1);
+  private final Queue<StreamReport> reports = new ArrayDeque<>();
+  private JobHistory history = new JobHistory();
+  private long nowMillis;
+  private Duration clockOffset = Duration.ZERO;
+  private Duration kafkaClockOffset = Duration.ZERO;
+  private boolean hasBrokenSinkTable;
+  private boolean refusesStateFiles;
+  private boolean overflowsNextCommand;
+  private boolean hidesStateFiles;
+  private boolean hasOfflinePartition;
+  private boolean stallsSourceTask;
+
+  /** The time after the start of each epoch at which the view fails. */
+  private long failurePeriodMillis = Long.MAX_VALUE;
+
+  private SqlState failureState = SqlState.OUT_OF_MEMORY;
+
+  @BeforeEach
+  void createJob() {
+    log.update(CheckpointSimulation::createJob);
+  }
+
+  @Test
+  void detachesOutputWhoseTableCannotCommit() {
+    hasBrokenSinkTable = true;
+    runFor(Duration.ofMinutes(1));
+    assertThat(getOutput("sink").error()).contains("the manifest cannot be written");
+    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "view").getNextOffset(0)).isEqualTo(1);
+  }
+
+  @Test
+  void restartsAfterAStackOverflow() {
+    overflowsNextCommand = true;
+    runFor(Duration.ofMinutes(1));
+    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "view").getNextOffset(0)).isEqualTo(1);
+  }
+
+  @Test
+  void detachesViewWhoseStateExceedsALogEntry() {
+    refusesStateFiles = true;
+    runFor(Duration.ofMinutes(1));
+    assertThat(getOutput("view").error()).contains("the entry is too large");
+    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "sink").getNextOffset(0)).isEqualTo(1);
+  }
+
+  @Test
+  void commitsNoCheckpointWithAStateFileThatTheMasterDoesNotSee() {
+    hidesStateFiles = true;
+    runFor(Duration.ofMinutes(1));
+    assertThat(log.readSnapshot().list(StreamCatalog.STATE_FILES)).isEmpty();
+
+    hidesStateFiles = false;
+    runFor(Duration.ofMinutes(5));
+    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "view").getNextOffset(0)).isEqualTo(1);
+  }
+
+  @Test
+  void countsMemoryErrorsAcrossCheckpointsWithoutProgress() {
+    for (Duration period : List.of(Duration.ofMinutes(1), Duration.ofSeconds(2))) {
+      assertThat(getOutput("view").isRunning()).isTrue();
+      failurePeriodMillis = period.toMillis();
+      runFor(period.multipliedBy(20));
+    }
+    assertThat(getOutput("view").error()).isEqualTo("injected");
+  }
+
+  @Test
+  void countsMissingFilesOnlyWhileTheWarehouseIsMounted() {
+    failureState = SqlState.UNDEFINED_FILE;
+    failurePeriodMillis = 0;
+    tables.setWarehouseMounted(false);
+    runFor(Duration.ofMinutes(1));
+    assertThat(getOutput("view").isRunning()).isTrue();
+
+    tables.setWarehouseMounted(true);
+    runFor(Duration.ofSeconds(30));
+    assertThat(getOutput("view").error()).isEqualTo("injected");
+  }
+
+  @Test
+  void abortsStalledCheckpointDespiteProgressOfATaskThatHasAcknowledged() {
+    stallsSourceTask = true;
+    runFor(Duration.ofSeconds(30));
+    assertThat(history.getLastError()).contains("did not acknowledge");
+  }
+
+  @Test
+  void commitsOtherOutputsWhileANewViewHasNoOffsets() {
+    log.update(transaction -> {
+      StreamCatalog.putStartOffsets(transaction, "sink", readStartOffsets());
+      transaction.remove(StreamCatalog.OFFSETS, "view");
+    });
+    hasOfflinePartition = true;
+    runFor(Duration.ofMinutes(1));
+    assertThat(getNextOffset("sink")).isEqualTo(1);
+    assertThat(getNextOffset("view")).isZero();
+    hasOfflinePartition = false;
+    runFor(Duration.ofMinutes(1));
+    assertThat(getNextOffset("view")).isEqualTo(1);
+  }
+
+  private SourceOffsets readStartOffsets() {
+    if (hasOfflinePartition) {
+      throw new QueryException(SqlState.IO_ERROR, "a partition has no leader");
+    }
+    return new SourceOffsets("topic", Map.of());
+  }
+
+  private long getNextOffset(String outputId) {
+    return StreamCatalog.getOffsets(log.readSnapshot(), outputId).getNextOffset(0);
+  }
+
+  @Test
+  void retentionIgnoresShortClockStep() {
+    runFor(Duration.ofMinutes(1));
+    for (Duration offset : List.of(Duration.ofDays(30), Duration.ofDays(-30), Duration.ZERO)) {
+      clockOffset = offset;
+      runFor(Duration.ofMinutes(1));
+      assertRetentionClockOffset(Duration.ZERO);
+      // Another master takes the job.
+      history = new JobHistory();
+      runFor(Duration.ofMinutes(1));
+      assertRetentionClockOffset(Duration.ZERO);
+    }
+  }
+
+  @Test
+  void retentionFollowsLastingClockStep() {
+    for (Duration offset : List.of(Duration.ZERO, Duration.ofDays(30), Duration.ZERO)) {
+      clockOffset = offset;
+      kafkaClockOffset = offset;
+      runFor(Duration.ofMinutes(6));
+      assertRetentionClockOffset(offset);
+    }
+  }
+
+  @Test
+  void retentionIgnoresLastingClockStepThatNoRecordConfirms() {
+    runFor(Duration.ofMinutes(1));
+    clockOffset = Duration.ofDays(30);
+    for (int masterIndex = 0; masterIndex < 2; masterIndex++) {
+      runFor(Duration.ofMinutes(11));
+      assertRetentionClockOffset(Duration.ZERO);
+      history = new JobHistory();
+    }
+  }
+
+  private void assertRetentionClockOffset(Duration expected) {
+    long micros = log.readSnapshot().get(StreamCatalog.PROGRESS, JOB_ID).orElseThrow().nowMicros();
+    assertThat(Duration.ofMillis(micros / 1000 - START_MILLIS - nowMillis))
+        .isCloseTo(expected, Duration.ofSeconds(10));
+  }
+
+  /** The sink's table is prepared first. */
+  private void injectTableFault() {
+    if (hasBrokenSinkTable && getOutput("sink").isRunning()) {
+      throw new IllegalArgumentException("the manifest cannot be written");
+    }
+  }
+
+  private MetadataLog createLimitedLog() {
+    return Reflection.newProxy(
+        MetadataLog.class,
+        (proxy, method, arguments) -> {
+          if (refusesStateFiles
+              && method.getName().equals("commit")
+              && !((MetadataTransaction) arguments[0])
+                  .listWrittenKeys(StreamCatalog.STATE_FILES)
+                  .isEmpty()) {
+            throw new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the entry is too large");
+          }
+          return method.isDefault()
+              ? InvocationHandler.invokeDefault(proxy, method, arguments)
+              : method.invoke(log, arguments);
+        });
+  }
+
+  private StreamOutput getOutput(String outputId) {
+    return log.readSnapshot().get(StreamCatalog.OUTPUTS, outputId).orElseThrow();
+  }
+
+  private void runFor(Duration duration) {
+    long endMillis = nowMillis + duration.toMillis();
+    while (nowMillis < endMillis) {
+      log.update(transaction ->
+          transaction.get(JobLease.KEYSPACE, JOB_ID).orElseThrow().advanceEpoch(transaction));
+      CheckpointCoordinator coordinator =
+          new CheckpointCoordinator(
+              log.readSnapshot().get(JobLease.KEYSPACE, JOB_ID).orElseThrow(),
+              new SimulatedEnvironment(),
+              createLimitedLog(),
+              tables,
+              _ -> readStartOffsets(),
+              Runnable::run,
+              history);
+      long epochStartMillis = nowMillis;
+      while (coordinator.getState() != CheckpointCoordinator.State.STOPPED
+          && nowMillis < endMillis) {
+        nowMillis = Math.min(endMillis, coordinator.getDeadlineMillis());
+        workers.setRecordMillis(START_MILLIS + nowMillis + kafkaClockOffset.toMillis());
+        coordinator.handleEvent(new CheckpointCoordinator.TimerFired());
+        if (nowMillis - epochStartMillis >= failurePeriodMillis) {
+          workers.failTask(WORKER, failureState);
+        }
+        if (hidesStateFiles) {
+          String stateDirectory = getOutput("view").spec().stateDirectory();
+          tables.listStoredFiles().removeIf(path -> path.startsWith(stateDirectory));
+        }
+        if (stallsSourceTask
+            && reports.removeIf(StreamReport.SourceCheckpointed.class::isInstance)) {
+          nowMillis += 15_000;
+          reports.add(new StreamReport.CheckpointProgressed(reports.element().job(), "view", 0));
+        }
+        while (!reports.isEmpty()) {
+          coordinator.handleEvent(new CheckpointCoordinator.ReportReceived(reports.remove()));
+        }
+      }
+    }
+  }
+
+  private final class SimulatedEnvironment implements CheckpointCoordinator.Environment {
+    @Override
+    public long getMonotonicMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return START_MILLIS + nowMillis + clockOffset.toMillis();
+    }
+
+    @Override
+    public List<NodeAddress> getLiveWorkers() {
+      return List.of(WORKER);
+    }
+
+    @Override
+    public boolean isDraining(NodeAddress worker) {
+      return false;
+    }
+
+    @Override
+    public void sendCommand(NodeAddress worker, StreamCommand command) {
+      if (overflowsNextCommand) {
+        overflowsNextCommand = false;
+        throw new StackOverflowError();
+      }
+      workers.handleCommand(worker, command, reports::add);
+    }
+  }
+}

@@ -1,0 +1,479 @@
+package io.crossdock.streaming.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.metadata.InMemoryMetadataLog;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.lease.JobKind;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.Dependency;
+import io.crossdock.metastore.stream.JobProgress;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.streaming.checkpoint.CheckpointCoordinator.Event;
+import io.crossdock.streaming.placement.JobHistory;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Runs real coordinators and their log entries against simulated workers, under a seeded schedule
+ * of faults: worker crashes, freezes, stalls and drains, task failures, full disks, failed and
+ * ambiguous commits, duplicate reports, concurrent table writes, and failovers after which the old
+ * master keeps running for a while.
+ */
+final class CheckpointSimulation {
+  static final String JOB_ID = "job";
+  private static final long FAULT_PHASE_MILLIS = 60_000;
+  private static final long END_MILLIS = FAULT_PHASE_MILLIS + 300_000;
+  private static final List<String> OUTPUT_IDS = List.of("sink", "view");
+
+  private record Action(long timeMillis, long sequence, Runnable body) {}
+
+  private final Random random;
+  private final PriorityQueue<Action> actions =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Action::timeMillis).thenComparingLong(Action::sequence));
+  private final InMemoryMetadataLog store = new InMemoryMetadataLog();
+  private final SimulatedTables tables = new SimulatedTables(this::injectTableFault);
+  private final SimulatedWorkers workers = new SimulatedWorkers(tables, this::getLogEndOffset);
+  private final List<NodeAddress> addresses =
+      IntStream.range(0, 4).mapToObj(i -> new NodeAddress("worker", i)).toList();
+  private final Set<NodeAddress> liveWorkers = new LinkedHashSet<>(addresses);
+  private final Set<NodeAddress> drainingWorkers = new HashSet<>();
+  private final Map<NodeAddress, Long> frozenUntilMillis = new HashMap<>();
+  private final Map<String, JobHistory> histories = new HashMap<>();
+  private final List<Runner> runners = new ArrayList<>();
+  private final List<Garbage> garbage = new ArrayList<>();
+  private final Map<String, Integer> committedCounts = new HashMap<>();
+  private long nowMillis;
+  private long sequence;
+  private long verifiedIndex;
+
+  CheckpointSimulation(long seed) {
+    random = new Random(seed);
+  }
+
+  void run() {
+    store.update(CheckpointSimulation::createJob);
+    for (long time = 0; time < FAULT_PHASE_MILLIS; time += 200 + random.nextInt(8000)) {
+      schedule(time, this::injectFault);
+    }
+    long settledMillis = END_MILLIS;
+    while (nowMillis < settledMillis) {
+      followLease();
+      Action action = actions.remove();
+      nowMillis = action.timeMillis();
+      action.body().run();
+      verifyInvariants();
+      if (settledMillis == END_MILLIS && nowMillis > FAULT_PHASE_MILLIS && isFullyCommitted()) {
+        // Longer than any freeze, so that every superseded task has ended.
+        settledMillis = nowMillis + 45_000;
+      }
+    }
+    assertThat(isFullyCommitted()).as("every event is committed after the faults end").isTrue();
+    verifyNoFileLeaked();
+  }
+
+  private long getLogEndOffset() {
+    return Math.min(nowMillis, FAULT_PHASE_MILLIS) / 1500;
+  }
+
+  private boolean isFullyCommitted() {
+    return OUTPUT_IDS.stream()
+        .allMatch(id ->
+            committedCounts.getOrDefault(id, 0)
+                == getLogEndOffset() * SimulatedWorkers.PARTITION_COUNT);
+  }
+
+  static void createJob(MetadataTransaction transaction) {
+    SourceDefinition source = new SourceDefinition("source", List.of(), null, 0, Map.of());
+    transaction.put(StreamCatalog.SOURCES, JOB_ID, source);
+    transaction.put(StreamCatalog.PROGRESS, JOB_ID, JobProgress.INITIAL);
+    transaction.put(
+        JobLease.KEYSPACE, JOB_ID, new JobLease(JOB_ID, JobKind.STREAM, "master-0", 1, 1));
+    StreamPlan plan =
+        new StreamPlan(
+            PlanNode.TableScan.of(0, new ScanSource.Kafka(source), List.of()),
+            null,
+            new EvaluationContext(0, 0, "UTC", "test"));
+    for (String id : OUTPUT_IDS) {
+      transaction.put(StreamCatalog.OUTPUTS, id, createOutput(id, plan, Map.of(), List.of()));
+      Relations.putRelation(
+          transaction,
+          new Relation(
+              id,
+              "public",
+              id,
+              Relation.Kind.TABLE,
+              "test",
+              id,
+              SimulatedTables.EMPTY_LOCATION,
+              null,
+              null));
+    }
+  }
+
+  static StreamOutput createOutput(
+      String id,
+      StreamPlan plan,
+      Map<String, String> joinedTableIds,
+      List<Dependency> dependencies) {
+    OutputSpec spec =
+        new OutputSpec(
+            id,
+            JOB_ID,
+            plan,
+            WriteTarget.of(id + "_data", List.of()),
+            WriteTarget.of(id + "_errors", List.of()),
+            id + "_state",
+            id.equals("view") ? 3 : 0,
+            0,
+            false);
+    return new StreamOutput(
+        spec,
+        null,
+        id,
+        id + "_errors",
+        joinedTableIds,
+        dependencies,
+        "test",
+        "",
+        0,
+        StreamOutput.Status.RUNNING,
+        null);
+  }
+
+  private void injectFault() {
+    NodeAddress worker = addresses.get(random.nextInt(addresses.size()));
+    switch (random.nextInt(9)) {
+      case 8 -> {
+        drainingWorkers.add(worker);
+        List.copyOf(runners)
+            .forEach(
+                runner -> runner.deliverEvent(new CheckpointCoordinator.WorkerDraining(worker)));
+        schedule(random.nextInt(10_000), () -> drainingWorkers.remove(worker));
+      }
+      case 0 -> {
+        workers.crashWorker(worker);
+        schedule(random.nextInt(300), () -> loseWorker(worker));
+      }
+      case 1 -> {
+        frozenUntilMillis.merge(worker, nowMillis + random.nextInt(15_000), Math::max);
+        schedule(5000, () -> loseWorker(worker));
+      }
+      // The worker stalls, but its heartbeats continue.
+      case 2 -> frozenUntilMillis.merge(worker, nowMillis + random.nextInt(30_000), Math::max);
+      case 3 -> workers.failTask(worker, SqlState.IO_ERROR);
+      case 4 -> rewriteSinkFile();
+      case 5 -> {
+        for (int attempt = 0; attempt < 8; attempt++) {
+          schedule(attempt * 700L, () -> workers.failTask(worker, SqlState.DISK_FULL));
+        }
+      }
+      default ->
+          store.update(transaction -> {
+            JobLease lease = transaction.get(JobLease.KEYSPACE, JOB_ID).orElseThrow();
+            transaction.put(
+                JobLease.KEYSPACE,
+                JOB_ID,
+                new JobLease(
+                    JOB_ID, JobKind.STREAM, "master-" + random.nextInt(3), 1, lease.epoch() + 1));
+          });
+    }
+  }
+
+  private void loseWorker(NodeAddress worker) {
+    liveWorkers.remove(worker);
+    List.copyOf(runners)
+        .forEach(runner -> runner.deliverEvent(new CheckpointCoordinator.WorkerLost(worker)));
+    schedule(random.nextInt(10_000), () -> liveWorkers.add(worker));
+  }
+
+  /** A statement replaces one file of the sink's table by another with the same rows. */
+  private void rewriteSinkFile() {
+    store.update(transaction -> {
+      Relation table = Relations.getRelation(transaction, "public", "sink");
+      String location = requireNonNull(table.metadataLocation());
+      tables.listFiles(location).stream()
+          .findFirst()
+          .ifPresent(path -> {
+            FileChanges changes =
+                new FileChanges(
+                    List.of(tables.writeFile("statement", requireNonNull(tables.readFile(path)))),
+                    List.of(path),
+                    List.of());
+            Relations.putRelation(
+                transaction,
+                table.withMetadataLocation(
+                    tables.prepareSnapshot(location, changes).metadataLocation()));
+            Garbage.addFiles(transaction, List.of(path));
+          });
+    });
+  }
+
+  private void injectTableFault() {
+    if (drawFault(0.02)) {
+      throw new QueryException(SqlState.IO_ERROR, "injected");
+    }
+    if (drawFault(0.05)) {
+      rewriteSinkFile();
+    }
+  }
+
+  private boolean drawFault(double probability) {
+    return nowMillis < FAULT_PHASE_MILLIS && random.nextDouble() < probability;
+  }
+
+  private void followLease() {
+    JobLease lease = store.readSnapshot().get(JobLease.KEYSPACE, JOB_ID).orElseThrow();
+    if (runners.isEmpty() || !runners.getLast().lease.equals(lease)) {
+      if (!runners.isEmpty()) {
+        Runner previous = runners.getLast();
+        schedule(
+            random.nextInt(6000),
+            () -> previous.deliverEvent(new CheckpointCoordinator.LeaseLost()));
+      }
+      runners.add(new Runner(lease));
+      runners.getLast().scheduleTimer();
+    }
+  }
+
+  private void schedule(long delayMillis, Runnable body) {
+    actions.add(new Action(nowMillis + delayMillis, sequence++, body));
+  }
+
+  /**
+   * Deletes all garbage at once, and checks that each table and the state hold exactly the
+   * committed prefixes.
+   */
+  private void verifyInvariants() {
+    MetadataSnapshot snapshot = store.readSnapshot();
+    if (snapshot.getIndex() == verifiedIndex) {
+      return;
+    }
+    snapshot.list(Garbage.KEYSPACE).values().forEach(tables::deleteGarbage);
+    garbage.addAll(snapshot.list(Garbage.KEYSPACE).values());
+    store.update(transaction ->
+        snapshot
+            .list(Garbage.KEYSPACE)
+            .keySet()
+            .forEach(key -> transaction.remove(Garbage.KEYSPACE, key)));
+    verifiedIndex = store.readSnapshot().getIndex();
+    for (String outputId : OUTPUT_IDS) {
+      List<Long> expectedIds =
+          StreamCatalog.getOffsets(snapshot, outputId).positions().entrySet().stream()
+              .flatMap(entry ->
+                  LongStream.range(0, entry.getValue().nextOffset())
+                      .mapToObj(
+                          offset -> offset * SimulatedWorkers.PARTITION_COUNT + entry.getKey()))
+              .sorted()
+              .toList();
+      assertThat(readEventIds(listDataFiles(snapshot, outputId)))
+          .as("the rows of %s", outputId)
+          .isEqualTo(expectedIds);
+      if (outputId.equals("view")) {
+        assertThat(readEventIds(listSegments(snapshot))).as("the state").isEqualTo(expectedIds);
+      }
+      assertThat(expectedIds.size())
+          .isGreaterThanOrEqualTo(committedCounts.getOrDefault(outputId, 0));
+      committedCounts.put(outputId, expectedIds.size());
+      assertThat(snapshot.get(StreamCatalog.OUTPUTS, outputId).orElseThrow().error()).isNull();
+    }
+  }
+
+  private void verifyNoFileLeaked() {
+    store.update(transaction -> {
+      transaction.get(JobLease.KEYSPACE, JOB_ID).orElseThrow().advanceEpoch(transaction);
+      StreamCatalog.listOutputs(transaction, JOB_ID)
+          .forEach(output ->
+              StreamCatalog.discardUncommittedFiles(
+                  transaction,
+                  output.spec(),
+                  transaction.get(StreamCatalog.PROGRESS, JOB_ID).orElseThrow()));
+    });
+    verifyInvariants();
+    // The collector deletes each directory a second time, for the files of tasks that were slow to
+    // stop.
+    garbage.forEach(tables::deleteGarbage);
+    MetadataSnapshot snapshot = store.readSnapshot();
+    Set<String> referencedFiles = new HashSet<>(listSegments(snapshot));
+    OUTPUT_IDS.forEach(outputId -> referencedFiles.addAll(listDataFiles(snapshot, outputId)));
+    assertThat(tables.listStoredFiles()).isEqualTo(referencedFiles);
+  }
+
+  private Set<String> listDataFiles(MetadataSnapshot snapshot, String tableName) {
+    return tables.listFiles(
+        requireNonNull(Relations.getRelation(snapshot, "public", tableName).metadataLocation()));
+  }
+
+  private static List<String> listSegments(MetadataSnapshot snapshot) {
+    return StreamCatalog.listState(snapshot, StreamCatalog.STATE_FILES, "view").values().stream()
+        .map(file -> file.segment().blobLocation())
+        .toList();
+  }
+
+  private List<Long> readEventIds(Collection<String> paths) {
+    return paths.stream()
+        .flatMap(path ->
+            requireNonNull(
+                tables.readFile(path), () -> "the referenced file %s was deleted".formatted(path))
+                .stream())
+        .sorted()
+        .toList();
+  }
+
+  /** One coordinator, with its view of the clock, the network and the log. */
+  private final class Runner implements CheckpointCoordinator.Environment, MetadataLog {
+    private final JobLease lease;
+    private final CheckpointCoordinator coordinator;
+    private final Map<NodeAddress, Long> lastDeliveryMillis = new HashMap<>();
+    private long timerMillis = -1;
+
+    Runner(JobLease lease) {
+      this.lease = lease;
+      coordinator =
+          new CheckpointCoordinator(
+              lease,
+              this,
+              this,
+              tables,
+              _ -> new SourceOffsets("topic", Map.of()),
+              Runnable::run,
+              histories.computeIfAbsent(lease.masterName(), _ -> new JobHistory()));
+    }
+
+    void deliverEvent(Event event) {
+      coordinator.handleEvent(event);
+      scheduleTimer();
+    }
+
+    void scheduleTimer() {
+      long deadlineMillis = coordinator.getDeadlineMillis();
+      if (deadlineMillis != Long.MAX_VALUE && deadlineMillis != timerMillis) {
+        timerMillis = deadlineMillis;
+        schedule(
+            Math.max(0, deadlineMillis - nowMillis),
+            () -> {
+              timerMillis = timerMillis == deadlineMillis ? -1 : timerMillis;
+              deliverEvent(new CheckpointCoordinator.TimerFired());
+            });
+      }
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public List<NodeAddress> getLiveWorkers() {
+      return List.copyOf(liveWorkers);
+    }
+
+    @Override
+    public boolean isDraining(NodeAddress worker) {
+      return drainingWorkers.contains(worker);
+    }
+
+    /** A connection keeps its order, and a frozen worker handles its commands when it continues. */
+    @Override
+    public void sendCommand(NodeAddress worker, StreamCommand command) {
+      if (liveWorkers.contains(worker)) {
+        long deliveryMillis =
+            lastDeliveryMillis.merge(
+                worker,
+                Math.max(
+                    nowMillis + random.nextInt(100), frozenUntilMillis.getOrDefault(worker, 0L)),
+                Math::max);
+        schedule(
+            deliveryMillis - nowMillis,
+            () -> workers.handleCommand(worker, command, this::receiveReport));
+      }
+    }
+
+    private void receiveReport(StreamReport report) {
+      do {
+        schedule(
+            random.nextInt(400),
+            () -> deliverEvent(new CheckpointCoordinator.ReportReceived(report)));
+      } while (drawFault(0.05));
+    }
+
+    @Override
+    public boolean commit(MetadataTransaction transaction) {
+      if (drawFault(0.06)) {
+        // The entry commits now, later or never, and the coordinator does not learn which.
+        switch (random.nextInt(3)) {
+          case 0 -> store.commit(transaction);
+          case 1 -> schedule(random.nextInt(1000), () -> store.commit(transaction));
+          default -> {}
+        }
+        throw new QueryException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "injected");
+      }
+      return store.commit(transaction);
+    }
+
+    @Override
+    public MetadataSnapshot getLocalSnapshot() {
+      return store.getLocalSnapshot();
+    }
+
+    @Override
+    public MetadataSnapshot readSnapshot() {
+      return store.readSnapshot();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> watchChange(long index) {
+      return store.watchChange(index);
+    }
+
+    @Override
+    public boolean isLeader() {
+      return true;
+    }
+
+    @Override
+    public void addListener(Consumer<MetadataSnapshot> listener) {
+      store.addListener(listener);
+    }
+  }
+}

@@ -1,0 +1,287 @@
+package io.crossdock.streaming.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StateKey;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * A model of the tasks. Event {@code n} of a partition has the id {@code n * PARTITION_COUNT +
+ * partition}. A sink appends the ids, and a key group of a view keeps the ids that it has received
+ * in one segment and one data file.
+ */
+final class SimulatedWorkers {
+  static final int PARTITION_COUNT = 5;
+
+  /** The rows that source tasks have sent before one barrier. */
+  private record BarrierKey(JobEpoch job, long checkpointId, String outputId) {}
+
+  /** The tasks of one worker. */
+  private static final class Tasks {
+    final StreamCommand.Deploy deploy;
+    final Consumer<StreamReport> master;
+    final Map<String, SourceOffsets> offsets = new HashMap<>();
+    final Map<String, StateFileManifest> stateFiles = new HashMap<>();
+    final Set<String> snapshotted = new HashSet<>();
+    long triggeredId;
+
+    Tasks(StreamCommand.Deploy deploy, Consumer<StreamReport> master) {
+      this.deploy = deploy;
+      this.master = master;
+      for (StreamCommand.OutputState output : deploy.outputs()) {
+        offsets.put(output.spec().outputId(), output.offsets());
+        output
+            .state()
+            .files()
+            .forEach(
+                file -> stateFiles.put(output.spec().outputId() + file.segment().name(), file));
+      }
+    }
+  }
+
+  private final SimulatedTables tables;
+  private final LongSupplier logEndOffset;
+  private final Map<NodeAddress, Tasks> tasksByWorker = new LinkedHashMap<>();
+  private final Map<NodeAddress, Long> minimumEpochs = new HashMap<>();
+  private final Map<BarrierKey, List<List<Long>>> sentEvents = new HashMap<>();
+  private final Map<Long, JobEpoch> epochsByCheckpoint = new HashMap<>();
+  private long recordMillis = -1;
+
+  SimulatedWorkers(SimulatedTables tables, LongSupplier logEndOffset) {
+    this.tables = tables;
+    this.logEndOffset = logEndOffset;
+  }
+
+  void setRecordMillis(long millis) {
+    recordMillis = millis;
+  }
+
+  void crashWorker(NodeAddress worker) {
+    tasksByWorker.remove(worker);
+    minimumEpochs.remove(worker);
+  }
+
+  void failTask(NodeAddress worker, SqlState sqlState) {
+    Tasks tasks = tasksByWorker.remove(worker);
+    if (tasks != null) {
+      tasks.master.accept(
+          new StreamReport.TaskFailed(
+              tasks.deploy.job(),
+              tasks.deploy.workerIndex(),
+              List.of("view"),
+              sqlState,
+              "injected",
+              null));
+    }
+  }
+
+  void handleCommand(NodeAddress worker, StreamCommand command, Consumer<StreamReport> master) {
+    if (command.job().epoch() < minimumEpochs.getOrDefault(worker, 0L)) {
+      return;
+    }
+    Tasks tasks = tasksByWorker.get(worker);
+    boolean isDeployed = tasks != null && tasks.deploy.job().equals(command.job());
+    switch (command) {
+      case StreamCommand.Stop _ -> {
+        minimumEpochs.put(worker, command.job().epoch() + 1);
+        tasksByWorker.remove(worker);
+      }
+      case StreamCommand.Deploy deploy -> {
+        minimumEpochs.put(worker, command.job().epoch());
+        tasksByWorker.put(worker, new Tasks(deploy, master));
+      }
+      case StreamCommand.TriggerCheckpoint trigger when isDeployed -> {
+        assertThat(epochsByCheckpoint.computeIfAbsent(trigger.checkpointId(), _ -> trigger.job()))
+            .as("the epoch of checkpoint %d", trigger.checkpointId())
+            .isEqualTo(trigger.job());
+        runSource(requireNonNull(tasks), trigger.checkpointId());
+        tasksByWorker.values().forEach(this::runKeyedTasks);
+      }
+      case StreamCommand.CompactFiles compaction when isDeployed ->
+          compactFiles(compaction, master);
+      default -> {}
+    }
+  }
+
+  private void runSource(Tasks tasks, long checkpointId) {
+    tasks.triggeredId = checkpointId;
+    tasks.snapshotted.clear();
+    List<StreamReport.OutputProgress> results = new ArrayList<>();
+    for (StreamCommand.OutputState output : tasks.deploy.outputs()) {
+      OutputSpec spec = output.spec();
+      List<Long> eventIds = new ArrayList<>();
+      Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
+      for (int partition = tasks.deploy.workerIndex();
+          partition < PARTITION_COUNT;
+          partition += tasks.deploy.workers().size()) {
+        SourceOffsets.Position position =
+            requireNonNull(tasks.offsets.get(spec.outputId())).positions().get(partition);
+        for (long offset = position == null ? 0 : position.nextOffset();
+            offset < logEndOffset.getAsLong();
+            offset++) {
+          eventIds.add(offset * PARTITION_COUNT + partition);
+        }
+        positions.put(partition, new SourceOffsets.Position(logEndOffset.getAsLong(), 0, 0));
+      }
+      SourceOffsets offsets = new SourceOffsets("topic", positions);
+      tasks.offsets.put(spec.outputId(), offsets);
+      sentEvents
+          .computeIfAbsent(
+              new BarrierKey(tasks.deploy.job(), checkpointId, spec.outputId()),
+              _ -> new ArrayList<>())
+          .add(eventIds);
+      List<WrittenFile> files =
+          spec.keyGroupCount() > 0
+              ? List.of()
+              : List.of(
+                  tables.writeFile(
+                      spec.getSourceDirectory(spec.table().directory(), checkpointId), eventIds));
+      results.add(new StreamReport.OutputProgress(spec.outputId(), offsets, files, List.of()));
+    }
+    tasks.master.accept(
+        new StreamReport.SourceCheckpointed(
+            tasks.deploy.job(),
+            checkpointId,
+            tasks.deploy.workerIndex(),
+            results,
+            Long.MAX_VALUE,
+            recordMillis,
+            Long.MAX_VALUE,
+            0,
+            0));
+  }
+
+  private void runKeyedTasks(Tasks tasks) {
+    for (StreamCommand.OutputState output : tasks.deploy.outputs()) {
+      List<List<Long>> inputs =
+          sentEvents.getOrDefault(
+              new BarrierKey(tasks.deploy.job(), tasks.triggeredId, output.spec().outputId()),
+              List.of());
+      if (inputs.size() == tasks.deploy.workers().size()
+          && tasks.snapshotted.add(output.spec().outputId())) {
+        for (int keyGroup = 0; keyGroup < output.keyGroupWorkers().size(); keyGroup++) {
+          if (output.keyGroupWorkers().get(keyGroup) == tasks.deploy.workerIndex()) {
+            writeKeyGroup(tasks, output.spec(), keyGroup, inputs);
+          }
+        }
+      }
+    }
+  }
+
+  private void writeKeyGroup(Tasks tasks, OutputSpec spec, int keyGroup, List<List<Long>> inputs) {
+    StateFileManifest previous = tasks.stateFiles.get(spec.outputId() + keyGroup);
+    List<String> previousSegments =
+        previous == null ? List.of() : List.of(previous.segment().blobLocation());
+    List<Long> state = previous == null ? List.of() : tables.readFile(previousSegments.getFirst());
+    if (state == null) {
+      tasks.master.accept(
+          new StreamReport.TaskFailed(
+              tasks.deploy.job(),
+              tasks.deploy.workerIndex(),
+              List.of(spec.outputId()),
+              SqlState.UNDEFINED_FILE,
+              "a superseded epoch's segment is missing",
+              null));
+      return;
+    }
+    List<Long> eventIds =
+        Stream.concat(
+                state.stream(),
+                inputs.stream()
+                    .flatMap(List::stream)
+                    .filter(id -> id % spec.keyGroupCount() == keyGroup))
+            .toList();
+    String location =
+        tables
+            .writeFile(spec.getKeyedDirectory(spec.stateDirectory(), tasks.triggeredId), eventIds)
+            .path();
+    WrittenFile file =
+        tables.writeFile(
+            spec.getKeyedDirectory(spec.table().directory(), tasks.triggeredId), eventIds);
+    long hashCount = 1L << (Long.SIZE - StateKey.HASH_SHIFT);
+    StateKey key = new StateKey(0, hashCount / (2L * spec.keyGroupCount()) * (2L * keyGroup + 1));
+    StateFileManifest stateFile =
+        new StateFileManifest(
+            new StateFileManifest.Segment(
+                Integer.toString(keyGroup),
+                location,
+                0,
+                0,
+                eventIds.size(),
+                key,
+                key.hash(),
+                key.hash()),
+            spec.keyGroupCount(),
+            0,
+            key,
+            0,
+            0,
+            List.of(
+                new StateFileManifest.RowFile(StateFileManifest.Table.DATA, file.path(), null)));
+    tasks.stateFiles.put(spec.outputId() + keyGroup, stateFile);
+    FileChanges changes =
+        new FileChanges(
+            List.of(file),
+            previous == null ? List.of() : List.of(previous.rowFiles().getFirst().path()),
+            List.of());
+    tasks.master.accept(
+        new StreamReport.KeyGroupCheckpointed(
+            tasks.deploy.job(),
+            tasks.triggeredId,
+            spec.outputId(),
+            keyGroup,
+            new StreamReport.StateChanges(
+                List.of(stateFile),
+                List.of(),
+                List.of(),
+                previousSegments,
+                changes,
+                FileChanges.NONE,
+                0),
+            0,
+            0,
+            0,
+            0));
+  }
+
+  private void compactFiles(StreamCommand.CompactFiles command, Consumer<StreamReport> master) {
+    List<List<Long>> inputs =
+        command.fileGroups().getFirst().stream()
+            .map(file -> tables.readFile(file.path()))
+            .filter(Objects::nonNull)
+            .toList();
+    WrittenFile merged =
+        tables.writeFile(
+            command.target().directory(), inputs.stream().flatMap(List::stream).toList());
+    master.accept(
+        new StreamReport.FilesCompacted(
+            command.job(),
+            command.compactionId(),
+            List.of(merged),
+            inputs.size() == command.fileGroups().getFirst().size()
+                ? null
+                : "an input file is missing"));
+  }
+}

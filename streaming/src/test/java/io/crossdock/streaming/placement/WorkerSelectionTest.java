@@ -1,0 +1,85 @@
+package io.crossdock.streaming.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.streaming.placement.SlowWorkerDetector.TaskTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WorkerSelectionTest {
+  private static final List<NodeAddress> WORKERS =
+      IntStream.range(0, 5).mapToObj(port -> new NodeAddress("worker", port)).toList();
+
+  /** Returns the first checkpoint, counted from 1, that reports a worker; or 0 if none does. */
+  private static int findFirstReport(List<TaskTime> keyedTimes, List<TaskTime> sourceTimes) {
+    SlowWorkerDetector detector = new SlowWorkerDetector();
+    for (int checkpoint = 1; checkpoint <= 10; checkpoint++) {
+      Set<Integer> workers = detector.findSlowWorkers(keyedTimes, sourceTimes);
+      if (!workers.isEmpty()) {
+        assertThat(workers).containsExactly(2);
+        return checkpoint;
+      }
+    }
+    return 0;
+  }
+
+  /** Each of {@code views} has the milliseconds of one key group on each worker. */
+  private static int findFirstReport(long[]... views) {
+    List<TaskTime> times = new ArrayList<>();
+    for (int view = 0; view < views.length; view++) {
+      for (int worker = 0; worker < views[view].length; worker++) {
+        times.add(new TaskTime("view" + view, worker, views[view][worker] * 1_000_000, 1));
+      }
+    }
+    return findFirstReport(times, List.of());
+  }
+
+  @Test
+  void findsOnlyAWorkerWhoseTasksDelayConsecutiveCheckpoints() {
+    assertThat(findFirstReport(new long[] {10, 10, 200})).isZero();
+    assertThat(findFirstReport(new long[] {5000, 6000, 9000})).isZero();
+    assertThat(findFirstReport(new long[] {100, 100, 5000}, new long[] {10, 10, 10})).isZero();
+    assertThat(findFirstReport(new long[] {100, 100, 2000}, new long[] {10, 10, 200})).isEqualTo(4);
+    assertThat(findFirstReport(new long[] {100, 100, 6000})).isEqualTo(2);
+  }
+
+  @Test
+  void comparesSourceTasksByTheirTimePerEvent() {
+    List<TaskTime> times =
+        List.of(
+            new TaskTime("", 0, 100_000_000, 1000),
+            new TaskTime("", 1, 1_500_000_000, 15_000),
+            new TaskTime("", 2, 1_500_000_000, 1000));
+    assertThat(findFirstReport(List.of(), times)).isEqualTo(4);
+  }
+
+  @Test
+  void avoidsASlowWorkerTwiceAsLongAfterItsReturn() {
+    JobHistory history = new JobHistory();
+    long periodMillis = Duration.ofMinutes(5).toMillis();
+    history.excludeSlowWorker(WORKERS.getFirst(), 0);
+    assertThat(history.filterUsableWorkers(WORKERS, periodMillis - 1)).hasSize(4);
+    assertThat(history.filterUsableWorkers(WORKERS, periodMillis)).hasSize(5);
+    history.excludeSlowWorker(WORKERS.getFirst(), periodMillis);
+    assertThat(history.filterUsableWorkers(WORKERS, 3 * periodMillis - 1)).hasSize(4);
+  }
+
+  @Test
+  void spreadsTheKeyGroupsOfAllViewsEvenly() {
+    for (int seed = 0; seed < 50; seed++) {
+      Map<String, List<Integer>> assignment =
+          Placement.assignKeyGroups(Map.of("a" + seed, 2, "b" + seed, 2, "c" + seed, 1), WORKERS);
+      List<Integer> indexes = new ArrayList<>();
+      assignment.values().forEach(indexes::addAll);
+      Collections.sort(indexes);
+      assertThat(indexes).containsExactly(0, 1, 2, 3, 4);
+    }
+  }
+}
