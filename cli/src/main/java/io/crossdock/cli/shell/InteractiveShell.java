@@ -1,5 +1,8 @@
 package io.crossdock.cli.shell;
 
+import static java.util.Objects.requireNonNull;
+
+import org.jline.reader.Widget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class InteractiveShell {
   private static final Set<String> EXIT_COMMANDS = Set.of("\\q", "quit", "exit");
   private static final Pattern SECRET_PATTERN = Pattern.compile("(?i)password|secret");
+  private static final Pattern STARTED_NAME_PATTERN = Pattern.compile("(?U)\\b[\\p{L}_]\\w*+\\.?\\z");
   private static final String NAMES_QUERY =
       "SELECT table_schema, table_name, column_name FROM information_schema.columns";
   private static final List<String> KEYWORDS =
@@ -60,13 +64,17 @@ final class InteractiveShell {
           LineReaderBuilder.builder()
               .terminal(terminal)
               .parser(new SqlLineParser())
-              .completer((_, _, candidates) -> addCandidates(candidates))
+              .completer(this::addCandidates)
+              // A menu would insert its first candidate for an ambiguous name.
+ .option(LineReader.Option.AUTO_MENU, false)
               .option(LineReader.Option.CASE_INSENSITIVE, true)
               .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
               .variable(LineReader.HISTORY_FILE, createHistoryFile())
               .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P > ")
+              .variable(LineReader.LIST_MAX, 0)
               .variable(LineReader.DISABLE_HISTORY, true)
               .build();
+      bindTabKey(reader);
       terminal.handle(Terminal.Signal.INT, _ -> runner.cancelStatement());
       terminal
           .writer()
@@ -83,6 +91,19 @@ final class InteractiveShell {
         }
       }
     }
+  }
+
+  /** Tab completes a started name. Anywhere else it is white space, as in indented input. */
+  private static void bindTabKey(LineReader reader) {
+    Widget completeOrIndent = () -> {
+      if (STARTED_NAME_PATTERN.matcher(reader.getBuffer().upToCursor()).find()) {
+        reader.callWidget(LineReader.COMPLETE_WORD);
+      } else {
+        reader.getBuffer().write('\t');
+      }
+      return true;
+    };
+    requireNonNull(reader.getKeyMaps().get(LineReader.MAIN)).bind(completeOrIndent, "\t");
   }
 
   private static Path createHistoryFile() throws IOException {
@@ -122,13 +143,17 @@ final class InteractiveShell {
     return EXIT_COMMANDS.contains(input.strip().replace(";", "").toLowerCase(Locale.ROOT));
   }
 
-  private void addCandidates(List<Candidate> candidates) {
+  private void addCandidates(LineReader reader, ParsedLine line, List<Candidate> candidates) {
     if (catalogNames == null) {
       catalogNames = loadCatalogNames();
     }
     Stream.concat(KEYWORDS.stream(), catalogNames.stream())
+        .filter(name -> name.regionMatches(true, 0, line.word(), 0, line.word().length()))
         .map(Candidate::new)
         .forEach(candidates::add);
+    // A list that does not fit asks for confirmation, which consumes the next input character.
+    int freeRowCount = reader.getTerminal().getHeight() - (int) line.line().lines().count() - line.line().length() / Math.max(1, reader.getTerminal().getWidth() / 2);
+    reader.option(LineReader.Option.AUTO_LIST, candidates.size() < freeRowCount);
   }
 
   /** Uses its own connection, so that an error cannot fail the user's transaction. */

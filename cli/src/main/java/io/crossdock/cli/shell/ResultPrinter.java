@@ -61,8 +61,12 @@ final class ResultPrinter {
   }
 
   void printUpdateCount(long rowCount) {
+    printStatus(rowCount > 0 ? "OK " + formatRowCount(rowCount) : "OK");
+  }
+
+  void printStatus(String status) {
     if (format == Format.TABLE) {
-      output.println(rowCount > 0 ? "OK " + formatRowCount(rowCount) : "OK");
+      output.println(status);
       flushOutput();
     }
   }

@@ -7,6 +7,9 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
+import org.postgresql.util.PSQLState;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -18,6 +21,7 @@ final class StatementRunner implements AutoCloseable {
   private final boolean showsProgress;
   private Connection connection;
   private volatile @Nullable Statement runningStatement;
+  private volatile boolean isCancelled;
 
   StatementRunner(
       ConnectionSettings settings,
@@ -32,14 +36,18 @@ final class StatementRunner implements AutoCloseable {
     this.connection = settings.openConnection();
   }
 
-  /** Runs {@code statements} in order. Returns false at the first one that fails. */
+  /** Runs {@code statements} in order. Returns false at the first failure or cancellation. */
   boolean runStatements(List<String> statements) {
+    isCancelled = false;
     try {
       if (connection.isClosed()) {
         connection = settings.openConnection();
         errorOutput.println("Reconnected; settings and any open transaction were lost.");
       }
       for (String sql : statements) {
+        if (isCancelled) {
+          throw new SQLException("the remaining statements were cancelled", PSQLState.QUERY_CANCELED.getState());
+        }
         runStatement(sql);
       }
       return true;
@@ -57,6 +65,7 @@ final class StatementRunner implements AutoCloseable {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       runningStatement = statement;
+      boolean hadFailedTransaction = getTransactionState() == TransactionState.FAILED;
       boolean hasRows;
       try (ProgressBar _ = showsProgress ? ProgressBar.start(settings, sql, errorOutput) : null) {
         hasRows = statement.execute(sql);
@@ -68,6 +77,9 @@ final class StatementRunner implements AutoCloseable {
       }
       if (hasRows) {
         printer.printResult(statement.getResultSet());
+      } else if (hadFailedTransaction) {
+ // COMMIT also rolls a failed transaction back.
+ printer.printStatus("ROLLBACK");
       } else {
         printer.printUpdateCount(statement.getLargeUpdateCount());
       }
@@ -76,8 +88,13 @@ final class StatementRunner implements AutoCloseable {
     }
   }
 
-  /** Any thread may call this. */
+  private TransactionState getTransactionState() throws SQLException {
+    return connection.unwrap(BaseConnection.class).getTransactionState();
+  }
+
+  /** Cancels the running statement and those after it. Any thread may call this. */
   void cancelStatement() {
+    isCancelled = true;
     Statement statement = runningStatement;
     try {
       if (statement != null) {
