@@ -32,6 +32,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 ## Scheduling and overload
 
 - [The query coordinator](query-coordinator.md)
+- [The worker as the unit of execution](worker-tasks.md)
 - [CPU scheduler](cpu-scheduler.md)
 - [The fixed cost of a query is mostly cold code](query-fixed-cost.md)
 - [The latency of queries under load](query-tail.md)
@@ -52,6 +53,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [A join of ten times the memory beside the views](spilling-join.md)
 - [The workers' disks as one cache](cluster-cache.md)
 - [Joins and aggregations without a shuffle in each execution](partition-cache.md)
+- [Derived data](derived-data.md)
 
 ## Planning
 
@@ -89,6 +91,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 
 - [Reading JSON from Kafka](json-and-kafka.md)
 - [Stream checkpoints](stream-checkpoints.md)
+- [Any query as a view](incremental-views.md)
 - [Alignment, hot keys and slow workers](stream-alignment.md)
 - [Stream state and view files](stream-state.md)
 - [View state beyond memory](stream-state-trees.md)

@@ -2,7 +2,6 @@ package io.crossdock.cli.shell;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jline.reader.Widget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +23,7 @@ import org.jline.reader.LineReader;
 import org.jline.reader.LineReaderBuilder;
 import org.jline.reader.ParsedLine;
 import org.jline.reader.UserInterruptException;
+import org.jline.reader.Widget;
 import org.jline.reader.impl.DefaultParser;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class InteractiveShell {
   private static final Set<String> EXIT_COMMANDS = Set.of("\\q", "quit", "exit");
   private static final Pattern SECRET_PATTERN = Pattern.compile("(?i)password|secret");
-  private static final Pattern STARTED_NAME_PATTERN = Pattern.compile("(?U)\\b[\\p{L}_]\\w*+\\.?\\z");
+  private static final Pattern STARTED_NAME_PATTERN =
+      Pattern.compile("(?U)\\b[\\p{L}_]\\w*+\\.?\\z");
   private static final String NAMES_QUERY =
       "SELECT table_schema, table_name, column_name FROM information_schema.columns";
   private static final List<String> KEYWORDS =
@@ -66,7 +67,7 @@ final class InteractiveShell {
               .parser(new SqlLineParser())
               .completer(this::addCandidates)
               // A menu would insert its first candidate for an ambiguous name.
- .option(LineReader.Option.AUTO_MENU, false)
+              .option(LineReader.Option.AUTO_MENU, false)
               .option(LineReader.Option.CASE_INSENSITIVE, true)
               .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
               .variable(LineReader.HISTORY_FILE, createHistoryFile())
@@ -95,14 +96,15 @@ final class InteractiveShell {
 
   /** Tab completes a started name. Anywhere else it is white space, as in indented input. */
   private static void bindTabKey(LineReader reader) {
-    Widget completeOrIndent = () -> {
-      if (STARTED_NAME_PATTERN.matcher(reader.getBuffer().upToCursor()).find()) {
-        reader.callWidget(LineReader.COMPLETE_WORD);
-      } else {
-        reader.getBuffer().write('\t');
-      }
-      return true;
-    };
+    Widget completeOrIndent =
+        () -> {
+          if (STARTED_NAME_PATTERN.matcher(reader.getBuffer().upToCursor()).find()) {
+            reader.callWidget(LineReader.COMPLETE_WORD);
+          } else {
+            reader.getBuffer().write('\t');
+          }
+          return true;
+        };
     requireNonNull(reader.getKeyMaps().get(LineReader.MAIN)).bind(completeOrIndent, "\t");
   }
 
@@ -152,7 +154,10 @@ final class InteractiveShell {
         .map(Candidate::new)
         .forEach(candidates::add);
     // A list that does not fit asks for confirmation, which consumes the next input character.
-    int freeRowCount = reader.getTerminal().getHeight() - (int) line.line().lines().count() - line.line().length() / Math.max(1, reader.getTerminal().getWidth() / 2);
+    int freeRowCount =
+        reader.getTerminal().getHeight()
+            - (int) line.line().lines().count()
+            - line.line().length() / Math.max(1, reader.getTerminal().getWidth() / 2);
     reader.option(LineReader.Option.AUTO_LIST, candidates.size() < freeRowCount);
   }
 

@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
-import org.postgresql.util.PSQLState;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLState;
 import org.postgresql.util.ServerErrorMessage;
 
 /** Runs statements on one connection and prints their results and errors. */
@@ -46,7 +46,8 @@ final class StatementRunner implements AutoCloseable {
       }
       for (String sql : statements) {
         if (isCancelled) {
-          throw new SQLException("the remaining statements were cancelled", PSQLState.QUERY_CANCELED.getState());
+          throw new SQLException(
+              "the remaining statements were cancelled", PSQLState.QUERY_CANCELED.getState());
         }
         runStatement(sql);
       }
@@ -78,8 +79,8 @@ final class StatementRunner implements AutoCloseable {
       if (hasRows) {
         printer.printResult(statement.getResultSet());
       } else if (hadFailedTransaction) {
- // COMMIT also rolls a failed transaction back.
- printer.printStatus("ROLLBACK");
+        // COMMIT also rolls a failed transaction back.
+        printer.printStatus("ROLLBACK");
       } else {
         printer.printUpdateCount(statement.getLargeUpdateCount());
       }
