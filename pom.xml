@@ -37,7 +37,10 @@
     <module>cli</module>
     <module>broker</module>
     <module>bench</module>
+    <module>testing</module>
+    <module>sql-tests</module>
     <module>fault-tests</module>
+    <module>compatibility-tests</module>
   </modules>
 
   <properties>
@@ -143,6 +146,16 @@
         <version>42.7.15</version>
       </dependency>
       <dependency>
+        <groupId>org.assertj</groupId>
+        <artifactId>assertj-core</artifactId>
+        <version>3.27.7</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.iceberg</groupId>
+        <artifactId>iceberg-core</artifactId>
+        <version>1.12.0</version>
+      </dependency>
+      <dependency>
         <groupId>org.duckdb</groupId>
         <artifactId>duckdb_jdbc</artifactId>
         <version>2.0.0.1</version>
@@ -173,7 +186,6 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -181,6 +193,10 @@
   <build>
     <pluginManagement>
       <plugins>
+        <plugin>
+          <artifactId>maven-jar-plugin</artifactId>
+          <version>3.5.0</version>
+        </plugin>
         <!-- bin/crossdock reads runtime.classpath from the modules that are programs. -->
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
@@ -217,6 +233,12 @@
         <configuration>
           <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <systemPropertyVariables>
+            <crossdock.launcher>${project.basedir}/../bin/crossdock</crossdock.launcher>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <CROSSDOCK_SKIP_COMPILE>true</CROSSDOCK_SKIP_COMPILE>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

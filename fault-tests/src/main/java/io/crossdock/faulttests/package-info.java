@@ -1,2 +1,2 @@
-/** End-to-end and fault tests that use the cluster as clients do. */
+/** Tests on clusters of processes, with faults and overload. */
 package io.crossdock.faulttests;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.data.DatasetUploader;
 import io.crossdock.bench.data.Shard;
+import io.crossdock.testing.Prerequisites;
+import io.crossdock.testing.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;

@@ -1,11 +1,12 @@
 package io.crossdock.faulttests;
 
-import static io.crossdock.faulttests.TestCluster.waitUntil;
+import static io.crossdock.testing.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.LocalCluster;
+import io.crossdock.testing.TestCluster;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;

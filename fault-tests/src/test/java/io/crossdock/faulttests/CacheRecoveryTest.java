@@ -3,6 +3,8 @@ package io.crossdock.faulttests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import io.crossdock.testing.Prerequisites;
+import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

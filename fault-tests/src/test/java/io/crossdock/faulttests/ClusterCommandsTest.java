@@ -9,6 +9,8 @@ import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.data.SqlResources;
 import io.crossdock.bench.stream.EventTopic;
+import io.crossdock.testing.Prerequisites;
+import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

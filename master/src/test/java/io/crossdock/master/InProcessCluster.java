@@ -97,6 +97,10 @@ public final class InProcessCluster implements AutoCloseable {
     workers.put(name, WorkerServer.start(config, Duration.ZERO));
   }
 
+  public MasterServer getMaster(String name) {
+    return masters.get(name);
+  }
+
   public WorkerServer getWorker(String name) {
     return workers.get(name);
   }

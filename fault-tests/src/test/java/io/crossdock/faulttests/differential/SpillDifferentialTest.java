@@ -2,8 +2,10 @@ package io.crossdock.faulttests.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.faulttests.TestCluster;
-import io.crossdock.faulttests.sql.PostgresServer;
+import io.crossdock.testing.PostgresServer;
+import io.crossdock.testing.TestCluster;
+import io.crossdock.testing.differential.DatabasePair;
+import io.crossdock.testing.differential.Outcome;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.crossdock.faulttests.overload;
 
-import static io.crossdock.faulttests.TestCluster.waitUntil;
+import static io.crossdock.testing.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;

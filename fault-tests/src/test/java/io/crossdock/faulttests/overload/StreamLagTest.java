@@ -1,9 +1,9 @@
 package io.crossdock.faulttests.overload;
 
-import static io.crossdock.faulttests.TestCluster.waitUntil;
+import static io.crossdock.testing.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;

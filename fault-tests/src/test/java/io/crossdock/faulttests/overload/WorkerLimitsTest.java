@@ -1,15 +1,15 @@
 package io.crossdock.faulttests.overload;
 
-import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
-import static io.crossdock.faulttests.TestCluster.waitUntil;
+import static io.crossdock.testing.SqlAssertions.assertSqlError;
+import static io.crossdock.testing.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.query.SqlClient;
-import io.crossdock.faulttests.ExpectedFailure;
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.DriverManager;

@@ -1,8 +1,8 @@
 package io.crossdock.faulttests.promises;
 
-import io.crossdock.faulttests.TestCluster;
 import io.crossdock.faulttests.promises.Operation.Kind;
 import io.crossdock.faulttests.promises.Workload.Action;
+import io.crossdock.testing.TestCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
-import io.crossdock.faulttests.Prerequisites;
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.Prerequisites;
+import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

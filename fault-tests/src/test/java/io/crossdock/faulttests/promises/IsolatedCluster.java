@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.joining;
 import io.crossdock.bench.BenchmarkException;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.query.SqlClient;
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,12 +1,13 @@
 package io.crossdock.faulttests.statements;
 
-import static io.crossdock.faulttests.statements.StatementCluster.assertSqlState;
-import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
-import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
+import static io.crossdock.testing.StatementCluster.assertSqlState;
+import static io.crossdock.testing.StatementCluster.executeSql;
+import static io.crossdock.testing.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crossdock.faulttests.ExpectedFailure;
+import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.testing.StatementCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -1,15 +1,16 @@
 package io.crossdock.faulttests.statements;
 
-import static io.crossdock.faulttests.statements.StatementCluster.assertSqlState;
-import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
-import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
+import static io.crossdock.testing.StatementCluster.assertSqlState;
+import static io.crossdock.testing.StatementCluster.executeSql;
+import static io.crossdock.testing.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.data.SqlResources;
-import io.crossdock.faulttests.Prerequisites;
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.Prerequisites;
+import io.crossdock.testing.StatementCluster;
+import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;

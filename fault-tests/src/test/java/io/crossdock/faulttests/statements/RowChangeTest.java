@@ -1,12 +1,13 @@
 package io.crossdock.faulttests.statements;
 
-import static io.crossdock.faulttests.statements.StatementCluster.assertSqlState;
-import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
-import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
+import static io.crossdock.testing.StatementCluster.assertSqlState;
+import static io.crossdock.testing.StatementCluster.executeSql;
+import static io.crossdock.testing.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.faulttests.ExpectedFailure;
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.testing.StatementCluster;
+import io.crossdock.testing.TestCluster;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;

@@ -1,10 +1,11 @@
 package io.crossdock.faulttests.statements;
 
-import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
-import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
+import static io.crossdock.testing.StatementCluster.executeSql;
+import static io.crossdock.testing.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.StatementCluster;
+import io.crossdock.testing.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;

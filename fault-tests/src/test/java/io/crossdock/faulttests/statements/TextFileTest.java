@@ -1,14 +1,15 @@
 package io.crossdock.faulttests.statements;
 
-import static io.crossdock.faulttests.statements.StatementCluster.assertSqlState;
-import static io.crossdock.faulttests.statements.StatementCluster.executeSql;
-import static io.crossdock.faulttests.statements.StatementCluster.queryRows;
+import static io.crossdock.testing.StatementCluster.assertSqlState;
+import static io.crossdock.testing.StatementCluster.executeSql;
+import static io.crossdock.testing.StatementCluster.queryRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.CommandResult;
-import io.crossdock.faulttests.Prerequisites;
+import io.crossdock.testing.Prerequisites;
+import io.crossdock.testing.StatementCluster;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;

@@ -3,7 +3,8 @@ package io.crossdock.faulttests.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.cluster.LocalCluster;
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;

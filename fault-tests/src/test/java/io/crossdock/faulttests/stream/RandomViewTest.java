@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.crossdock.bench.query.SqlClient;
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,7 +2,8 @@ package io.crossdock.faulttests.stream;
 
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;

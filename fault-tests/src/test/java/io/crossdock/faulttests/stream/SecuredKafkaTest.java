@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.cluster.CommandResult;
-import io.crossdock.faulttests.ExpectedFailure;
-import io.crossdock.faulttests.TestCluster;
-import io.crossdock.faulttests.TestPorts;
+import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
+import io.crossdock.testing.TestPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

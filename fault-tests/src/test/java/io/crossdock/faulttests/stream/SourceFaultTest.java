@@ -1,10 +1,11 @@
 package io.crossdock.faulttests.stream;
 
-import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
-import static io.crossdock.faulttests.TestCluster.waitUntil;
+import static io.crossdock.testing.SqlAssertions.assertSqlError;
+import static io.crossdock.testing.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.testing.StreamFixture;
 import java.io.IOException;
 import java.sql.DriverManager;
 import java.sql.SQLException;

@@ -2,8 +2,9 @@ package io.crossdock.faulttests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.faulttests.ExpectedFailure;
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.LocalCluster;
-import io.crossdock.faulttests.ExpectedFailure;
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

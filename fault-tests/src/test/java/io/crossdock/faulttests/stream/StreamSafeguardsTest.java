@@ -1,9 +1,10 @@
 package io.crossdock.faulttests.stream;
 
-import static io.crossdock.faulttests.SqlAssertions.assertSqlError;
+import static io.crossdock.testing.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

@@ -2,7 +2,8 @@ package io.crossdock.faulttests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.faulttests.TestCluster;
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;

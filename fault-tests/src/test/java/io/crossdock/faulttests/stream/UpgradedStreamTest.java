@@ -4,9 +4,10 @@ import static io.crossdock.faulttests.stream.ReleaseArchives.checkArchive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.query.SqlClient;
-import io.crossdock.faulttests.ExpectedFailure;
-import io.crossdock.faulttests.TestCluster;
 import io.crossdock.faulttests.statements.IcebergPruning;
+import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.file.Files;

@@ -1,0 +1,139 @@
+package io.crossdock.faulttests.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.crossdock.bench.cluster.ClusterNode;
+import io.crossdock.bench.cluster.CommandResult;
+import io.crossdock.bench.cluster.LocalCluster;
+import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The procedure of docs/deployment.md. Kafka keeps running, and is not restored. */
+@Timeout(900)
+class BackupTest {
+  private static final String[] NODE_NAMES = {
+    "master-1", "master-2", "master-3", "worker-1", "worker-2"
+  };
+
+  @Test
+  void restoresTheCatalogAndCatchesUpWithKafka(@TempDir Path backupDirectory) throws Exception {
+    try (StreamFixture fixture = new StreamFixture("backup")) {
+      TestCluster cluster = fixture.getCluster();
+      fixture.createSource("scans", 1, "weight INTEGER");
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW totals AS SELECT count(*) AS scan_count, sum(weight) AS weight FROM scans",
+          "CREATE TABLE routes AS SELECT 7 AS id",
+          "CREATE USER ana PASSWORD 'x'",
+          "CREATE JOB yearly SCHEDULE '0 0 1 1 *' AS SELECT 1");
+      fixture.sendEvents("scans", 0, "{'ts': '2026-03-15 10:00:00', 'weight': 1}");
+      fixture.waitUntilCommitted("totals");
+
+      List<String> directories = new ArrayList<>(List.of("blobs"));
+      Path clusterDirectory = cluster.getCommands().getDirectory();
+      List.of(NODE_NAMES).forEach(name -> directories.add("nodes/" + name));
+      Path archive = backupDirectory.resolve("backup.tar");
+      killNodes(cluster);
+      runTar("--create", archive, clusterDirectory, directories);
+      cluster.startNodes(NODE_NAMES);
+
+      CommandResult send =
+          cluster.runClient(
+              "{\"ts\": \"2026-03-15 10:00:01\", \"weight\": 10}\r\n\n",
+              LocalCluster.getLauncher(),
+              "cluster",
+              "send-events",
+              "scans",
+              "--directory=" + clusterDirectory);
+      assertThat(send.output()).as(send.errorOutput()).contains("scans: 1");
+      fixture.waitUntilCommitted("totals");
+      fixture.executeSql(
+          "DROP TABLE routes",
+          "DROP USER ana",
+          "DROP JOB yearly",
+          "DROP SOURCE scans CASCADE",
+          "CREATE TABLE later (id int)");
+
+      killNodes(cluster);
+      for (String directory : directories) {
+        LocalCluster.deleteDirectory(clusterDirectory.resolve(directory));
+      }
+      runTar(
+          "--extract",
+          archive,
+          clusterDirectory,
+          directories.stream().filter(directory -> !directory.contains("worker")).toList());
+      cluster.startNodes(NODE_NAMES);
+
+      fixture.waitUntilCommitted("totals");
+      assertThat(fixture.queryRows("SELECT * FROM totals, routes")).containsExactly("2|11|7");
+      assertThat(fixture.queryRows("SELECT rolname FROM pg_roles")).contains("ana");
+      assertThat(fixture.queryRows("SELECT name FROM system.jobs")).contains("yearly");
+      assertThat(fixture.queryRows("SELECT name FROM system.tables")).doesNotContain("later");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the copy has started")
+  void keepsTheOriginalsTablesIfACopyStartsFirst(@TempDir Path backupDirectory) throws Exception {
+    try (TestCluster cluster = TestCluster.start("copy", "--masters=1", "--workers=1")) {
+      Path clusterDirectory = cluster.getCommands().getDirectory();
+      Path archive = backupDirectory.resolve("copy.tar");
+      cluster.executeSql("CREATE TABLE routes AS SELECT 7 AS id");
+      cluster.killNode("master-1");
+      runTar("--create", archive, clusterDirectory, List.of("nodes/master-1"));
+      Files.move(
+          clusterDirectory.resolve("nodes/master-1"), clusterDirectory.resolve("nodes/original"));
+      runTar("--extract", archive, clusterDirectory, List.of("nodes/master-1"));
+
+      assertThat(catchThrowable(() -> cluster.startNodes("master-1")))
+          .withFailMessage("the copy has started, and can drop the original's tables")
+          .isNotNull();
+    }
+  }
+
+  @Test
+  void refusesAWarehouseThatWasRestoredWithoutTheLog(@TempDir Path backupDirectory)
+      throws Exception {
+    try (TestCluster cluster = TestCluster.start("partial", "--masters=1", "--workers=1")) {
+      Path clusterDirectory = cluster.getCommands().getDirectory();
+      Path archive = backupDirectory.resolve("warehouse.tar");
+      cluster.killNode("master-1");
+      runTar("--create", archive, clusterDirectory, List.of("blobs"));
+      cluster.startNodes("master-1");
+      cluster.executeSql("CREATE TABLE routes (id int)");
+      cluster.killNode("master-1");
+      LocalCluster.deleteDirectory(clusterDirectory.resolve("blobs"));
+      runTar("--extract", archive, clusterDirectory, List.of("blobs"));
+
+      assertThat(catchThrowable(() -> cluster.startNodes("master-1")))
+          .withFailMessage(
+              "the newer log has started, and refers to files that the warehouse lacks")
+          .isNotNull();
+    }
+  }
+
+  private static void killNodes(TestCluster cluster) throws InterruptedException {
+    for (String role : List.of("master", "worker")) {
+      for (ClusterNode node : cluster.getCommands().listNodes(role)) {
+        LocalCluster.killNode(node);
+      }
+    }
+  }
+
+  private static void runTar(String mode, Path archive, Path parent, List<String> directories) {
+    List<String> command =
+        new ArrayList<>(
+            List.of("tar", mode, "--sparse", "--file=" + archive, "--directory=" + parent));
+    command.addAll(directories);
+    CommandResult.readOutput(command);
+  }
+}

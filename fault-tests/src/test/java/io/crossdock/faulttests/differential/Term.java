@@ -1,4 +1,0 @@
-package io.crossdock.faulttests.differential;
-
-/** A column reference or an expression, and its type. */
-record Term(String sql, ValueType type) {}

@@ -1,0 +1,139 @@
+package io.crossdock.faulttests.table;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** After system.expire_snapshots, no file of the warehouse has a value that the table lacks. */
+class ErasureTest {
+  private static StreamFixture fixture;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = new StreamFixture("erasure", "--masters=1");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  /** Starts again if a file is deleted during the search. */
+  private static boolean isInWarehouse(String value) throws IOException {
+    Path warehouse = fixture.getCluster().getCommands().getDirectory().resolve("blobs");
+    try (Stream<Path> paths = Files.walk(warehouse)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        if (readContent(file).contains(value)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (NoSuchFileException | UncheckedIOException _) {
+      return isInWarehouse(value);
+    }
+  }
+
+  /** Returns the bytes of a file, followed by the decompressed blocks of an Avro file. */
+  private static String readContent(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    StringBuilder content = new StringBuilder(new String(bytes, ISO_8859_1));
+    if (file.toString().endsWith(".avro")) {
+      try (DataFileStream<Object> blocks =
+          new DataFileStream<>(new ByteArrayInputStream(bytes), new GenericDatumReader<>())) {
+        while (blocks.hasNext()) {
+          content.append(ISO_8859_1.decode(blocks.nextBlock()));
+        }
+      }
+    }
+    return content.toString();
+  }
+
+  private static void eraseValue(String tableName, String value) throws Exception {
+    assertThat(isInWarehouse(value)).isTrue();
+    fixture.executeSql("CALL system.expire_snapshots('%s')".formatted(tableName));
+    TestCluster.waitUntil("no file has " + value, () -> !isInWarehouse(value));
+  }
+
+  @Test
+  void erasesTheReplacedRowOfAMaterializedView() throws Exception {
+    fixture.createSource("profiles", 1, "id INTEGER, email TEXT");
+    String event = "{'ts': '2026-03-15 10:00:00', 'id': %d, 'email': '%s'}";
+    fixture.sendEvents(
+        "profiles",
+        0,
+        IntStream.range(0, 20_000)
+            .mapToObj(id -> event.formatted(id, (id == 42 ? "zoe" : "c" + id) + "@example.com"))
+            .toArray(String[]::new));
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW emails AS SELECT id, min(email) AS email, count(*) AS n FROM profiles GROUP BY id");
+    fixture.waitUntilCommitted("emails");
+    fixture.sendEvents("profiles", 0, event.formatted(42, ""));
+    fixture.waitUntilCommitted("emails");
+
+    fixture.executeSql("CALL system.expire_snapshots('emails')");
+    TestCluster.waitUntil("no file has the email", () -> !isInWarehouse("zoe@example.com"));
+    assertThat(isInWarehouse("c9@example.com")).isTrue();
+
+    fixture.sendEvents("profiles", 0, event.formatted(42, "x"), event.formatted(43, "x"));
+    fixture.waitUntilCommitted("emails");
+    fixture.assertRows("SELECT count(*), sum(n) FROM emails", "20000|20003");
+    fixture.assertRows("SELECT * FROM emails WHERE n > 1", "42||3", "43|c43@example.com|2");
+  }
+
+  @Test
+  void erasesTheReplacedStateOfAGroupThatHavingRejects() throws Exception {
+    fixture.createSource("logins", 1, "id INTEGER, email TEXT");
+    String event = "{'ts': '2026-03-15 10:00:00', 'id': %d, 'email': '%s'}";
+    fixture.sendEvents(
+        "logins",
+        0,
+        IntStream.range(0, 20_000)
+            .mapToObj(id -> event.formatted(id, id == 42 ? "Zq7#Xw9!Kp" : "c" + id))
+            .toArray(String[]::new));
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW frequent AS SELECT id, min(email) AS email, count(*) AS n FROM logins GROUP BY id HAVING count(*) > 2");
+    fixture.waitUntilCommitted("frequent");
+    fixture.sendEvents("logins", 0, event.formatted(42, ""));
+    fixture.waitUntilCommitted("frequent");
+
+    fixture.executeSql("CALL system.expire_snapshots('frequent')");
+    TestCluster.waitUntil("no file has the email", () -> !isInWarehouse("Zq7#Xw9!Kp"));
+
+    fixture.sendEvents(
+        "logins", 0, event.formatted(42, "x"), event.formatted(43, "x"), event.formatted(43, "x"));
+    fixture.waitUntilCommitted("frequent");
+    fixture.assertRows("SELECT * FROM frequent", "42||3", "43|c43|3");
+  }
+
+  @Test
+  void erasesTheValuesOfDroppedColumnsWithOneRewrite() throws Exception {
+    fixture.executeSql(
+        "CREATE TABLE \"Customers\" WITH (compression = 'uncompressed') AS SELECT 'first secret' AS ssn, 1 AS \"Id\", ARRAY['second secret'] AS notes",
+        "ALTER TABLE \"Customers\" DROP COLUMN ssn");
+    eraseValue("\"Customers\"", "first secret");
+    fixture.executeSql("ALTER TABLE \"Customers\" DROP COLUMN notes");
+    eraseValue("\"Customers\"", "second secret");
+    fixture.assertRows("TABLE \"Customers\"", "1");
+
+    String snapshotQuery = "SELECT snapshot_id FROM \"Customers$snapshots\"";
+    List<String> snapshotIds = fixture.queryRows(snapshotQuery);
+    fixture.executeSql("CALL system.expire_snapshots('\"Customers\"')");
+    assertThat(fixture.queryRows(snapshotQuery)).hasSize(1).isEqualTo(snapshotIds);
+  }
+}

@@ -1,0 +1,81 @@
+package io.crossdock.sqltests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares the rewrites that need millions of keys with the plans that they replace. */
+class ManyKeysRewriteTest {
+  /** The key {@code skewed} has a few frequent values, and two million that occur once. */
+  private static final String ROWS =
+      """
+      SELECT i, CASE WHEN i % 11 = 0 THEN 2200000 / i ELSE i END AS skewed, i / 2 AS uniform
+      FROM generate_series(1, 2200000) AS t(i)
+      """;
+
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  static Stream<String> listQueries() {
+    return Stream.of(
+        "SELECT skewed, count(*), max(i) FROM r GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20",
+        // The last rows tie with groups of buckets that are not seeds.
+        "SELECT skewed, count(*) FROM r GROUP BY 1 ORDER BY 2 DESC, 1 DESC LIMIT 128",
+        "SELECT uniform, sum(i % 1000) FROM r GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
+        // The seeds' large values cancel each other, so the result is in other buckets.
+        "SELECT skewed, sum(CASE WHEN i % 11 = 0 THEN 1e9 * (i / 11 % 2) - 2e9 / 3 ELSE i * 0.01 END::numeric(14, 2))"
+            + " FROM r GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
+        "SELECT skewed, sum(nullif(i % 700000, 1)) FROM r GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
+        "SELECT skewed, sum(CASE WHEN i > 2199990 THEN -i END) FROM r GROUP BY 1"
+            + " ORDER BY 2 DESC NULLS LAST, 1 LIMIT 15",
+        "SELECT nullif(skewed, 2)::text, i % 2, count(*) FILTER (WHERE i % 3 = 0) FROM r GROUP BY 1, 2"
+            + " ORDER BY 3 DESC, 1, 2 LIMIT 10");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listQueries")
+  void prunesBucketsWithoutChangingTheResult(String query) throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      checkRewrite(
+          connection, "WITH r AS (" + ROWS + ") " + query, "top_n_aggregation", "hash_bucket");
+    }
+  }
+
+  @Test
+  void partitionsDenseKeysByPage() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      SqlCluster.useNewSchema(connection);
+      Outcome.requireSuccess(
+          connection,
+          """
+          CREATE TABLE shuffled AS
+          SELECT nullif(i::bigint * 7919 % 600011 - 1000, 77) AS id, i FROM generate_series(1, 600010) AS t(i)
+          """);
+      checkRewrite(
+          connection,
+          "SELECT count(*), count(a.id), count(b.id), sum(a.i % 7 * b.i)"
+              + " FROM shuffled a FULL JOIN (SELECT id, sum(i) AS i FROM shuffled GROUP BY id) b ON a.id = b.id",
+          "page_partitioning",
+          "by pages of");
+    }
+  }
+
+  private static void checkRewrite(
+      Connection connection, String query, String rewriteName, String planText) {
+    assertThat(readRows(connection, "EXPLAIN " + query).toString()).contains(planText);
+    List<List<String>> actualRows = readRows(connection, query);
+    Outcome.requireSuccess(connection, "SET disabled_rewrites = '" + rewriteName + "'");
+    assertThat(readRows(connection, "EXPLAIN " + query).toString()).doesNotContain(planText);
+    assertThat(actualRows).isNotEmpty().isEqualTo(readRows(connection, query));
+  }
+
+  private static List<List<String>> readRows(Connection connection, String query) {
+    return Outcome.requireSuccess(connection, query).rows();
+  }
+}

@@ -1,0 +1,206 @@
+package io.crossdock.sqltests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.testing.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs the .slt files on a cluster, and checks that PostgreSQL gives the results that they expect.
+ */
+class SqlFileTest {
+  private static final Path DIRECTORY = Path.of("src/test/slt");
+
+  /** The file with the SQL that PostgreSQL lacks. */
+  private static final String EXTENSION_FILE_NAME = "extensions.slt";
+
+  @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
+
+  static List<Path> listFiles() throws IOException {
+    return MoreFiles.listFiles(DIRECTORY).stream().sorted().toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFiles")
+  void returnsExpectedResults(Path file) throws IOException, SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      assertThat(findFailures(connection, file)).isEmpty();
+    }
+  }
+
+  @Test
+  void expectedResultsAreThoseOfPostgres() throws IOException, SQLException {
+    try (PostgresServer postgres = new PostgresServer()) {
+      for (Path file : listFiles()) {
+        try (Connection connection = postgres.openConnection()) {
+          assertThat(
+                  file.endsWith(EXTENSION_FILE_NAME) ? List.of() : findFailures(connection, file))
+              .isEmpty();
+        }
+      }
+    }
+  }
+
+  @Test
+  void correlationGuardsLaterConditionOfSubquery() throws SQLException {
+    assertReturnsOne(
+        "SELECT (SELECT count(*) FROM attributes WHERE k = o AND v::int > 0) FROM generate_series(1, 1) o");
+  }
+
+  @Test
+  void skipsUncorrelatedSubqueryThatNoRowReaches() throws SQLException {
+    assertReturnsOne(
+        "SELECT min(CASE WHEN k < 0 THEN (SELECT max(v::int) FROM attributes) ELSE 1 END) FROM attributes");
+  }
+
+  @Test
+  void plansManyCorrelatedConditions() throws SQLException {
+    assertReturnsOne(
+        "SELECT k FROM attributes a WHERE k = 1"
+            + " AND (SELECT count(*) FROM attributes b WHERE b.k > a.k) > 0".repeat(16));
+  }
+
+  @Test
+  void padsCharValuesInArrays() throws SQLException {
+    assertReturnsOne(
+        "SELECT CASE WHEN array_agg(v::char(3))::text LIKE '%10 %' THEN '1' ELSE 'unpadded' END FROM attributes");
+  }
+
+  @Test
+  void sumOfConditionalExpressionHasScaleOfItsTerms() throws SQLException {
+    assertReturnsOne(
+        "SELECT sum(CASE WHEN k > 1 THEN 2.50 ELSE 1 END) FROM attributes WHERE k = 1");
+  }
+
+  @Test
+  void correlationGuardsLaterJoinKey() throws SQLException {
+    assertReturnsOne(
+        "SELECT (SELECT count(*) FROM attributes WHERE k = o AND v::int = o * 10) FROM generate_series(1, 1) o");
+  }
+
+  @Test
+  void plansManyCorrelatedConditionsThatCanFail() throws SQLException {
+    assertReturnsOne(
+        "SELECT k FROM attributes a WHERE k = 1"
+            + " AND (SELECT count(1 / b.k) FROM attributes b WHERE b.k > a.k) > 0".repeat(16));
+  }
+
+  @Test
+  @ExpectedFailure("unpadded")
+  void padsUnionOfDifferentCharLengths() throws SQLException {
+    assertReturnsOne(
+        "SELECT CASE WHEN min(octet_length(c)) = 4 THEN '1' ELSE 'unpadded' END"
+            + " FROM (SELECT v::char(4) AS c FROM attributes UNION ALL SELECT v::char(5) FROM attributes) u");
+  }
+
+  @Test
+  @ExpectedFailure("the length of the inserted value")
+  void derivedCharColumnDoesNotPadInsertedValues() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      SqlCluster.useNewSchema(connection);
+      Outcome.requireSuccess(connection, "CREATE TABLE t AS SELECT max('a'::char(4)) AS c");
+      Outcome.requireSuccess(connection, "INSERT INTO t VALUES ('z')");
+      assertThat(
+              Outcome.executeSql(connection, "SELECT octet_length(c) FROM t WHERE c = 'z'")
+                  .getLines(false))
+          .as("the length of the inserted value")
+          .containsExactly("1");
+    }
+  }
+
+  /** PostgreSQL rounds a tie away from 2000-01-01. */
+  @Test
+  @ExpectedFailure("1991-01-01")
+  void toTimestampRoundsATieBefore2000Down() throws SQLException {
+    assertReturnsOne(
+        "SELECT CASE WHEN t = TIMESTAMPTZ '1990-12-31 23:59:59.9' THEN '1' ELSE t::text END"
+            + " FROM (SELECT to_timestamp('1990-12-31 23:59:59.95', 'YYYY-MM-DD HH24:MI:SS.FF1') AS t) u");
+  }
+
+  @Test
+  @ExpectedFailure("merged keys")
+  void separatesNameAndTextInGroupingSets() throws SQLException {
+    assertReturnsOne(
+        "SELECT CASE WHEN count(t) = 2 THEN '1' ELSE 'merged keys' END"
+            + " FROM (SELECT n::text AS t FROM (SELECT v::name AS n FROM attributes) a GROUP BY ROLLUP (n, n::text)) u");
+  }
+
+  @Test
+  @ExpectedFailure("0\\.00")
+  void storedConditionalExpressionKeepsEachScale() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      SqlCluster.useNewSchema(connection);
+      Outcome.requireSuccess(
+          connection,
+          "CREATE TABLE t AS SELECT coalesce(n, 0) AS n FROM (VALUES (NULL::numeric(12, 2))) v(n)");
+      assertThat(Outcome.executeSql(connection, "SELECT n::text FROM t").getLines(false))
+          .containsExactly("0");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("other key")
+  void havingReadsTheFirstOfTwoIdenticalGroupingKeys() throws SQLException {
+    assertReturnsOne(
+        "SELECT CASE WHEN count(*) = 2 THEN '1' ELSE 'other key' END"
+            + " FROM (SELECT k AS a, k AS b FROM attributes GROUP BY ROLLUP (b, a) HAVING k IS NOT NULL) u");
+  }
+
+  @Test
+  @ExpectedFailure("integer out of range")
+  void subqueryDoesNotOverflowOnTheRowOfAnotherKey() throws SQLException {
+    assertReturnsOne(
+        "SELECT (SELECT max(k + 2147483646) - 2147483646 FROM attributes WHERE k = o) FROM generate_series(1, 1) o");
+  }
+
+  private static void assertReturnsOne(String query) throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      Outcome outcome =
+          Outcome.executeSql(
+              connection, "WITH attributes(k, v) AS (VALUES (1, '10'), (2, 'abc')) " + query);
+      assertThat(
+              outcome.error() == null ? outcome.getLines(false) : List.of(outcome.describeError()))
+          .containsExactly("1");
+    }
+  }
+
+  private static List<String> findFailures(Connection connection, Path file) throws IOException {
+    SqlCluster.useNewSchema(connection);
+    List<String> failures = new ArrayList<>();
+    for (SltRecord record : SltRecord.parseRecords(Files.readAllLines(file))) {
+      Outcome outcome =
+          record.isQuery() || record.expectsError()
+              ? Outcome.executeSql(connection, record.sql())
+              : Outcome.requireSuccess(connection, record.sql());
+      List<String> lines = outcome.getLines(record.header().contains("rowsort"));
+      boolean isExpected =
+          record.expectsError()
+              ? outcome.describeError().startsWith(record.header().getLast())
+              : outcome.error() == null
+                  && (!record.isQuery() || lines.equals(record.expectedLines()));
+      if (!isExpected) {
+        failures.add(
+            "\n%s:%d: %s\n  expected %s\n  actual   %s"
+                .formatted(
+                    file.getFileName(),
+                    record.lineNumber(),
+                    record.sql(),
+                    record.isQuery() ? record.expectedLines() : record.header(),
+                    outcome.error() == null ? lines : outcome.describeError()));
+      }
+    }
+    return failures;
+  }
+}
