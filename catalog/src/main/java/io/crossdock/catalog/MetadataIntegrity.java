@@ -27,14 +27,23 @@ final class MetadataIntegrity {
   /** With eight hexadecimal digits, it has the 16 bytes of a sync marker. */
   private static final String CHECKSUM_PREFIX = ".crc32c_";
 
+  /** Only the names of release 20858241 have the underscore. */
   private static final Pattern CHECKSUM_IN_NAME =
-      Pattern.compile("(" + Pattern.quote(CHECKSUM_PREFIX) + "\\p{XDigit}{8})\\.metadata\\.json$");
+      Pattern.compile("\\.crc32c_?(\\p{XDigit}{8})\\.metadata\\.json$");
+
   private static final String AVRO_MAGIC = new String(DataFileConstants.MAGIC, ISO_8859_1);
 
   private MetadataIntegrity() {}
 
-  static String formatChecksum(byte[] bytes) {
-    return CHECKSUM_PREFIX + "%08x".formatted(Hashing.crc32c().hashBytes(bytes).asInt());
+  /**
+   * Returns the end of a JSON file's name. Trino accepts only letters and digits in its first part.
+   */
+  static String formatNameSuffix(byte[] bytes) {
+    return ".crc32c" + formatChecksum(bytes) + ".metadata.json";
+  }
+
+  private static String formatChecksum(byte[] bytes) {
+    return "%08x".formatted(Hashing.crc32c().hashBytes(bytes).asInt());
   }
 
   /** Returns an Avro file with the checksum of all its other bytes as its sync marker. */
@@ -48,7 +57,8 @@ final class MetadataIntegrity {
   }
 
   private static String computeMarker(String content) {
-    return formatChecksum(content.replace(getLastMarker(content), "").getBytes(ISO_8859_1));
+    return CHECKSUM_PREFIX
+        + formatChecksum(content.replace(getLastMarker(content), "").getBytes(ISO_8859_1));
   }
 
   /**

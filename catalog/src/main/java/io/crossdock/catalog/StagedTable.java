@@ -99,10 +99,10 @@ final class StagedTable implements TableOperations {
         metadataFileLocation(
             String.format(
                 Locale.ROOT,
-                "%05d-%s%s.metadata.json",
+                "%05d-%s%s",
                 version,
                 UUID.randomUUID(),
-                MetadataIntegrity.formatChecksum(bytes)));
+                MetadataIntegrity.formatNameSuffix(bytes)));
     fileIo.stageFile(location, bytes);
     return new TableStore.PreparedVersion(location, fileIo.flushFiles(), List.of());
   }

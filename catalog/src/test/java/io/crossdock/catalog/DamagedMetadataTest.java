@@ -160,4 +160,20 @@ class DamagedMetadataTest {
     assertThatThrownBy(() -> store.registerTable(directory + "/registered", duplicated))
         .hasMessageContainingAll("/data/b", "more than once");
   }
+
+  /** Trino permits one alphanumeric part between the UUID and the extension. */
+  @Test
+  void namesMetadataFilesAsTrinoRequires() {
+    assertThat(location).matches(".*/\\d+-[-\\p{XDigit}]+\\.\\p{Alnum}+\\.metadata\\.json");
+  }
+
+  @Test
+  void verifiesANameWithAnUnderscoreBeforeItsChecksum() throws IOException {
+    Path file = Files.move(Path.of(location), Path.of(location.replace(".crc32c", ".crc32c_")));
+    assertThat(new TableStore(blobStore).loadTable(file.toString()).countRows()).isEqualTo(190);
+
+    Files.writeString(file, Files.readString(file) + " ");
+
+    assertCorrupted(() -> new TableStore(blobStore).loadTable(file.toString()));
+  }
 }
