@@ -13,6 +13,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.Dates;
 import io.crossdock.vector.text.TextBuffer;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneId;
@@ -102,8 +103,20 @@ final class RowEncoder {
       case DOUBLE -> writer.putLong(Double.doubleToLongBits(vector.getDouble(row)));
       case NUMERIC ->
           BinaryNumeric.writeNumber(ScalarValue.readRow(vector, row).toBigDecimal(type), writer);
-      case DATE -> writer.putInt(vector.getInt(row) - PostgresEpoch.DAYS);
-      case TIMESTAMP, TIMESTAMPTZ -> writer.putLong(vector.getLong(row) - PostgresEpoch.MICROS);
+      case DATE -> {
+        int days = vector.getInt(row);
+        writer.putInt(
+            !Dates.isInfiniteDate(days)
+                ? days - PostgresEpoch.DAYS
+                : days < 0 ? Integer.MIN_VALUE : days);
+      }
+      case TIMESTAMP, TIMESTAMPTZ -> {
+        long micros = vector.getLong(row);
+        writer.putLong(
+            !Dates.isInfiniteTimestamp(micros)
+                ? micros - PostgresEpoch.MICROS
+                : micros < 0 ? Long.MIN_VALUE : micros);
+      }
       case JSONB -> {
         writer.putByte(JSONB_FORMAT_VERSION);
         writeText(vector, row);

@@ -31,6 +31,8 @@ public record LeafColumn(
     NARROW_UNSIGNED,
     MILLISECONDS,
     NANOSECONDS,
+    /** The extreme values are infinite, whereas those of pandas are the years 1677 and 2262. */
+    DUCKDB_NANOSECONDS,
     FLOAT16,
     /** Parquet's NULL type, which has no values. */
     ALWAYS_NULL,

@@ -127,7 +127,9 @@ public record ParquetFooter(
     }
     List<ParquetField> fields =
         SchemaParser.parseSchema(
-            metadata.schema, Objects.requireNonNullElse(metadata.key_value_metadata, List.of()));
+            metadata.schema,
+            Objects.requireNonNullElse(metadata.key_value_metadata, List.of()),
+            Objects.requireNonNullElse(metadata.created_by, ""));
     List<LeafColumn> leaves = fields.stream().flatMap(field -> field.getLeaves().stream()).toList();
     List<RowGroupMetadata> rowGroups = new ArrayList<>();
     long rowCount = 0;

@@ -37,16 +37,18 @@ public final class SchemaParser {
   }
 
   private final SparkMetadata spark;
+  private final boolean isFromDuckDb;
   private int leafCount;
 
-  private SchemaParser(SparkMetadata spark) {
+  private SchemaParser(SparkMetadata spark, boolean isFromDuckDb) {
+    this.isFromDuckDb = isFromDuckDb;
     this.spark = spark;
   }
 
   /** Returns the top-level fields. {@code metadata} is the footer's key-value metadata. */
   public static List<ParquetField> parseSchema(
-      List<SchemaElement> elements, List<KeyValue> metadata) {
-    return new SchemaParser(new SparkMetadata(metadata))
+      List<SchemaElement> elements, List<KeyValue> metadata, String writerName) {
+    return new SchemaParser(new SparkMetadata(metadata), writerName.startsWith("DuckDB"))
         .convertFields(readNode(elements.iterator(), 0).children(), 0, 0);
   }
 
@@ -102,7 +104,9 @@ public final class SchemaParser {
               element.type,
               getTypeLength(element),
               leafType.type(),
-              leafType.representation(),
+              isFromDuckDb && leafType.representation() == Representation.NANOSECONDS
+                  ? Representation.DUCKDB_NANOSECONDS
+                  : leafType.representation(),
               definitionLevel,
               repetitionLevel,
               spark.findCalendar(element.type, leafType.type()));

@@ -18,6 +18,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.Dates;
 import io.crossdock.vector.text.Utf8;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
@@ -202,6 +203,11 @@ final class ValueConverter {
     if (leaf.representation() == Representation.NANOSECONDS) {
       for (int i = 0; i < count; i++) {
         values[i] = Math.floorDiv(values[i], 1000L);
+      }
+    } else if (leaf.representation() == Representation.DUCKDB_NANOSECONDS) {
+      for (int i = 0; i < count; i++) {
+        values[i] =
+            Dates.isInfiniteTimestamp(values[i]) ? values[i] : Math.floorDiv(values[i], 1000L);
       }
     } else if (leaf.representation() == Representation.MILLISECONDS) {
       for (int i = 0; i < count; i++) {

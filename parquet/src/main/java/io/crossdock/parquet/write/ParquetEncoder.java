@@ -67,7 +67,7 @@ public final class ParquetEncoder {
     SchemaBuilder builder = new SchemaBuilder(StoredNumerics.listFileColumns(columns));
     columnCount = columns.size();
     schema = builder.getElements();
-    fields = SchemaParser.parseSchema(schema, List.of());
+    fields = SchemaParser.parseSchema(schema, List.of(), "");
     CompressionCodec codec =
         switch (compression) {
           case NONE -> CompressionCodec.UNCOMPRESSED;

@@ -13,13 +13,19 @@ final class DateTimeText {
   private DateTimeText() {}
 
   static void appendDate(long epochDay, TextBuffer output) {
-    if (appendCalendarDate(epochDay, output) <= 0) {
+    if (Dates.isInfiniteDate(epochDay)) {
+      appendInfinity(epochDay, output);
+    } else if (appendCalendarDate(epochDay, output) <= 0) {
       output.appendString(" BC");
     }
   }
 
   /** Appends a timestamp, converted to {@code zone} and with its offset if a zone is given. */
   static void appendTimestamp(long micros, @Nullable ZoneId zone, TextBuffer output) {
+    if (Dates.isInfiniteTimestamp(micros)) {
+      appendInfinity(micros, output);
+      return;
+    }
     int offset = zone == null ? 0 : TimeZones.getOffsetSeconds(zone, micros);
     long local = micros + offset * MICROS_PER_SECOND;
     long year = appendCalendarDate(Math.floorDiv(local, MICROS_PER_DAY), output);
@@ -61,5 +67,9 @@ final class DateTimeText {
     output.appendByte('-').appendMagnitude(Dates.getMonth(date), 2);
     output.appendByte('-').appendMagnitude(Dates.getDay(date), 2);
     return year;
+  }
+
+  private static void appendInfinity(long value, TextBuffer output) {
+    output.appendString(value < 0 ? "-infinity" : "infinity");
   }
 }

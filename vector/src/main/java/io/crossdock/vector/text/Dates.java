@@ -106,6 +106,16 @@ public final class Dates {
     return toEpochDay(year, month, Math.min(getDay(date), getMonthLength(year, month)));
   }
 
+  /** DuckDB stores infinity and -infinity as the largest integer and its negation. */
+  public static boolean isInfiniteDate(long epochDay) {
+    return epochDay >= Integer.MAX_VALUE || epochDay <= -Integer.MAX_VALUE;
+  }
+
+  /** See {@link #isInfiniteDate}. */
+  public static boolean isInfiniteTimestamp(long micros) {
+    return micros == Long.MAX_VALUE || micros <= -Long.MAX_VALUE;
+  }
+
   /** Returns {@code epochDay}, or fails if it is out of range. */
   public static int checkDate(long epochDay) {
     if (epochDay < MIN_DAY || epochDay > MAX_DAY) {

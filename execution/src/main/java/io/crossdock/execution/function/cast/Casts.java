@@ -17,6 +17,7 @@ import static io.crossdock.vector.text.Dates.MICROS_PER_DAY;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.BoundKernel;
 import io.crossdock.execution.function.kernel.CallSite;
+import io.crossdock.execution.function.kernel.InfiniteDates;
 import io.crossdock.execution.function.kernel.Interval;
 import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.execution.function.kernel.KernelFactory;
@@ -75,8 +76,13 @@ public final class Casts {
             && from.getPhysicalType() != PhysicalType.BYTES
             && to.isNumber()
             && !to.isUnconstrainedNumeric();
-    return new BoundKernel(
-        selectFactory(from, to).createKernel(site), isDense ? Set.of(DENSE) : Set.of());
+    KernelFactory factory = selectFactory(from, to);
+    if (InfiniteDates.canBeInfinite(from) && InfiniteDates.canBeInfinite(to)) {
+      factory = InfiniteDates.preserveInfinity(factory);
+    } else if (to.kind() == TypeKind.TIME) {
+      factory = InfiniteDates.requireFinite("a cast to time", factory);
+    }
+    return new BoundKernel(factory.createKernel(site), isDense ? Set.of(DENSE) : Set.of());
   }
 
   /** Returns false only if every value of type {@code from} can be converted. */

@@ -103,10 +103,16 @@ public final class DateTimeFunctions {
       age.addRowFunction("%1$s, %1$s? -> interval".formatted(type), DateTimeFunctions::computeAge);
     }
     FunctionTable.Definition isFinite =
-        table.define("isfinite", "True, because there are no infinite dates.");
-    for (String type : List.of("timestamptz", "timestamp", "date", "interval")) {
-      isFinite.addRowFunction(type + " -> boolean", _ -> true, INFALLIBLE);
+        table.define("isfinite", "False for the `infinity` and `-infinity` of a Parquet file.");
+    for (String type : List.of("timestamptz", "timestamp", "date")) {
+      isFinite.addRowFunction(
+          type + " -> boolean",
+          type.equals("date")
+              ? row -> !Dates.isInfiniteDate(row.getLong(0))
+              : row -> !Dates.isInfiniteTimestamp(row.getLong(0)),
+          INFALLIBLE);
     }
+    isFinite.addRowFunction("interval -> boolean", _ -> true, INFALLIBLE);
     for (String type : List.of("text", "date", "timestamp", "timestamptz")) {
       date.add(
           type + " -> date",

@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.definition;
 
+import io.crossdock.execution.function.kernel.InfiniteDates;
 import io.crossdock.execution.function.kernel.KernelFactory;
 import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.execution.function.kernel.Trait;
@@ -12,10 +13,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the declarations of functions. */
 public final class FunctionTable {
+  /** Matches the signatures that name a date or timestamp parameter, unlike polymorphic ones. */
+  private static final Pattern DATE_PARAMETER = Pattern.compile("(date|timestamp).*->");
+
   /** Derives a result type that depends on precision or on a literal argument. */
   @FunctionalInterface
   public interface ResultRule {
@@ -44,7 +49,12 @@ public final class FunctionTable {
 
     public Definition add(
         String signature, @Nullable ResultRule rule, KernelFactory factory, Trait... traits) {
-      Overload overload = new Overload(new Signature(signature), rule, factory, Set.of(traits));
+      KernelFactory checkedFactory =
+          DATE_PARAMETER.matcher(signature).find() && !Set.of(traits).contains(Trait.INFALLIBLE)
+              ? InfiniteDates.requireFinite('"' + names.getFirst() + '"', factory)
+              : factory;
+      Overload overload =
+          new Overload(new Signature(signature), rule, checkedFactory, Set.of(traits));
       overloads.add(overload);
       for (String name : names) {
         overloadsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(overload);
