@@ -20,3 +20,24 @@ These were compared by the cases that they detect; only the last was built.
 A master checks before its first write to the log, so a refused copy never reaches the claimed index. It already votes in
 Raft meanwhile, so an outage of the blob store delays its readiness but costs no quorum. The override is the deletion of a
 claim and not a flag, which would stay in a configuration file and be copied with it.
+
+## A copy that lacks an acknowledged write
+
+With a renewal every 10 s, a copy started without the writes of those seconds if the original stopped before its next renewal. It then aborted
+their write intents, which deleted their files. The copy reads only its log and the warehouse, so the warehouse must change before each acknowledgement.
+
+| Option | Result |
+| --- | --- |
+| Look for newer table metadata at the start | Misses users, grants and jobs, and cannot tell a commit from a failed attempt |
+| Store the log index, which needs no second log entry | A refused copy's elections advance its index until it passes |
+| Overwrite the claim with a new generation | Built first. A delayed duplicate of an earlier PUT can revert it, and a full disk has no block for it |
+| Create the empty file `_owner/N.generation` | Chosen. The leader deletes all but the highest |
+
+Concurrent commits of a master share one renewal: a lookup, a log entry and a write. A master reuses a generation that another has logged
+since the commit, so masters do not conflict repeatedly. The garbage collector also requests a renewal, so that a copy does not start with a
+checkpoint whose files are deleted. That adds up to one PUT per second. It proceeds after a failed renewal, because only deletions free a full warehouse.
+
+Earlier, a commit was acknowledged after 3 s in an outage of the warehouse. That would leave the same loss, so it now reports 40003 after 30 s. It still takes effect at once.
+
+`BackupTest` used to expect the refusal of an exact copy of a stopped cluster, which [no program can tell from a restore](limits/storage.md#a-copy-of-a-cluster-that-starts-first).
+It now expects the refusal of a copy that lacks an insert. Its first version passed without the fix, because a periodic renewal fell between the copy and the kill.

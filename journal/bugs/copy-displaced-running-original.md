@@ -16,7 +16,7 @@ an acknowledged insert that only its log had. An original that was suspended mea
 The costs are 20 s at the start after a restore or a reboot of all masters, a field in the claim, the message `GetIncarnation`, the followers' reads, and 3 s for each commit while the
 warehouse does not answer. After those 3 s the commit is acknowledged, so that `CANCEL JOB` or `DROP USER` works in an outage.
 
-**Still open.** A copy takes over if the original stops, or is suspended, before its first renewal after the copy.
+**Left open then;** a [renewal before each acknowledgement](../warehouse-ownership.md#a-copy-that-lacks-an-acknowledged-write) has since closed the second point. A copy takes over if the original stops, or is suspended, before its first renewal after the copy.
 
 - No check can refuse every such copy. Let a cluster stop, and copy its directories. If the operator deletes the originals and starts the copy, that is the documented restore, which must start. If the
   originals lie on a machine that is switched off, the master reads exactly the same.
@@ -25,4 +25,4 @@ warehouse does not answer. After those 3 s the commit is acknowledged, so that `
 - A deletion that had started before a suspension continues after it. An original that resumes just as the copy's wait ends can run beside it for 10 s more, because Garage has no conditional writes.
 
 **Test.** In `WarehouseOwnershipTest`, `refusesACopyThatStartsBeforeTheOriginalsNextRenewal`, `resumedOriginalNeitherDeletesNorAcknowledgesAfterATakeover` and
-`doesNotDelayAMasterThatJoinsItsRunningCluster`. `BackupTest.keepsTheOriginalsTablesIfACopyStartsFirst` shows the stopped original, and is expected to fail.
+`doesNotDelayAMasterThatJoinsItsRunningCluster`.

@@ -18,4 +18,3 @@ restart or a restore byte for byte, so no check of them can refuse it. Inode num
 changes them, and a snapshot of a volume does not. A [later fix](copy-displaced-running-original.md) protects an original that still runs.
 
 **Test.** `WarehouseOwnershipTest.refusesACopyOfARunningCluster` and `refusesAnOlderLogWhoseIndexElectionsHaveAdvanced`.
-`BackupTest.keepsTheOriginalsTablesIfACopyStartsFirst` shows the remaining case, and is expected to fail.

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,21 +83,37 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedFailure("the copy has started")
-  void keepsTheOriginalsTablesIfACopyStartsFirst(@TempDir Path backupDirectory) throws Exception {
+  void refusesACopyThatLacksAnAcknowledgedWrite(@TempDir Path backupDirectory) throws Exception {
     try (TestCluster cluster = TestCluster.start("copy", "--masters=1", "--workers=1")) {
       Path clusterDirectory = cluster.getCommands().getDirectory();
       Path archive = backupDirectory.resolve("copy.tar");
       cluster.executeSql("CREATE TABLE routes AS SELECT 7 AS id");
-      cluster.killNode("master-1");
+      // The next periodic renewal must not fall between the copy and the kill.
+      Path claimFile;
+      try (Stream<Path> files = Files.walk(clusterDirectory.resolve("blobs"))) {
+        claimFile = files.filter(file -> file.endsWith("master-1.claim")).findFirst().orElseThrow();
+      }
+      byte[] claim = Files.readAllBytes(claimFile);
+      TestCluster.waitUntil(
+          "the claim is renewed", () -> !Arrays.equals(claim, Files.readAllBytes(claimFile)));
+      cluster.signalNode("master-1", "STOP");
       runTar("--create", archive, clusterDirectory, List.of("nodes/master-1"));
+      cluster.signalNode("master-1", "CONT");
+      cluster.executeSql("INSERT INTO routes VALUES (8)");
+      cluster.killNode("master-1");
       Files.move(
           clusterDirectory.resolve("nodes/master-1"), clusterDirectory.resolve("nodes/original"));
       runTar("--extract", archive, clusterDirectory, List.of("nodes/master-1"));
 
       assertThat(catchThrowable(() -> cluster.startNodes("master-1")))
           .withFailMessage("the copy has started, and can drop the original's tables")
-          .isNotNull();
+          .hasMessageContaining("older copy");
+
+      LocalCluster.deleteDirectory(clusterDirectory.resolve("nodes/master-1"));
+      Files.move(
+          clusterDirectory.resolve("nodes/original"), clusterDirectory.resolve("nodes/master-1"));
+      cluster.startNodes("master-1");
+      assertThat(cluster.queryRows("SELECT id FROM routes ORDER BY id")).containsExactly("7", "8");
     }
   }
 

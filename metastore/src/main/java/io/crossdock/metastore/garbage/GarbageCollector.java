@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,6 +82,10 @@ public final class GarbageCollector implements AutoCloseable {
   private final Map<Kind, ExecutorService> executors;
   private final Map<String, Deletion> deletions = new HashMap<>();
   private volatile Consumer<List<String>> deletionListener = _ -> {};
+
+  /** See {@link WarehouseLease#prepareDeletion}. */
+  private LongPredicate deletionGuard = _ -> true;
+
   private long round;
 
   public GarbageCollector(
@@ -117,6 +122,7 @@ public final class GarbageCollector implements AutoCloseable {
   }
 
   public void start(WarehouseLease lease) {
+    deletionGuard = lease::prepareDeletion;
     task.start(
         "garbage-collector",
         INTERVAL,
@@ -164,6 +170,15 @@ public final class GarbageCollector implements AutoCloseable {
     List<Version> versions = pinnedVersions.startRound(listPinnedLocations(localPins));
     SortedMap<String, Garbage> entries = snapshot.list(Garbage.KEYSPACE);
     deletions.keySet().retainAll(entries.keySet());
+    long newestIndex =
+        entries.keySet().stream()
+            .mapToLong(key -> snapshot.getVersion(Garbage.KEYSPACE.name(), key))
+            .filter(index -> index <= oldestIndex)
+            .max()
+            .orElse(0);
+    if (!deletionGuard.test(newestIndex)) {
+      return;
+    }
     Map<String, Optional<Garbage>> updates = new HashMap<>();
     entries.forEach((key, garbage) -> {
       if (snapshot.getVersion(Garbage.KEYSPACE.name(), key) <= oldestIndex) {

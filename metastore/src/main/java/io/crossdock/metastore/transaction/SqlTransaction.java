@@ -479,7 +479,7 @@ public final class SqlTransaction {
     boolean mayBeCommitted = true;
     try {
       commitQueue.commitInOrder(attempt, nextAttempt);
-      warehouseLease.confirmCommit();
+      warehouseLease.confirmCommit(log.getLocalSnapshot().getIndex());
     } catch (QueryException e) {
       mayBeCommitted = e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
       throw e;

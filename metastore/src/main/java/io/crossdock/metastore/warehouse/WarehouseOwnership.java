@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -30,6 +31,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,8 +41,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a copy of a cluster, and any other cluster, from writing and deleting in its warehouse.
  * Each master stores a claim there when it starts, and stops if it contradicts the existing claims.
- * The leader renews its claim, which makes every earlier copy of the log contradict it. A restore
- * replaces the claims together with the log, so it passes.
+ * A renewal makes every earlier copy of the log contradict the claim. A master renews before it
+ * acknowledges a commit or deletes files, and the leader also periodically. A restore replaces the
+ * claims together with the log, so it passes.
  *
  * <p>A copy that is newer than the last renewal waits for the {@link TakeoverDelay}. An original
  * that was suspended for that long has lost its {@link WarehouseLease}.
@@ -51,7 +55,12 @@ public final class WarehouseOwnership implements AutoCloseable {
   private static final String ID_KEY = "id";
   private static final String CLAIM_DIRECTORY_NAME = "_owner";
   private static final String CLAIM_SUFFIX = ".claim";
+  private static final Pattern GENERATION_FILE = Pattern.compile("/(\\d{1,18})\\.generation$");
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+
+  /** Limits how often the renewals for commits read the claims. */
+  private static final Duration MIN_CHECK_INTERVAL = Duration.ofSeconds(4);
+
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
   /**
@@ -145,7 +154,8 @@ public final class WarehouseOwnership implements AutoCloseable {
   public void claimWarehouse(BooleanSupplier hasRegisteredPeer) throws IOException {
     WarehouseLease.CheckTime checkStart = lease.readClocks();
     // Another master can store a claim meanwhile, so the log is read second.
-    Map<String, Claim> claims = readClaims();
+    List<BlobInfo> files = blobStore.list(claimDirectory);
+    Map<String, Claim> claims = readClaims(files);
     MetadataSnapshot snapshot = log.readSnapshot();
     String host = config.getLocalAddress().host();
     String dataDirectory = config.dataDirectory().toRealPath().toString();
@@ -170,7 +180,7 @@ public final class WarehouseOwnership implements AutoCloseable {
             entry.getKey());
       }
     }
-    long claimedGeneration = getHighestGeneration(claims);
+    long claimedGeneration = getHighestGeneration(claims, files);
     long loggedGeneration = getGeneration(snapshot).value();
     if (claimedGeneration > loggedGeneration
         && config.startupMode() != MasterConfig.StartupMode.TRUST_LOCAL_LOG) {
@@ -239,29 +249,68 @@ public final class WarehouseOwnership implements AutoCloseable {
         });
   }
 
-  /** Checks the claims, and on the leader also renews its own. */
+  /** Checks the claims. On the leader, or if the lease requests it, also renews this master's. */
   void renewClaim() throws IOException {
+    boolean isRequested = lease.isRenewalRequested();
+    List<BlobInfo> files =
+        isRequested && lease.wasCheckedWithin(MIN_CHECK_INTERVAL) ? List.of() : checkClaims();
+    if (isRequested || log.isLeader()) {
+      long logIndex = log.getLocalSnapshot().getIndex();
+      boolean isStored = false;
+      try {
+        // A claim below an empty mount point would make the next start accept that directory.
+        isStored = hasMarker() && storeGeneration(logIndex, isRequested);
+      } finally {
+        lease.recordRenewal(logIndex, isStored);
+      }
+    }
+    List<String> supersededLocations =
+        findGenerationFiles(files).descendingMap().values().stream().skip(1).toList();
+    if (!supersededLocations.isEmpty() && log.isLeader()) {
+      blobStore.deleteAll(supersededLocations);
+    }
+  }
+
+  /** Returns the files of the claim directory. */
+  private List<BlobInfo> checkClaims() throws IOException {
     WarehouseLease.CheckTime checkStart = lease.readClocks();
-    long claimedGeneration = getHighestGeneration(readClaims());
+    List<BlobInfo> files = blobStore.list(claimDirectory);
+    long claimedGeneration = getHighestGeneration(readClaims(files), files);
     if (claimedGeneration > getGeneration(log.getLocalSnapshot()).value()) {
       checkGeneration(claimedGeneration);
     }
     lease.extendLease(checkStart);
+    return files;
+  }
 
-    // A claim below an empty mount point would make the next start accept that directory.
-    if (!log.isLeader() || !hasMarker()) {
-      return;
+  /**
+   * Stores a generation that no log has before {@code logIndex}. Returns false if this master has
+   * closed, or if its lease has expired meanwhile.
+   */
+  private boolean storeGeneration(long logIndex, boolean isRequested) throws IOException {
+    // Reusing another master's generation keeps concurrent renewals from conflicting repeatedly.
+    long generation =
+        log.updateAndGet(transaction ->
+            transaction.getSnapshot().getVersion(GENERATIONS.name(), ID_KEY) > logIndex
+                ? getGeneration(transaction).value()
+                : advanceGeneration(transaction, 0, true));
+    if (!lease.checkValidity() || !writePermit.tryAcquire()) {
+      return false;
     }
-    long generation = log.updateAndGet(transaction -> advanceGeneration(transaction, 0, true));
-    if (writePermit.tryAcquire()) {
-      try {
+    try {
+      if (isRequested) {
+        // A delayed duplicate request cannot revert a new name, and an empty file needs no disk
+        // block.
+        blobStore.writeAll(claimDirectory + "/" + generation + ".generation", new byte[0]);
+      } else {
         blobStore.writeAll(
             ownClaimLocation,
             RecordCodec.encode(requireNonNull(ownClaim).withGeneration(generation)));
-      } finally {
-        writePermit.release();
       }
+    } finally {
+      writePermit.release();
     }
+    return lease.checkValidity();
   }
 
   private void checkGeneration(long claimedGeneration) throws ForeignWarehouseException {
@@ -284,8 +333,23 @@ public final class WarehouseOwnership implements AutoCloseable {
     return blobStore.findInfo(markerLocation).isPresent();
   }
 
-  private static long getHighestGeneration(Map<String, Claim> claims) {
-    return claims.values().stream().mapToLong(Claim::generation).max().orElse(0);
+  private static long getHighestGeneration(Map<String, Claim> claims, List<BlobInfo> files) {
+    return Stream.concat(
+            claims.values().stream().map(Claim::generation),
+            findGenerationFiles(files).keySet().stream())
+        .reduce(0L, Math::max);
+  }
+
+  /** Returns the locations of the generation files by their generation. */
+  private static NavigableMap<Long, String> findGenerationFiles(List<BlobInfo> files) {
+    NavigableMap<Long, String> locations = new TreeMap<>();
+    for (BlobInfo file : files) {
+      Matcher name = GENERATION_FILE.matcher(file.location());
+      if (name.find()) {
+        locations.put(Long.parseLong(name.group(1)), file.location());
+      }
+    }
+    return locations;
   }
 
   private static Generation getGeneration(MetadataView view) {
@@ -366,9 +430,9 @@ public final class WarehouseOwnership implements AutoCloseable {
             .formatted(config.name(), config.warehouseLocation(), markerLocation));
   }
 
-  private Map<String, Claim> readClaims() throws IOException {
+  private Map<String, Claim> readClaims(List<BlobInfo> files) throws IOException {
     Map<String, Claim> claimsByLocation = new TreeMap<>();
-    for (BlobInfo blob : blobStore.list(claimDirectory)) {
+    for (BlobInfo blob : files) {
       if (blob.location().endsWith(CLAIM_SUFFIX)) {
         claimsByLocation.put(
             blob.location(), RecordCodec.decode(blobStore.readAll(blob.location()), Claim.class));
@@ -406,6 +470,7 @@ public final class WarehouseOwnership implements AutoCloseable {
   @Override
   public void close() {
     renewal.close();
+    lease.revokeLease("master %s is stopping".formatted(config.name()));
     var _ = Uninterruptibles.tryAcquireUninterruptibly(writePermit, CLOSE_TIMEOUT);
   }
 }

@@ -20,9 +20,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WarehouseOwnershipTest {
   private static final String HOST = "127.0.0.1";
@@ -192,10 +195,10 @@ class WarehouseOwnershipTest {
     WarehouseOwnership copy = createCopy();
 
     assertDelayed(copy);
-    nowNanos += TakeoverDelay.DELAY.toNanos() - 1;
+    nowNanos = TakeoverDelay.DELAY.toNanos() - 1;
     assertDelayed(copy);
     original.renewClaim();
-    nowNanos++;
+    nowNanos = TakeoverDelay.DELAY.toNanos();
 
     assertThatThrownBy(() -> copy.claimWarehouse(() -> false)).hasMessageContaining("older copy");
     assertThat(original.getLease().checkValidity()).isTrue();
@@ -215,12 +218,13 @@ class WarehouseOwnershipTest {
     WarehouseOwnership original = claimWarehouse(log, HOST, "original");
     WarehouseOwnership copy = createCopy();
     assertDelayed(copy);
-    nowNanos += TakeoverDelay.DELAY.toNanos();
+    nowNanos = TakeoverDelay.DELAY.toNanos();
     copy.claimWarehouse(() -> false);
 
     assertThat(original.getLease().checkValidity()).isFalse();
     assertThatThrownBy(original::renewClaim).hasMessageContaining("older copy");
-    assertThatThrownBy(original.getLease()::confirmCommit).hasMessageContaining("older copy");
+    assertThatThrownBy(() -> original.getLease().confirmCommit(log.readSnapshot().getIndex()))
+        .hasMessageContaining("older copy");
     assertThat(copy.getLease().checkValidity()).isTrue();
   }
 
@@ -248,6 +252,48 @@ class WarehouseOwnershipTest {
     assertThatThrownBy(() -> claimWarehouse(copy, HOST, "original"))
         .hasMessageContaining("older copy");
     claimWarehouse(log, HOST, "original");
+  }
+
+  /** Returns the log index of a new commit. */
+  private long commitChange() {
+    log.update(transaction -> transaction.remove(Garbage.KEYSPACE, "none"));
+    return log.readSnapshot().getIndex();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesACopyThatPrecedesAnAcknowledgementOrADeletion(boolean isDeletion) throws IOException {
+    MetadataLog copy;
+    try (WarehouseOwnership original = claimWarehouse(log, HOST, "original")) {
+      original.startRenewal(_ -> {});
+      original.getLease().confirmCommit(commitChange());
+      copy = copyLog();
+      if (isDeletion) {
+        assertThat(original.getLease().prepareDeletion(commitChange())).isTrue();
+      } else {
+        original.getLease().confirmCommit(commitChange());
+      }
+    }
+
+    assertThatThrownBy(() -> claimWarehouse(copy, HOST, "original"))
+        .hasMessageContaining("older copy");
+  }
+
+  @Test
+  void deletesButDoesNotAcknowledgeWithoutARenewal() throws IOException {
+    try (WarehouseOwnership original = claimWarehouse(log, HOST, "original")) {
+      Files.delete(directory.resolve("warehouse/_owner/warehouse"));
+      original.startRenewal(_ -> {});
+
+      assertThat(original.getLease().prepareDeletion(commitChange())).isTrue();
+      assertThat(original.getLease().isRenewalRequested()).isTrue();
+    }
+    AtomicLong clockNanos = new AtomicLong();
+    WarehouseLease lease =
+        new WarehouseLease(clockNanos::get, () -> clockNanos.set(Long.MAX_VALUE));
+    lease.recordRenewal(1, false);
+
+    assertThatThrownBy(() -> lease.confirmCommit(1)).hasMessageContaining("not confirmed");
   }
 
   @Test
