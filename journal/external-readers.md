@@ -17,3 +17,12 @@ None was timed.
 
 The third was chosen. It reuses the pins of statements, costs nothing without external readers, and its failure is a missing
 file, which is an explicit error. Loads within a sixteenth of the lease share one pin, so a master holds at most 17.
+
+## Readers that delete
+
+A read-only catalog does not stop Spark's `remove_orphan_files`, which commits nothing and deletes with its own credentials. View state and retained versions
+lie in the table's directory but are not reachable from its metadata. Iceberg's procedures refuse a table with `gc.enabled=false`. The property is stored, for a metadata
+file that is registered in another catalog, and the REST catalog adds it to older versions. Moving the state elsewhere would not protect retained versions or running writes.
+
+Trino parses the version from a metadata file's name, and its pattern permits only letters and digits after the UUID. The name therefore lost the underscore before its checksum.
+The test checks that form; Trino was not run.

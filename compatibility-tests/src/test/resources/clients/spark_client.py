@@ -39,4 +39,10 @@ with tempfile.TemporaryDirectory() as working_directory:
                    for column, kind in table.dtypes]
         for row in table.select(columns).collect():
             print(name, *map(format_value, row), sep="|")
+        try:
+            orphans = spark.sql(f"CALL crossdock.system.remove_orphan_files(table => 'lake.`{name}`', dry_run => true)").collect()
+        except Exception as error:
+            assert "GC is disabled" in str(error), error
+        else:
+            raise AssertionError(f"remove_orphan_files accepted the table {name}, and found {orphans}")
     spark.stop()

@@ -3,9 +3,8 @@ package io.crossdock.catalog;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
 
@@ -14,30 +13,33 @@ public final class PortableMetadata {
   private PortableMetadata() {}
 
   /**
-   * Returns {@code metadataJson} with the transform void in place of each identity partition of
-   * UUIDs, by which PyIceberg and Spark prune matching files. Added files can lack the column, so
-   * their tables keep the partition, which supplies its value.
+   * Returns {@code metadataJson} with file deletion disabled, which versions of earlier releases
+   * permit, and with the transform void in each partition field by which a reader prunes matching
+   * files.
    */
-  public static String hideUuidPartitions(IcebergTable table, String metadataJson)
-      throws IOException {
-    TableMetadata metadata = table.getMetadata();
-    Set<Integer> sourceIds =
-        metadata.specs().stream()
-            .flatMap(spec -> spec.identitySourceIds().stream())
-            .filter(id -> Types.UUIDType.get().equals(metadata.schema().findType(id)))
-            .collect(Collectors.toSet());
-    if (sourceIds.isEmpty() || AdoptedFileVersions.mayHaveAddedFiles(metadata)) {
-      return metadataJson;
-    }
+  public static String convertMetadata(IcebergTable table, String metadataJson) throws IOException {
     JsonNode root = JsonUtil.mapper().readTree(metadataJson);
+    root.withObjectProperty("properties").put(TableProperties.GC_ENABLED, "false");
     for (JsonNode spec : root.path("partition-specs")) {
       for (JsonNode field : spec.path("fields")) {
-        if (field.path("transform").asText().equals("identity")
-            && sourceIds.contains(field.path("source-id").asInt())) {
+        if (isPrunedWrongly(table.getMetadata(), field)) {
           ((ObjectNode) field).put("transform", "void");
         }
       }
     }
     return root.toString();
+  }
+
+  private static boolean isPrunedWrongly(TableMetadata metadata, JsonNode partitionField) {
+    String transform = partitionField.path("transform").asText();
+    return switch (metadata.schema().findType(partitionField.path("source-id").asInt())) {
+      // Added files can lack the column, so their tables keep the partition, which supplies its
+      // value.
+      case Types.UUIDType _ ->
+          transform.equals("identity") && !AdoptedFileVersions.mayHaveAddedFiles(metadata);
+      // PyIceberg hashes the unscaled values -2^7, -2^15 and so on with an extra byte.
+      case Types.DecimalType _ -> transform.startsWith("bucket");
+      case null, default -> false;
+    };
   }
 }

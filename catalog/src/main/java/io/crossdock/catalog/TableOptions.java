@@ -68,10 +68,13 @@ final class TableOptions {
 
   /**
    * A row-level change rewrites the manifests of the files that it removes, so they are kept small.
-   * At the default level, gzip takes most of the time of a large commit.
+   * At the default level, gzip takes most of the time of a large commit. Other engines must delete
+   * no file: view state and retained versions are not reachable from the current metadata.
    */
   static final Map<String, String> MAINTENANCE_PROPERTIES =
       Map.of(
+          TableProperties.GC_ENABLED,
+          "false",
           TableProperties.MANIFEST_TARGET_SIZE_BYTES,
           Integer.toString(128 << 10),
           TableProperties.MANIFEST_MIN_MERGE_COUNT,

@@ -60,7 +60,7 @@ class IcebergCatalogTest {
     fixture.executeSql(
         "CREATE SCHEMA lake",
         """
-        CREATE TABLE lake.parcels WITH (partitioning = 'day(scanned_at)') AS
+        CREATE TABLE lake.parcels WITH (partitioning = 'day(scanned_at), bucket(volume, 2)') AS
         SELECT i::bigint AS id, (i % 7)::smallint AS priority, 'code-' || i * 7919 AS code, nullif('hub ' || i % 5, 'hub 0') AS hub,
                (i / 100.0)::numeric(12, 2) AS charge, (i * 1e20)::numeric(30, 1) AS volume, i + 0.5::float8 AS weight,
                DATE '2026-03-01' + i % 40 AS due, TIMESTAMP '2026-03-15' + i * INTERVAL '10 s' AS scanned_at, ARRAY[i, i + 1] AS stops
@@ -257,7 +257,6 @@ class IcebergCatalogTest {
   }
 
   @Test
-  @ExpectedFailure("Expecting actual:\\s+\\[]")
   void pyIcebergFindsTheBucketOfANegativeNumeric() throws SQLException {
     fixture.executeSql(
         "CREATE TABLE refunds WITH (partitioning = 'bucket(value, 1000)') AS SELECT (-1.28)::numeric(9, 2) AS value");

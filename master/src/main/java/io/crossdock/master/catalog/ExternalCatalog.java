@@ -75,7 +75,7 @@ public final class ExternalCatalog implements AutoCloseable {
       String json = new String(context.blobStore().readAll(location), UTF_8);
       return new TableVersion(
           location,
-          PortableMetadata.hideUuidPartitions(context.tableStore().loadTable(location), json));
+          PortableMetadata.convertMetadata(context.tableStore().loadTable(location), json));
     } catch (IOException failure) {
       throw new QueryException(
           SqlState.IO_ERROR,
