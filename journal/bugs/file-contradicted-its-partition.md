@@ -12,8 +12,11 @@ are compared, which Spark's `add_files` stores; Iceberg's own writers derive the
 
 An independent model-run test showed that a check in the scan is not enough: with bounds in the manifest, both `d = 7` and `d = 1`
 pruned the file without an error. `register_table` therefore also compares the files whose bounds differ from their partition,
-which costs one more pass over the manifests. Without such bounds, or in a table that was registered earlier, a filter that
-prunes the file still gives no error.
+which costs one more pass over the manifests.
 
-**Test.** `ImportedFileTest.refusesFileWhoseValuesContradictItsPartition` and `refusesRegistrationIfRecordedBoundsContradictAPartition`.
-`ExistingDataTest.filterDoesNotOmitFileThatContradictsItsPartition` is an expected failure for a manifest without bounds.
+That still missed manifests without bounds, tables without a name mapping, and other transforms. `register_table` now reads every footer of a partitioned
+table, and compares identity, time and bucket partitions. A table property records that. A table with a name mapping and without the property is compared at each
+master's first filtered scan. Never pruning foreign files was rejected, because every query would pay for it. Data pages are not read, so the manifest is
+trusted where a footer has no statistics, and for the buckets of values between the bounds.
+
+**Test.** `ExistingDataTest.refusesAFileThatContradictsItsPartition` and `ImportedFileTest.doesNotPruneAnUnverifiedFileThatContradictsItsPartition`.

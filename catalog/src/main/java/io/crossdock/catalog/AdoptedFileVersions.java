@@ -41,6 +41,9 @@ final class AdoptedFileVersions {
   private static final int MAX_CACHED_FILE_COUNT = 100_000;
   private static final int MIN_LISTED_FILE_COUNT = 200;
 
+  /** Set by a registration that has compared every file with its partition. */
+  static final String PARTITIONS_VERIFIED_PROPERTY = "crossdock.partitions-verified";
+
   private record ImportedFile(String location, long importVersion) {}
 
   private final BlobStore blobStore;
@@ -48,6 +51,9 @@ final class AdoptedFileVersions {
   /** The content versions whose footers need not be read again. */
   private final Cache<ImportedFile, Long> verifiedVersions =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_FILE_COUNT).build();
+
+  /** The root directories of the tables that have passed {@link #verifyPartitions}. */
+  private final Set<String> verifiedTableDirectories = ConcurrentHashMap.newKeySet();
 
   AdoptedFileVersions(BlobStore blobStore) {
     this.blobStore = blobStore;
@@ -98,6 +104,24 @@ final class AdoptedFileVersions {
           return blob == null ? table.getCacheVersion(file) : blob.contentVersion();
         })
         .toArray();
+  }
+
+  /**
+   * Precedes pruning. Throws XX001 if an earlier release registered a file that another program had
+   * added to the wrong partition.
+   */
+  void verifyPartitions(IcebergTable table) {
+    if (mayHaveAddedFiles(table.getMetadata())
+        && !table.getMetadata().properties().containsKey(PARTITIONS_VERIFIED_PROPERTY)
+        && !verifiedTableDirectories.contains(table.getRootDirectory())) {
+      // A missing file fails only the scans that select it.
+      new FooterComparison(table, blobStore)
+          .checkPartitions(file ->
+              !hasFingerprint(file)
+                  && !file.location().startsWith(table.getRootDirectory())
+                  && findInfo(file.location()).isPresent());
+      verifiedTableDirectories.add(table.getRootDirectory());
+    }
   }
 
   /** A copy or a restore changes the store's version too, so the size and the footer decide. */
@@ -161,8 +185,14 @@ final class AdoptedFileVersions {
   }
 
   private BlobInfo getInfo(String location) {
+    return findInfo(location)
+        .orElseThrow(() ->
+            ParquetFormatException.describeFailure(location, new NoSuchFileException(location)));
+  }
+
+  private Optional<BlobInfo> findInfo(String location) {
     try {
-      return blobStore.findInfo(location).orElseThrow(() -> new NoSuchFileException(location));
+      return blobStore.findInfo(location);
     } catch (IOException failure) {
       throw ParquetFormatException.describeFailure(location, failure);
     }

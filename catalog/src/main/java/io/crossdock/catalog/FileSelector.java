@@ -125,7 +125,7 @@ final class FileSelector {
    * Returns 0 unless {@code partitionField} is a bucket of {@code source}. Iceberg has the count
    * only in the transform's name.
    */
-  private static int getBucketCount(PartitionField partitionField, NestedField source) {
+  static int getBucketCount(PartitionField partitionField, NestedField source) {
     Matcher name = TableOptions.TRANSFORM_NAME.matcher(partitionField.transform().toString());
     return partitionField.sourceId() == source.fieldId()
             && name.matches()

@@ -20,15 +20,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.parquet.format.ColumnMetaData;
 
 /**
  * Detects an overwritten file whose manifest entry has no checksum, if the entry's metrics would
- * prune rows that the file now has. Throws XX001 if its identity partition would.
+ * prune rows that the file now has. Throws XX001 if its partition would.
  */
 final class FooterComparison {
   /** Writers truncate the bounds of footers and manifests to different lengths beyond this. */
@@ -80,45 +84,23 @@ final class FooterComparison {
   }
 
   /**
-   * Compares the files whose recorded bounds contradict their identity partition. Filters on either
-   * value prune such a file, so their scans would not compare it.
+   * Throws XX001 if the footer of a file that {@code isSelected} accepts contradicts its partition.
+   * A filter would prune such a file, so no scan would compare it.
    */
-  void checkPartitions() {
-    List<NestedField> sources =
-        fields.stream()
-            .filter(field ->
-                table.getMetadata().specs().stream()
-                    .anyMatch(spec -> spec.identitySourceIds().contains(field.fieldId())))
-            .toList();
-    if (sources.isEmpty()) {
+  void checkPartitions(Predicate<DataFile> isSelected) {
+    if (table.getMetadata().specs().stream().noneMatch(PartitionSpec::isPartitioned)) {
       return;
     }
-    List<DataFile> files = new ArrayList<>();
-    for (Manifest manifest : table.getDataManifests()) {
-      manifest.visitFilesWithMetrics(
-          sources,
-          file -> {
-            if (sources.stream().anyMatch(source -> exceedsPartition(file, source))) {
-              files.add(file.copy());
-            }
-          });
-    }
-    // Recorded bounds can be inexact, so the footer decides. A scan reports other differences.
+    // A scan reports the differences that hasChanged returns.
     var _ =
         ConcurrentCalls.mapAll(
-            files,
+            table.streamDataFiles().filter(file -> file.partition().size() > 0).toList(),
             file ->
-                hasChanged(
-                    file,
-                    ParquetFooter.readFooter(blobStore, file.location(), file.fileSizeInBytes())));
-  }
-
-  private boolean exceedsPartition(DataFile file, NestedField source) {
-    ColumnBounds recorded = ColumnSummary.decodeMetrics(file, source).bounds();
-    ColumnBounds partition = getPartitionBounds(file, source);
-    DataType type = IcebergTypes.toSqlType(source.type());
-    return isLess(type, recorded.min(), partition.min())
-        || isLess(type, partition.max(), recorded.max());
+                isSelected.test(file)
+                    && hasChanged(
+                        file,
+                        ParquetFooter.readFooter(
+                            blobStore, file.location(), file.fileSizeInBytes())));
   }
 
   private boolean hasChanged(DataFile file, ParquetFooter footer) {
@@ -137,32 +119,66 @@ final class FooterComparison {
         continue;
       }
       ParquetField stored = matches.getFirst();
-      if (exceedsBounds(
-          footer, stored, column.type(), ColumnSummary.decodeMetrics(file, field).bounds())) {
-        return true;
-      } else if (exceedsBounds(footer, stored, column.type(), getPartitionBounds(file, field))) {
+      if (contradictsPartition(file, field, footer, stored, column.type())) {
         throw new QueryException(
             SqlState.DATA_CORRUPTED,
             "column \"%s\" of file %s has values other than that of the file's partition; copy the rows with read_parquet"
                 .formatted(column.name(), file.location()));
+      } else if (exceedsBounds(
+          footer, stored, column.type(), ColumnSummary.decodeMetrics(file, field).bounds())) {
+        return true;
       }
     }
     return footer.rowGroups().stream().mapToLong(RowGroupMetadata::rowCount).sum()
         != file.recordCount();
   }
 
-  private ColumnBounds getPartitionBounds(DataFile file, NestedField source) {
+  /** Tests the transforms by which {@link FileSelector} prunes. */
+  private boolean contradictsPartition(
+      DataFile file, NestedField source, ParquetFooter footer, ParquetField stored, DataType type) {
     List<PartitionField> partitionFields = table.getMetadata().spec(file.specId()).fields();
     for (int i = 0; i < partitionFields.size(); i++) {
       PartitionField field = partitionFields.get(i);
-      if (field.sourceId() == source.fieldId()
-          && field.transform().isIdentity()
-          && PartitionBounds.isOrdered(field, source.type())) {
-        return ColumnBounds.ofConstant(
-            IcebergTypes.toSqlValue(source.type(), file.partition().get(i, Object.class)));
+      if (field.sourceId() != source.fieldId()) {
+        continue;
+      }
+      Object value = file.partition().get(i, Object.class);
+      StatisticsDecoder decoder =
+          new StatisticsDecoder(stored.requireLeaf(), type, footer.hasColumnOrders());
+      Stream<ColumnBounds> chunkBounds =
+          footer.rowGroups().stream()
+              .map(rowGroup -> decoder.decodeChunkBounds(rowGroup.getChunk(stored.requireLeaf())));
+      if (PartitionBounds.isOrdered(field, source.type())) {
+        ColumnBounds partition = PartitionBounds.convertValue(field, source.type(), value);
+        if (exceedsBounds(footer, stored, type, partition)
+            || chunkBounds.anyMatch(bounds ->
+                precedesRange(type, bounds, partition) || precedesRange(type, partition, bounds))) {
+          return true;
+        }
+      } else if (FileSelector.getBucketCount(field, source) > 0
+          && chunkBounds
+              .flatMap(bounds ->
+                  Stream.of(bounds.min(), bounds.max())
+                      // Bounds of other types can be truncated or widened.
+                      .filter(bound ->
+                          bound instanceof ScalarValue.LongValue
+                              || (!bound.isNull() && bounds.min().equals(bounds.max()))))
+              .map(bound -> IcebergTypes.toIcebergValue(source.type(), bound))
+              .anyMatch(bound ->
+                  !Objects.equals(
+                      value,
+                      IcebergTypes.applyTransform(field.transform(), source.type(), bound)))) {
+        return true;
       }
     }
-    return ColumnBounds.UNKNOWN;
+    return false;
+  }
+
+  /** Compares whole bounds, because truncation only widens a range. */
+  private static boolean precedesRange(DataType type, ColumnBounds first, ColumnBounds second) {
+    return !first.max().isNull()
+        && !second.min().isNull()
+        && ValueOrder.compareValues(type, first.max(), second.min()) < 0;
   }
 
   private static boolean hasComparableBounds(ParquetField stored, TableColumn column) {

@@ -16,6 +16,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the bounds of a column from the partition ranges in a manifest list. */
 final class PartitionBounds {
@@ -61,10 +62,23 @@ final class PartitionBounds {
 
   private static ColumnBounds convertRange(
       PartitionField field, Type sourceType, PartitionFieldSummary range) {
+    Type type = getValueType(field, sourceType);
+    return convertRange(
+        field,
+        sourceType,
+        IcebergTypes.decodeBound(type, range.lowerBound()),
+        IcebergTypes.decodeBound(type, range.upperBound()),
+        range.containsNull());
+  }
+
+  private static ColumnBounds convertRange(
+      PartitionField field,
+      Type sourceType,
+      ScalarValue min,
+      ScalarValue max,
+      boolean containsNull) {
     ChronoUnit unit = TIME_UNITS.get(field.transform().toString());
-    Type type = unit == null ? sourceType : Types.IntegerType.get();
-    ScalarValue min = IcebergTypes.decodeBound(type, range.lowerBound());
-    ScalarValue max = IcebergTypes.decodeBound(type, range.upperBound());
+    Type type = getValueType(field, sourceType);
     if (min.isNull()
         || max.isNull()
         || ValueOrder.compareValues(IcebergTypes.toSqlType(type), min, max) > 0) {
@@ -91,6 +105,20 @@ final class PartitionBounds {
               .plusSeconds(last < 0 && resolution == ChronoUnit.MICROS ? 1 : 0);
       max = new LongValue(resolution.between(EPOCH, end) - 1);
     }
-    return new ColumnBounds(min, max, range.containsNull(), true);
+    return new ColumnBounds(min, max, containsNull, true);
+  }
+
+  /** Returns the bounds of the source column in one partition. Requires {@link #isOrdered}. */
+  static ColumnBounds convertValue(
+      PartitionField field, Type sourceType, @Nullable Object partitionValue) {
+    if (partitionValue == null) {
+      return ColumnBounds.ofConstant(ScalarValue.ofNull());
+    }
+    ScalarValue value = IcebergTypes.toSqlValue(getValueType(field, sourceType), partitionValue);
+    return convertRange(field, sourceType, value, value, false);
+  }
+
+  private static Type getValueType(PartitionField field, Type sourceType) {
+    return field.transform().isIdentity() ? sourceType : Types.IntegerType.get();
   }
 }

@@ -55,9 +55,7 @@ final class TableImporter {
           }
         });
     checkFieldIds(foreign, blobStore);
-    if (AdoptedFileVersions.mayHaveAddedFiles(metadata)) {
-      new FooterComparison(foreign, blobStore).checkPartitions();
-    }
+    new FooterComparison(foreign, blobStore).checkPartitions(_ -> true);
     Snapshot current = metadata.currentSnapshot();
     StagedTable staged =
         new StagedTable(
@@ -69,13 +67,12 @@ final class TableImporter {
                         .filter(snapshot -> !snapshot.equals(current))
                         .toList())
                 .upgradeFormatVersion(Math.max(2, metadata.formatVersion()))
-                // The new table expires its own files, whatever the other one allows.
                 .removeProperties(
                     Set.of(
-                        TableProperties.GC_ENABLED,
                         TableProperties.WRITE_METADATA_LOCATION,
                         TableProperties.WRITE_DATA_LOCATION))
                 .setProperties(TableOptions.MAINTENANCE_PROPERTIES)
+                .setProperties(Map.of(AdoptedFileVersions.PARTITIONS_VERIFIED_PROPERTY, "true"))
                 .discardChanges()
                 .build());
     staged.removeProperties(name -> name.startsWith(TableHistory.PROPERTY_PREFIX));

@@ -331,6 +331,9 @@ public final class TableStore implements ScanPlanner {
     return switch (scan.source()) {
       case ScanSource.IcebergTable source -> {
         IcebergTable table = loadTable(source.metadataLocation());
+        if (scan.filter() != null) {
+          adoptedFileVersions.verifyPartitions(table);
+        }
         yield new SplitPlanner(table, scan)
             .planSplits(files -> adoptedFileVersions.findVersions(table, files));
       }

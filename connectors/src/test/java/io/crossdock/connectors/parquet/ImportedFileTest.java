@@ -379,9 +379,44 @@ class ImportedFileTest {
   void refusesFileWhoseValuesContradictItsPartition() throws Exception {
     Path file = writeFile("a.parquet", "SELECT 7 AS day");
     assertThat(readTable(registerInPartition(file, 7))).containsExactly(List.of(new LongValue(7)));
-    String location = registerInPartition(file, 1);
-    assertThatThrownBy(() -> readTable(location))
+    assertThatThrownBy(() -> registerInPartition(file, 1))
         .hasMessageContainingAll(file.toString(), "\"day\"", "partition");
+  }
+
+  /** Earlier releases registered such a table without reading its footers. */
+  @Test
+  void doesNotPruneAnUnverifiedFileThatContradictsItsPartition() throws Exception {
+    Path file = writeFile("a.parquet", "SELECT 7 AS day");
+    String location =
+        store.prepareCommit(
+            store.createTable(
+                createRootDirectory(),
+                List.of(TableColumn.of("day", DataType.INTEGER)),
+                Map.of("partitioning", "day")),
+            TableChange.ofAppend(
+                List.of(
+                    new WrittenFile(
+                        file.toString(),
+                        Files.size(file),
+                        1,
+                        List.of(new LongValue(1)),
+                        List.of(),
+                        List.of()))));
+    location = addFiles(location, writeFile("b.parquet", "SELECT 2 AS day"));
+    PlanNode.TableScan scan =
+        ParquetFixture.createScan(
+            new ScanSource.IcebergTable("t", location), store.loadTable(location).getColumns());
+    Expression filter =
+        new Expression.Comparison(
+            ComparisonOperator.EQUAL,
+            scan.columns().getFirst().column(),
+            Expression.Literal.ofLong(DataType.INTEGER, 7));
+
+    assertThatThrownBy(() ->
+            store.planSplits(
+                new PlanNode.TableScan(
+                    scan.scanId(), scan.source(), scan.columns(), filter, scan.outputs(), false)))
+        .hasMessageContainingAll(file.toString(), "partition");
   }
 
   @Test

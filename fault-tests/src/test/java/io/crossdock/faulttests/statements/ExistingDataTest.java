@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.testing.EmptyTables;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StatementCluster;
 import io.crossdock.testing.TestCluster;
 import java.io.IOException;
@@ -28,12 +27,14 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** system.register_table and system.add_files, on files that DuckDB and Iceberg's library wrote. */
@@ -116,37 +117,118 @@ class ExistingDataTest {
     assertThat(listFiles()).isEqualTo(foreignFiles);
   }
 
-  /** The manifest has no column bounds. Either the row or the error XX001 is correct. */
-  @Test
-  @ExpectedFailure("rows with id = 77.*but could not find")
-  void filterDoesNotOmitFileThatContradictsItsPartition() throws Exception {
+  /** The manifest has no column bounds, and the table has no name mapping. */
+  @ParameterizedTest
+  @CsvSource({
+    "id, 77, 100",
+    "id, 77, __HIVE_DEFAULT_PARTITION__",
+    "due_year, 56, 50",
+    "code, warehouse-north-1, warehouse-north-2",
+    "id_bucket, 0, 1"
+  })
+  void refusesAFileThatContradictsItsPartition(
+      String fieldName, String correctValue, String wrongValue) throws Exception {
     Table table = createForeignTable(2);
-    table.updateSpec().addField("id").commit();
     table
-        .updateProperties()
-        .set(TableProperties.DEFAULT_NAME_MAPPING, "[{\"field-id\": 1, \"names\": [\"id\"]}]")
+        .updateSchema()
+        .addColumn("due", Types.DateType.get())
+        .addColumn("code", Types.StringType.get())
         .commit();
-    Path file = writeParquet("contradicting.parquet", "SELECT 77::bigint AS id");
+    table
+        .updateSpec()
+        .addField(
+            fieldName,
+            switch (fieldName) {
+              case "due_year" -> Expressions.year("due");
+              case "id_bucket" -> Expressions.bucket("id", 1);
+              default -> Expressions.ref(fieldName);
+            })
+        .commit();
+    String registration =
+        "CALL system.register_table('public', 'registered', '%s')".formatted(directory);
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      appendToPartition(table, "correct.parquet", fieldName + "=" + correctValue);
+      executeSql(connection, registration);
+      assertThat(queryRows(connection, "SELECT id FROM registered WHERE id = 77"))
+          .containsExactly("77");
+      executeSql(connection, "DROP TABLE registered");
+
+      appendToPartition(table, "wrong.parquet", fieldName + "=" + wrongValue);
+      assertThatThrownBy(() -> executeSql(connection, registration))
+          .hasMessageContainingAll("wrong.parquet", "partition")
+          .hasFieldOrPropertyWithValue("SQLState", "XX001");
+    }
+  }
+
+  private void appendToPartition(Table table, String fileName, String partitionPath)
+      throws Exception {
+    Path file =
+        writeParquet(
+            fileName,
+            "SELECT 77::bigint AS id, DATE '2026-03-01' AS due, 'warehouse-north-1' AS code");
     table
         .newAppend()
         .appendFile(
             DataFiles.builder(table.spec())
                 .withPath(file.toString())
-                .withPartitionPath("id=100")
+                .withPartitionPath(partitionPath)
                 .withFileSizeInBytes(Files.size(file))
                 .withRecordCount(1)
                 .build())
         .commit();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"infinity, >, Europe/Berlin", "-infinity, <, America/New_York"})
+  void keepsInfiniteDatesAndTimestamps(String value, String operator, String zone)
+      throws Exception {
+    String columns = "SELECT v::date AS d, v::timestamp AS ts, v::timestamptz AS tz";
+    String rows = " FROM (VALUES ('%s'), ('2026-03-01'), (NULL)) t(v)".formatted(value);
+    Path file = writeParquet("micros.parquet", columns + rows);
+    Path nanosFile =
+        writeParquet("nanos.parquet", columns.replace("timestamp ", "timestamp_ns ") + rows);
     try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(connection, "SET TIME ZONE '%s'".formatted(zone));
       executeSql(
           connection,
-          "CALL system.register_table('public', 'contradicting', '%s')".formatted(directory));
-      assertThat(queryRows(connection, "SELECT id FROM contradicting WHERE id = 77"))
-          .as("rows with id = 77")
-          .containsExactly("77");
-    } catch (SQLException error) {
-      assertThat(error.getMessage()).contains(file.toString(), "partition");
-      assertThat(error.getSQLState()).isEqualTo("XX001");
+          "CREATE TABLE terms AS SELECT * FROM read_parquet('%s')".formatted(nanosFile));
+      executeSql(connection, "CALL system.add_files('terms', '%s')".formatted(file));
+      executeSql(
+          connection,
+          "CREATE TABLE daily_terms WITH (partitioning = 'day(ts)') AS SELECT * FROM terms");
+
+      for (String table : List.of("terms", "daily_terms")) {
+        for (String column : List.of("d", "ts", "tz")) {
+          assertThat(
+                  queryRows(
+                      connection,
+                      "SELECT %1$s, %1$s::date, %1$s::timestamp, %1$s::timestamptz, isfinite(%1$s)::text FROM %2$s WHERE %1$s::date %3$s '2027-01-01' AND %1$s %3$s '2025-01-01'"
+                          .formatted(column, table, operator)))
+              .hasSize(2)
+              .containsOnly((value + "|").repeat(4) + "false");
+          assertThat(
+                  queryRows(
+                      connection,
+                      "SELECT extract(year FROM %1$s) FROM %2$s WHERE isfinite(%1$s)"
+                          .formatted(column, table)))
+              .containsExactly("2026", "2026");
+          for (String expression :
+              List.of(
+                  "extract(year FROM %s)",
+                  "%s - INTERVAL '1 year'",
+                  "%1$s - %1$s",
+                  "to_char(%s, 'YYYY')",
+                  "date_trunc('year', %s)",
+                  "%s::timestamp::time")) {
+            assertThatThrownBy(() ->
+                    queryRows(
+                        connection,
+                        "SELECT %s FROM %s".formatted(expression.formatted(column), table)))
+                .hasMessageContaining("infinite date or timestamp");
+          }
+        }
+        executeSql(connection, "DROP TABLE " + table);
+      }
     }
   }
 
