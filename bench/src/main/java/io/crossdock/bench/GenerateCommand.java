@@ -1,11 +1,16 @@
 package io.crossdock.bench;
 
 import io.crossdock.bench.cluster.LocalCluster;
+import io.crossdock.bench.command.BenchmarkCommand;
+import io.crossdock.bench.command.DataOptions;
+import io.crossdock.bench.command.ShardOptions;
 import io.crossdock.bench.data.DatasetUploader;
 import io.crossdock.bench.data.FreightGenerator;
 import io.crossdock.bench.data.FreightModel;
 import io.crossdock.bench.report.Report;
 import io.crossdock.bench.report.StepReport;
+import io.crossdock.bench.runtime.BenchmarkException;
+import io.crossdock.bench.runtime.RunClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

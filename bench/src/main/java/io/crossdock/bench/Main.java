@@ -1,5 +1,6 @@
 package io.crossdock.bench;
 
+import io.crossdock.bench.runtime.BenchmarkException;
 import io.crossdock.bench.scenario.ScenarioCommand;
 import java.sql.SQLException;
 import java.util.Locale;

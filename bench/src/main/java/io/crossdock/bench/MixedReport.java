@@ -1,8 +1,10 @@
 package io.crossdock.bench;
 
 import io.crossdock.bench.cluster.UsageMonitor;
+import io.crossdock.bench.command.FreightWorkload;
+import io.crossdock.bench.command.IntervalOptions;
+import io.crossdock.bench.data.NightlyJob;
 import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.report.Check;
 import io.crossdock.bench.report.Distribution;
@@ -17,20 +19,19 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The report of {@code bench mixed}. Times are in seconds. */
-record MixedReport(
+public record MixedReport(
     Latencies latency,
     BatchTimes batch,
     StreamReport streams,
     UsageMonitor.Usage usage,
     List<Check> checks)
     implements Report {
-  static final List<String> STATIC_QUERY_CLASSES = List.of("short", "medium", "heavy");
   private static final double AFTER_FAULT_SECONDS = 60;
 
   /**
    * The latency of one query class. {@code p95Ratio} compares the queries that ran in both states.
    */
-  record ClassLatency(
+  public record ClassLatency(
       Distribution loaded, Distribution idle, double p95Ratio, Distribution duckdb) {}
 
   /**
@@ -39,7 +40,7 @@ record MixedReport(
    * @param maxExcessAfterFault the most by which a query in {@code afterFault} exceeded its idle
    *     time
    */
-  record Latencies(
+  public record Latencies(
       Distribution all,
       Map<String, ClassLatency> classes,
       Distribution afterFault,
@@ -55,7 +56,7 @@ record MixedReport(
           execution -> idleSeconds.put(execution.query(), execution.getLatencySeconds()));
       Map<String, ClassLatency> classes = new LinkedHashMap<>();
       for (String queryClass :
-          Stream.concat(STATIC_QUERY_CLASSES.stream(), Stream.of(StreamWorkload.LIVE_QUERY_CLASS))
+          Stream.concat(FreightWorkload.STATIC_QUERY_CLASSES.stream(), Stream.of(StreamWorkload.LIVE_QUERY_CLASS))
               .toList()) {
         List<Execution> loaded =
             queries.stream()
@@ -130,7 +131,7 @@ record MixedReport(
   }
 
   /** The batch job's time. {@code loaded} covers the runs that overlap the measured interval. */
-  record BatchTimes(Distribution loaded, Distribution alone, double slowdown) {
+  public record BatchTimes(Distribution loaded, Distribution alone, double slowdown) {
     static BatchTimes of(
         List<Execution> batchStatements, List<Execution> idleStatements, IntervalOptions interval) {
       Distribution loaded =

@@ -1,11 +1,16 @@
 package io.crossdock.bench;
 
 import io.crossdock.bench.cluster.TargetCluster;
+import io.crossdock.bench.command.BenchmarkCommand;
+import io.crossdock.bench.command.DataOptions;
+import io.crossdock.bench.command.FreightWorkload;
+import io.crossdock.bench.command.ShardOptions;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
 import io.crossdock.bench.report.Report;
 import io.crossdock.bench.report.StepReport;
+import io.crossdock.bench.runtime.RunClock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

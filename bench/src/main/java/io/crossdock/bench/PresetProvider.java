@@ -2,6 +2,7 @@ package io.crossdock.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.crossdock.bench.command.Preset;
 import io.crossdock.bench.data.SqlResources;
 import io.crossdock.bench.scenario.ScenarioCommand;
 import java.io.IOException;
@@ -19,14 +20,6 @@ import picocli.CommandLine.Model.OptionSpec;
  * values, or else from the reference preset.
  */
 final class PresetProvider implements IDefaultValueProvider {
-  enum Preset {
-    REFERENCE,
-    LARGE,
-    DENSE,
-    CLUSTER,
-    DEMO
-  }
-
   @Override
   public @Nullable String defaultValue(ArgSpec argument) throws IOException {
     if (!(argument instanceof OptionSpec option)

@@ -2,8 +2,11 @@ package io.crossdock.bench;
 
 import io.crossdock.bench.cluster.FaultOptions;
 import io.crossdock.bench.cluster.TargetCluster;
+import io.crossdock.bench.command.BenchmarkCommand;
+import io.crossdock.bench.command.IntervalOptions;
 import io.crossdock.bench.report.Report;
 import io.crossdock.bench.report.StepReport;
+import io.crossdock.bench.runtime.RunClock;
 import io.crossdock.bench.stream.RemoteProducer;
 import io.crossdock.bench.stream.StreamOptions;
 import java.io.IOException;

@@ -21,7 +21,7 @@ final class ArchitectureTest {
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("io.crossdock");
   private static final List<String> MODULES_WITH_PACKAGE_CYCLES =
-      List.of("bench", "plan", "vector");
+      List.of("plan", "vector");
 
   @Test
   void modulesHaveNoCycles() {

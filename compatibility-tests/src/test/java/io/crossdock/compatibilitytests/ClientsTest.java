@@ -3,11 +3,11 @@ package io.crossdock.compatibilitytests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crossdock.bench.Tasks;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.data.SqlResources;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.Tasks;
 import io.crossdock.testing.Prerequisites;
 import io.crossdock.testing.TestCluster;
 import java.io.IOException;

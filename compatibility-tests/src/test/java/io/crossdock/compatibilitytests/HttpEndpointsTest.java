@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.crossdock.bench.Tasks;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.data.SqlResources;
+import io.crossdock.bench.runtime.Tasks;
 import io.crossdock.testing.Prerequisites;
 import io.crossdock.testing.TestCluster;
 import java.io.IOException;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import io.crossdock.bench.Tasks;
 import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.data.SqlResources;
+import io.crossdock.bench.runtime.Tasks;
 import io.crossdock.bench.stream.EventTopic;
 import io.crossdock.testing.Prerequisites;
 import io.crossdock.testing.TestCluster;

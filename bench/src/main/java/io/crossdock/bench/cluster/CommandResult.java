@@ -2,8 +2,8 @@ package io.crossdock.bench.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.crossdock.bench.BenchmarkException;
-import io.crossdock.bench.Tasks;
+import io.crossdock.bench.runtime.BenchmarkException;
+import io.crossdock.bench.runtime.Tasks;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.crossdock.bench.cluster;
 
-import io.crossdock.bench.Progress;
+import io.crossdock.bench.runtime.Progress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.crossdock.bench.cluster;
 
-import io.crossdock.bench.BenchmarkException;
-import io.crossdock.bench.Progress;
-import io.crossdock.bench.RunClock;
+import io.crossdock.bench.runtime.BenchmarkException;
+import io.crossdock.bench.runtime.Progress;
+import io.crossdock.bench.runtime.RunClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

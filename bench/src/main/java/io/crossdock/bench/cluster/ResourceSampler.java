@@ -1,7 +1,7 @@
 package io.crossdock.bench.cluster;
 
-import io.crossdock.bench.BenchmarkException;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.BenchmarkException;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;

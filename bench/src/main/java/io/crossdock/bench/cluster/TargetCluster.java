@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.crossdock.bench.BenchmarkException;
-import io.crossdock.bench.Progress;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.BenchmarkException;
+import io.crossdock.bench.runtime.Progress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;

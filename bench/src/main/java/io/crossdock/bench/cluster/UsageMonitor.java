@@ -2,9 +2,9 @@ package io.crossdock.bench.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.crossdock.bench.Progress;
-import io.crossdock.bench.RunClock;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.Progress;
+import io.crossdock.bench.runtime.RunClock;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;

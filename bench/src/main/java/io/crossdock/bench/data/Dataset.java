@@ -2,9 +2,9 @@ package io.crossdock.bench.data;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.bench.Progress;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.Progress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.crossdock.bench.data;
 
-import io.crossdock.bench.BenchmarkException;
-import io.crossdock.bench.Progress;
+import io.crossdock.bench.runtime.BenchmarkException;
+import io.crossdock.bench.runtime.Progress;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -1,8 +1,7 @@
 package io.crossdock.bench.data;
 
-import io.crossdock.bench.Tasks;
-import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.Tasks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.crossdock.bench.data;
 
-import io.crossdock.bench.BenchmarkException;
+import io.crossdock.bench.runtime.BenchmarkException;
 import java.time.LocalDate;
 import java.util.List;
 

@@ -2,12 +2,11 @@ package io.crossdock.bench.data;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.bench.BenchmarkException;
-import io.crossdock.bench.Progress;
-import io.crossdock.bench.Tasks;
-import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.BenchmarkException;
+import io.crossdock.bench.runtime.Progress;
+import io.crossdock.bench.runtime.Tasks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.crossdock.bench.data;
 
-import io.crossdock.bench.BenchmarkException;
+import io.crossdock.bench.runtime.BenchmarkException;
 import java.util.List;
 import java.util.stream.IntStream;
 

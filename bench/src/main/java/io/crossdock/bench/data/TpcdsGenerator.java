@@ -3,10 +3,9 @@ package io.crossdock.bench.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
-import io.crossdock.bench.Tasks;
-import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.Tasks;
 import io.trino.tpcds.Results;
 import io.trino.tpcds.Session;
 import io.trino.tpcds.Table;

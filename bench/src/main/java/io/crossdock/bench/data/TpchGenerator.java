@@ -1,9 +1,8 @@
 package io.crossdock.bench.data;
 
-import io.crossdock.bench.Tasks;
-import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.Tasks;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;

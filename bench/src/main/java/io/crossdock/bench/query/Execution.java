@@ -1,7 +1,7 @@
 package io.crossdock.bench.query;
 
-import io.crossdock.bench.Progress;
-import io.crossdock.bench.RunClock;
+import io.crossdock.bench.runtime.Progress;
+import io.crossdock.bench.runtime.RunClock;
 import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 

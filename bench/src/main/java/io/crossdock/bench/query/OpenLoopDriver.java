@@ -1,7 +1,7 @@
 package io.crossdock.bench.query;
 
-import io.crossdock.bench.RunClock;
-import io.crossdock.bench.Tasks;
+import io.crossdock.bench.runtime.RunClock;
+import io.crossdock.bench.runtime.Tasks;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

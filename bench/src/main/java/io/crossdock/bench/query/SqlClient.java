@@ -1,6 +1,6 @@
 package io.crossdock.bench.query;
 
-import io.crossdock.bench.Progress;
+import io.crossdock.bench.runtime.Progress;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

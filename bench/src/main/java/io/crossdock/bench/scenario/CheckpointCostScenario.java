@@ -1,12 +1,12 @@
 package io.crossdock.bench.scenario;
 
-import io.crossdock.bench.BenchmarkCommand;
-import io.crossdock.bench.RunClock;
 import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.TargetCluster;
+import io.crossdock.bench.command.BenchmarkCommand;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Distribution;
 import io.crossdock.bench.report.Report;
+import io.crossdock.bench.runtime.RunClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

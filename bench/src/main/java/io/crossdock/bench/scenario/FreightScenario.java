@@ -1,9 +1,9 @@
 package io.crossdock.bench.scenario;
 
-import io.crossdock.bench.BenchmarkCommand;
-import io.crossdock.bench.DataOptions;
-import io.crossdock.bench.FreightWorkload;
 import io.crossdock.bench.cluster.TargetCluster;
+import io.crossdock.bench.command.BenchmarkCommand;
+import io.crossdock.bench.command.DataOptions;
+import io.crossdock.bench.command.FreightWorkload;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;

@@ -1,16 +1,16 @@
 package io.crossdock.bench.scenario;
 
-import io.crossdock.bench.BenchmarkCommand;
-import io.crossdock.bench.Progress;
-import io.crossdock.bench.RunClock;
-import io.crossdock.bench.Tasks;
 import io.crossdock.bench.cluster.FaultOptions;
 import io.crossdock.bench.cluster.TargetCluster;
+import io.crossdock.bench.command.BenchmarkCommand;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.QueryResult;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Distribution;
 import io.crossdock.bench.report.Report;
+import io.crossdock.bench.runtime.Progress;
+import io.crossdock.bench.runtime.RunClock;
+import io.crossdock.bench.runtime.Tasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -3,7 +3,7 @@ package io.crossdock.bench.scenario;
 import picocli.CommandLine.Command;
 
 /**
- * The list of scenarios. Each is a {@link io.crossdock.bench.BenchmarkCommand} that returns a
+ * The list of scenarios. Each is a {@link io.crossdock.bench.command.BenchmarkCommand} that returns a
  * {@link ScenarioReport}, with its default options in {@code presets/scenarios/NAME.properties}.
  */
 @Command(

@@ -1,14 +1,14 @@
 package io.crossdock.bench.scenario;
 
-import io.crossdock.bench.BenchmarkException;
-import io.crossdock.bench.Progress;
-import io.crossdock.bench.RunClock;
-import io.crossdock.bench.Tasks;
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.query.QueryResult;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
 import io.crossdock.bench.report.Distribution;
+import io.crossdock.bench.runtime.BenchmarkException;
+import io.crossdock.bench.runtime.Progress;
+import io.crossdock.bench.runtime.RunClock;
+import io.crossdock.bench.runtime.Tasks;
 import io.crossdock.bench.stream.EventTopic;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;

@@ -2,17 +2,17 @@ package io.crossdock.bench.scenario;
 
 import static io.crossdock.bench.scenario.Executions.summarizeLatencies;
 
-import io.crossdock.bench.FreightWorkload;
-import io.crossdock.bench.Progress;
 import io.crossdock.bench.cluster.TargetCluster;
-import io.crossdock.bench.query.DuckDb;
+import io.crossdock.bench.command.FreightWorkload;
+import io.crossdock.bench.data.DuckDb;
+import io.crossdock.bench.data.NightlyJob;
 import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.QueryResult;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
 import io.crossdock.bench.report.Distribution;
+import io.crossdock.bench.runtime.Progress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

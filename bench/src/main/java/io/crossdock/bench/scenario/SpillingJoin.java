@@ -2,12 +2,12 @@ package io.crossdock.bench.scenario;
 
 import static java.util.stream.Collectors.joining;
 
-import io.crossdock.bench.RunClock;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.QueryResult;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
+import io.crossdock.bench.runtime.RunClock;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.crossdock.bench.scenario;
 
-import io.crossdock.bench.BenchmarkCommand;
-import io.crossdock.bench.IntervalOptions;
-import io.crossdock.bench.Progress;
-import io.crossdock.bench.RunClock;
-import io.crossdock.bench.Tasks;
 import io.crossdock.bench.cluster.TargetCluster;
+import io.crossdock.bench.command.BenchmarkCommand;
+import io.crossdock.bench.command.IntervalOptions;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Distribution;
 import io.crossdock.bench.report.Report;
+import io.crossdock.bench.runtime.Progress;
+import io.crossdock.bench.runtime.RunClock;
+import io.crossdock.bench.runtime.Tasks;
 import io.crossdock.bench.stream.CheckpointSampler;
 import io.crossdock.bench.stream.StreamOptions;
 import io.crossdock.bench.stream.StreamReport;

@@ -2,8 +2,8 @@ package io.crossdock.bench.serial;
 
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.data.Dataset;
+import io.crossdock.bench.data.NightlyJob;
 import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;
 import java.sql.SQLException;

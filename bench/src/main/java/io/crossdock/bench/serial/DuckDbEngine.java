@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.data.Dataset;
+import io.crossdock.bench.data.DuckDb;
+import io.crossdock.bench.data.NightlyJob;
 import io.crossdock.bench.data.SqlResources;
-import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;
 import java.io.IOException;

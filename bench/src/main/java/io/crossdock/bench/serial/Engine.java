@@ -1,8 +1,8 @@
 package io.crossdock.bench.serial;
 
 import io.crossdock.bench.data.Dataset;
+import io.crossdock.bench.data.NightlyJob;
 import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.Query;
 import java.io.Closeable;
 import java.io.IOException;

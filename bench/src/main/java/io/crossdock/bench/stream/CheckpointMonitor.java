@@ -2,10 +2,10 @@ package io.crossdock.bench.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.bench.Progress;
-import io.crossdock.bench.RunClock;
 import io.crossdock.bench.data.SqlResources;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.Progress;
+import io.crossdock.bench.runtime.RunClock;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;

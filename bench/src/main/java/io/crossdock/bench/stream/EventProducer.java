@@ -1,8 +1,8 @@
 package io.crossdock.bench.stream;
 
-import io.crossdock.bench.BenchmarkException;
-import io.crossdock.bench.RunClock;
-import io.crossdock.bench.Tasks;
+import io.crossdock.bench.runtime.BenchmarkException;
+import io.crossdock.bench.runtime.RunClock;
+import io.crossdock.bench.runtime.Tasks;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

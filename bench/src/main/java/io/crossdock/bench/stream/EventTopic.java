@@ -1,7 +1,7 @@
 package io.crossdock.bench.stream;
 
-import io.crossdock.bench.BenchmarkException;
-import io.crossdock.bench.Tasks;
+import io.crossdock.bench.runtime.BenchmarkException;
+import io.crossdock.bench.runtime.Tasks;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package io.crossdock.bench.stream;
 
-import io.crossdock.bench.RunClock;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.QueryResult;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Distribution;
+import io.crossdock.bench.runtime.RunClock;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;

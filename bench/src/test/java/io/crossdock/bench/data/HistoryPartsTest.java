@@ -2,9 +2,7 @@ package io.crossdock.bench.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;
 import java.nio.file.Path;

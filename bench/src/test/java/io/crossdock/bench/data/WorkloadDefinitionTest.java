@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
-import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.OpenLoopDriver;
 import io.crossdock.bench.query.Query;

@@ -3,8 +3,8 @@ package io.crossdock.bench.stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.bench.data.DuckDb;
 import io.crossdock.bench.data.SqlResources;
-import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;

@@ -1,7 +1,7 @@
 package io.crossdock.faulttests.promises;
 
+import io.crossdock.bench.data.DuckDb;
 import io.crossdock.bench.data.SqlResources;
-import io.crossdock.bench.query.DuckDb;
 import io.crossdock.faulttests.promises.Operation.Kind;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -1,7 +1,7 @@
 package io.crossdock.faulttests.promises;
 
 import com.google.common.util.concurrent.Futures;
-import io.crossdock.bench.Tasks;
+import io.crossdock.bench.runtime.Tasks;
 import io.crossdock.bench.stream.EventTopic;
 import io.crossdock.faulttests.promises.Operation.Kind;
 import java.time.Duration;

@@ -3,9 +3,9 @@ package io.crossdock.faulttests.promises;
 import static io.crossdock.faulttests.promises.IsolatedNode.runScript;
 import static java.util.stream.Collectors.joining;
 
-import io.crossdock.bench.BenchmarkException;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.BenchmarkException;
 import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package io.crossdock.bench;
+package io.crossdock.bench.command;
 
 import io.crossdock.bench.query.Execution;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class IntervalOptions {
     return warmupSeconds + measuredSeconds / 2;
   }
 
-  List<Execution> selectMeasured(List<Execution> executions) {
+  public List<Execution> selectMeasured(List<Execution> executions) {
     return executions.stream()
         .filter(execution -> execution.startSeconds() >= warmupSeconds)
         .toList();

@@ -1,11 +1,14 @@
-package io.crossdock.bench;
+package io.crossdock.bench.command;
 
 import com.google.common.io.MoreFiles;
+import io.crossdock.bench.PresetProvider;
 import io.crossdock.bench.cluster.ClusterOptions;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.report.Check;
 import io.crossdock.bench.report.Report;
 import io.crossdock.bench.report.ReportText;
+import io.crossdock.bench.runtime.BenchmarkException;
+import io.crossdock.bench.runtime.Progress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

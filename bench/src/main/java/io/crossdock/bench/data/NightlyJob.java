@@ -1,9 +1,10 @@
-package io.crossdock.bench.query;
+package io.crossdock.bench.data;
 
-import io.crossdock.bench.BenchmarkException;
-import io.crossdock.bench.RunClock;
-import io.crossdock.bench.data.FreightModel;
-import io.crossdock.bench.data.SqlResources;
+import io.crossdock.bench.query.Execution;
+import io.crossdock.bench.query.Query;
+import io.crossdock.bench.query.SqlClient;
+import io.crossdock.bench.runtime.BenchmarkException;
+import io.crossdock.bench.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

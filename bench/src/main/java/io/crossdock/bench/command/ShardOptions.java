@@ -1,10 +1,10 @@
-package io.crossdock.bench;
+package io.crossdock.bench.command;
 
 import io.crossdock.bench.data.Shard;
 import picocli.CommandLine.Option;
 
 /** Divides the work of a command among machines. */
-final class ShardOptions {
+public final class ShardOptions {
   @Option(
       names = "--shard-count",
       paramLabel = "N",
@@ -19,7 +19,7 @@ final class ShardOptions {
       description = "This machine's index among them, from 0.")
   private int shardIndex;
 
-  Shard getShard() {
+  public Shard getShard() {
     return new Shard(shardIndex, shardCount);
   }
 }

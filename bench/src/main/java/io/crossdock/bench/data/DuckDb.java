@@ -1,10 +1,12 @@
-package io.crossdock.bench.query;
+package io.crossdock.bench.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import io.crossdock.bench.data.Dataset;
-import io.crossdock.bench.data.SqlResources;
+import io.crossdock.bench.query.Execution;
+import io.crossdock.bench.query.Query;
+import io.crossdock.bench.query.QueryResult;
+import io.crossdock.bench.query.SqlClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

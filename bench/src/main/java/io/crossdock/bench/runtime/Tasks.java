@@ -1,4 +1,4 @@
-package io.crossdock.bench;
+package io.crossdock.bench.runtime;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
-package io.crossdock.bench;
+package io.crossdock.bench.command;
 
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.bench.data.FreightModel;
 import io.crossdock.bench.data.HistoryParts;
-import io.crossdock.bench.query.NightlyJob;
+import io.crossdock.bench.data.NightlyJob;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -35,7 +35,7 @@ public final class DataOptions {
       paramLabel = "LOCATION",
       description =
           "The path or s3:// URL at which a remote cluster reads a copy of --data-directory.")
-  @Nullable String serverDataLocation;
+  public @Nullable String serverDataLocation;
 
   @Option(
       names = "--history-parts",
@@ -51,19 +51,19 @@ public final class DataOptions {
       description = "The nightly join reads this many of the history's last days.")
   private int nightlyDayCount;
 
-  NightlyJob getNightlyJob() {
+  public NightlyJob getNightlyJob() {
     return new NightlyJob(nightlyDayCount);
   }
 
-  HistoryParts getHistoryParts() {
+  public HistoryParts getHistoryParts() {
     return new HistoryParts(historyPartCount);
   }
 
-  FreightModel getFreightModel() {
+  public FreightModel getFreightModel() {
     return new FreightModel(scale, dataSeed);
   }
 
-  Path getDataDirectory() {
+  public Path getDataDirectory() {
     String cacheHome =
         System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
     return requireNonNullElse(dataDirectory, Path.of(cacheHome, "crossdock", "data"))

@@ -1,4 +1,4 @@
-package io.crossdock.bench;
+package io.crossdock.bench.runtime;
 
 /** A failure that ends a benchmark, with a message for the user. */
 public final class BenchmarkException extends RuntimeException {

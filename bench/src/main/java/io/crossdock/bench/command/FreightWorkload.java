@@ -1,18 +1,20 @@
-package io.crossdock.bench;
+package io.crossdock.bench.command;
 
+import io.crossdock.bench.MixedReport;
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.data.Dataset;
+import io.crossdock.bench.data.DuckDb;
 import io.crossdock.bench.data.FreightGenerator;
+import io.crossdock.bench.data.NightlyJob;
 import io.crossdock.bench.data.QueryRenderer;
 import io.crossdock.bench.data.Shard;
-import io.crossdock.bench.query.DuckDb;
 import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.NightlyJob;
 import io.crossdock.bench.query.OpenLoopDriver;
 import io.crossdock.bench.query.OpenLoopDriver.Arrival;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
+import io.crossdock.bench.runtime.Progress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,8 @@ import java.util.stream.IntStream;
 
 /** The analysts' queries and the nightly join on the freight tables, with their oracle. */
 public final class FreightWorkload {
+  public static final List<String> STATIC_QUERY_CLASSES = List.of("short", "medium", "heavy");
+
   /** The mix is rendered at this length, so that runs of any rate and duration share its start. */
   private static final int MIN_MIX_LENGTH = 2_000;
 
@@ -50,7 +54,7 @@ public final class FreightWorkload {
   }
 
   /** Loads the tables, unless an earlier run has left the same ones in the cluster's directory. */
-  void loadMissingTables(TargetCluster cluster, SqlClient client)
+  public void loadMissingTables(TargetCluster cluster, SqlClient client)
       throws IOException, SQLException, InterruptedException {
     Path marker = cluster.findDatasetMarker().orElse(null);
     if (marker == null) {
@@ -80,7 +84,7 @@ public final class FreightWorkload {
   /**
    * Stores the expected results of the warm-up rounds and the mix's first queries for later runs.
    */
-  void computeExpectedResults(int queryCount, int roundCount, Shard shard, Path outputDirectory)
+  public void computeExpectedResults(int queryCount, int roundCount, Shard shard, Path outputDirectory)
       throws SQLException, IOException {
     List<Query> queries = new ArrayList<>(renderQueries(queryCount));
     QueryRenderer renderer = createWarmUpRenderer();
@@ -141,7 +145,7 @@ public final class FreightWorkload {
     List<Execution> queries =
         answered.stream()
             .filter(execution ->
-                MixedReport.STATIC_QUERY_CLASSES.contains(execution.query().queryClass()))
+                STATIC_QUERY_CLASSES.contains(execution.query().queryClass()))
             .toList();
     List<Execution> batchChecks = NightlyJob.selectChecks(answered);
     Progress.printStep(
