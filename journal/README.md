@@ -21,6 +21,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 
 ## Masters and transactions
 
+- [Five modules for the master](master-modules.md)
 - [Stages of finished jobs, and progress of running ones](finished-stages.md)
 - [The metadata log and the guard against lost disks](metadata-log.md)
 - [Linearizable reads without a lease](linearizable-reads.md)

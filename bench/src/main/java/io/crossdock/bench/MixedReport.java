@@ -56,7 +56,9 @@ public record MixedReport(
           execution -> idleSeconds.put(execution.query(), execution.getLatencySeconds()));
       Map<String, ClassLatency> classes = new LinkedHashMap<>();
       for (String queryClass :
-          Stream.concat(FreightWorkload.STATIC_QUERY_CLASSES.stream(), Stream.of(StreamWorkload.LIVE_QUERY_CLASS))
+          Stream.concat(
+                  FreightWorkload.STATIC_QUERY_CLASSES.stream(),
+                  Stream.of(StreamWorkload.LIVE_QUERY_CLASS))
               .toList()) {
         List<Execution> loaded =
             queries.stream()

@@ -10,6 +10,13 @@ import org.junit.jupiter.api.Test;
 final class ArchitectureTest {
   @Test
   void packagesHaveNoCycles() {
-    slices().matching("io.crossdock.(**)").should().beFreeOfCycles().check(new ClassFileImporter().withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("io.crossdock.bench"));
+    slices()
+        .matching("io.crossdock.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(
+            new ClassFileImporter()
+                .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                .importPackages("io.crossdock.bench"));
   }
 }

@@ -20,8 +20,7 @@ final class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("io.crossdock");
-  private static final List<String> MODULES_WITH_PACKAGE_CYCLES =
-      List.of("plan", "vector");
+  private static final List<String> MODULES_WITH_PACKAGE_CYCLES = List.of("plan", "vector");
 
   @Test
   void modulesHaveNoCycles() {

@@ -1,6 +1,5 @@
 package io.crossdock.bench.command;
 
-import io.crossdock.bench.MixedReport;
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.data.Dataset;
 import io.crossdock.bench.data.DuckDb;
@@ -84,7 +83,8 @@ public final class FreightWorkload {
   /**
    * Stores the expected results of the warm-up rounds and the mix's first queries for later runs.
    */
-  public void computeExpectedResults(int queryCount, int roundCount, Shard shard, Path outputDirectory)
+  public void computeExpectedResults(
+      int queryCount, int roundCount, Shard shard, Path outputDirectory)
       throws SQLException, IOException {
     List<Query> queries = new ArrayList<>(renderQueries(queryCount));
     QueryRenderer renderer = createWarmUpRenderer();
@@ -144,8 +144,7 @@ public final class FreightWorkload {
         statements.stream().filter(execution -> execution.result() != null).toList();
     List<Execution> queries =
         answered.stream()
-            .filter(execution ->
-                STATIC_QUERY_CLASSES.contains(execution.query().queryClass()))
+            .filter(execution -> STATIC_QUERY_CLASSES.contains(execution.query().queryClass()))
             .toList();
     List<Execution> batchChecks = NightlyJob.selectChecks(answered);
     Progress.printStep(

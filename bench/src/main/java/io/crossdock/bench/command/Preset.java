@@ -1,11 +1,10 @@
 package io.crossdock.bench.command;
 
 /** A set of default option values, stored in {@code presets/NAME.properties}. */
-  public enum Preset {
-    REFERENCE,
-    LARGE,
-    DENSE,
-    CLUSTER,
-    DEMO
-  }
-
+public enum Preset {
+  REFERENCE,
+  LARGE,
+  DENSE,
+  CLUSTER,
+  DEMO
+}

@@ -3,8 +3,8 @@ package io.crossdock.bench.scenario;
 import picocli.CommandLine.Command;
 
 /**
- * The list of scenarios. Each is a {@link io.crossdock.bench.command.BenchmarkCommand} that returns a
- * {@link ScenarioReport}, with its default options in {@code presets/scenarios/NAME.properties}.
+ * The list of scenarios. Each is a {@link io.crossdock.bench.command.BenchmarkCommand} that returns
+ * a {@link ScenarioReport}, with its default options in {@code presets/scenarios/NAME.properties}.
  */
 @Command(
     name = ScenarioCommand.NAME,
