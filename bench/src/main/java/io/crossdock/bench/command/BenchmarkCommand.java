@@ -1,7 +1,6 @@
 package io.crossdock.bench.command;
 
 import com.google.common.io.MoreFiles;
-import io.crossdock.bench.PresetProvider;
 import io.crossdock.bench.cluster.ClusterOptions;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.report.Check;
@@ -54,7 +53,7 @@ public abstract class BenchmarkCommand implements Callable<Integer> {
       names = "--preset",
       paramLabel = "reference|large|dense|cluster|demo",
       description = "The values of the options that state no default (default: reference).")
-  PresetProvider.@Nullable Preset preset;
+  @Nullable Preset preset;
 
   @Option(
       names = "--seed",
