@@ -7,11 +7,21 @@ With `header => false`, the `sep=` line became a row.
 
 **Cause.** Every first row without a number or a date was the header.
 
-**Fix.** `HeaderEvidence` requires an indication that a field is a name; otherwise the statement fails and names the option. No
-rule can separate all such files, because `Hub,Zone` and `Kiel,North` have the same form. Accepting only typed columns, declared
-names and common column names refused three ordinary files of the existing tests, among them an export of Crossdock, so lower-case
-identifiers above other values count too. Two costs remain. A header with no indication now needs `header => true`. And a first
-row of data that has one, such as the only lower-case row of a file, is still taken for the header.
+**First fix, which was wrong.** One of seven indications had to show that a field is a name: types, declared names, letter case, a list
+of English column names, the forms of codes, a unique category, or the same row in a second file. The last five were added so that
+ordinary files of only text needed no option. Each also matches data: `kiel` above `Ulm`, `Status,open` in a file of keys and values,
+`Germany` above `DE`, or two daily exports that start with the same row.
 
-**Test.** `FileDetectionTest.firstRowOfTextIsNotDroppedAsHeader`, `headerAboveOnlyTextIsRecognizedByItsNames` and
-`lineThatDeclaresTheDelimiterIsNoRow`. `firstRowThatResemblesNamesIsNotDropped` is expected to fail.
+**Fix.** `HeaderDetector` has one rule: a name in a column whose type excludes text. Declared types replace those of the sample, because
+`SW1A` above `24103` is data in a `TEXT` column. Declared names count only if all match.
+
+| Option | Of 13 model-written ambiguous files, first row dropped | Cost |
+| --- | --- | --- |
+| Seven indications | 12 | |
+| Types only (chosen) | 0 | A file of only text needs `header` |
+| Always require `header` (not built) | None, by definition | Every existing call breaks |
+
+The list of NULL markers such as `n/a` stays, because it only causes refusals: without it, `Kiel,n/a` above `Ulm,5` would be dropped.
+`Kiel,pending` above `Ulm,5` is a header by the rule. It has the same types as `hub,gates`, so only the last option could refuse it.
+
+**Test.** `CsvInferenceTest`, and `FileDetectionTest.firstRowOfTextIsNotDroppedAsHeader` and `lineThatDeclaresTheDelimiterIsNoRow`.

@@ -56,7 +56,7 @@ final class AmbiguousColumns {
     } else if (type.equals(DataType.TIMESTAMPTZ)) {
       checkZoneOffsets(input, name, values);
     } else if (type.equals(DataType.DOUBLE)) {
-      List<Value> others = filterValues(values, text -> !ValueSpelling.isInteger(text));
+      List<Value> others = filterValues(values, text -> !ValueFormat.isInteger(text));
       if (others.stream().allMatch(value -> CODE_OR_NUMBER.matcher(value.text()).matches())) {
         rejectFirst(
             input, others, name, "can be a number, an address or a code; set the option columns");
@@ -110,7 +110,7 @@ final class AmbiguousColumns {
   }
 
   private static void checkTextColumn(TextInput input, String name, List<Value> values) {
-    List<Value> numbers = filterValues(values, ValueSpelling::isNumber);
+    List<Value> numbers = filterValues(values, ValueFormat::isNumber);
     List<Value> formattedNumbers = filterValues(values, AmbiguousColumns::isFormattedNumber);
     if ((numbers.size() + formattedNumbers.size()) * 3 >= values.size() * 2) {
       rejectFirst(
@@ -127,7 +127,7 @@ final class AmbiguousColumns {
           name,
           "is text among mostly numbers or dates; correct the value, or set the option null or columns");
     }
-    if (texts.isEmpty() && !filterValues(values, ValueSpelling::isDate).isEmpty()) {
+    if (texts.isEmpty() && !filterValues(values, ValueFormat::isDate).isEmpty()) {
       rejectFirst(
           input,
           numbers,
@@ -136,16 +136,16 @@ final class AmbiguousColumns {
     }
   }
 
-  private static boolean isFormattedNumber(String text) {
-    if (text.length() > MAX_FORMATTED_LENGTH || ValueSpelling.isNumber(text)) {
+  static boolean isFormattedNumber(String text) {
+    if (text.length() > MAX_FORMATTED_LENGTH || ValueFormat.isNumber(text)) {
       return false;
     }
     Matcher matcher = FORMATTED_NUMBER.matcher(text);
-    return matcher.matches() && ValueSpelling.isNumber(matcher.group(1));
+    return matcher.matches() && ValueFormat.isNumber(matcher.group(1));
   }
 
   static boolean isPlainText(String text) {
-    return !ValueSpelling.isNumber(text) && ColumnInference.inferType(text).kind() == TypeKind.TEXT;
+    return !ValueFormat.isNumber(text) && ColumnInference.inferType(text).kind() == TypeKind.TEXT;
   }
 
   private static List<Value> filterValues(List<Value> values, Predicate<String> predicate) {

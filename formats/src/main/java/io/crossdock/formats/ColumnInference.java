@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
@@ -29,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 final class ColumnInference {
   private static final int JSON_SAMPLE_OBJECTS = 20_000;
   private static final long JSON_SAMPLE_BYTES = 8 << 20;
+  private static final int DOUBLE_EXACT_DIGITS = 15;
   private static final Pattern FULL_YEAR = Pattern.compile("\\d{4}");
   private static final Set<String> NON_FINITE_NUMBERS =
       Set.of("NaN", "nan", "Infinity", "-Infinity", "inf", "-inf");
@@ -52,10 +54,7 @@ final class ColumnInference {
       if (!nameFilter.test(name)) {
         continue;
       }
-      DataType type =
-          layout.listSampleValues(i).stream()
-              .map(ColumnInference::inferType)
-              .reduce(DataType.UNKNOWN, ColumnInference::mergeTypes);
+      DataType type = inferColumnType(layout.listSampleValues(i));
       AmbiguousColumns.checkColumn(input, layout, i, type);
       if (types.put(name, type) != null) {
         throw input.createError(
@@ -67,15 +66,44 @@ final class ColumnInference {
     return types;
   }
 
+  /**
+   * Integers with thousands separators are DOUBLE PRECISION, which admits a fraction after the
+   * sample, unless that type would round one of them.
+   */
+  private static DataType inferColumnType(List<String> values) {
+    DataType type = inferCommonType(values.stream());
+    return type.equals(DataType.DOUBLE)
+            && values.stream().anyMatch(ColumnInference::isIntegerRoundedByDouble)
+            && inferCommonType(values.stream().map(ValueFormat::removeGrouping))
+                .equals(DataType.BIGINT)
+        ? DataType.BIGINT
+        : type;
+  }
+
+  private static DataType inferCommonType(Stream<String> values) {
+    return values
+        .map(ColumnInference::inferType)
+        .reduce(DataType.UNKNOWN, ColumnInference::mergeTypes);
+  }
+
+  private static boolean isIntegerRoundedByDouble(String value) {
+    if (value.length() <= DOUBLE_EXACT_DIGITS) {
+      return false;
+    }
+    String digits = ValueFormat.removeGrouping(value);
+    return ValueFormat.isInteger(digits)
+        && new BigDecimal(Double.parseDouble(digits)).compareTo(new BigDecimal(digits)) != 0;
+  }
+
   /** Codes such as 007 and +4930123, and integers that no BIGINT holds, stay text. */
   static DataType inferType(String value) {
     if (value.equalsIgnoreCase("true") || value.equalsIgnoreCase("false")) {
       return DataType.BOOLEAN;
     } else if (NON_FINITE_NUMBERS.contains(value)) {
       return DataType.DOUBLE;
-    } else if (!ValueSpelling.isNumber(value) || LEADING_ZERO.matcher(value).find()) {
+    } else if (!ValueFormat.isNumber(value) || LEADING_ZERO.matcher(value).find()) {
       return inferDateType(value);
-    } else if (ValueSpelling.isInteger(value)) {
+    } else if (ValueFormat.isInteger(value)) {
       return Longs.tryParse(value) != null ? DataType.BIGINT : DataType.TEXT;
     }
     return DataType.DOUBLE;
@@ -105,10 +133,8 @@ final class ColumnInference {
     if (PLAIN_NUMBER.matcher(value).matches()) {
       return true;
     }
-    DataType valueType = inferType(value);
-    return (valueType.equals(DataType.BIGINT) && type.equals(DataType.DOUBLE))
-        ? BigDecimal.valueOf(Double.parseDouble(value)).compareTo(new BigDecimal(value)) == 0
-        : valueType.isNumber();
+    return inferType(value).isNumber()
+        && !(type.equals(DataType.DOUBLE) && isIntegerRoundedByDouble(value));
   }
 
   /**
@@ -126,7 +152,7 @@ final class ColumnInference {
   }
 
   private static DataType inferDateType(String value) {
-    if (!ValueSpelling.isDate(value)) {
+    if (!ValueFormat.isDate(value)) {
       return DataType.TEXT;
     }
     return mergeTypes(
@@ -134,7 +160,7 @@ final class ColumnInference {
   }
 
   private static DataType findNarrowestDateType(String value) {
-    Matcher date = DateSpelling.YEAR_LAST_DATE.matcher(value.strip());
+    Matcher date = DateFormat.YEAR_LAST_DATE.matcher(value.strip());
     try {
       return ValueText.findNarrowestDateType(date.matches() ? "1/1/2000" + date.group(5) : value);
     } catch (QueryException _) {

@@ -24,7 +24,7 @@ public final class DelimitedReader implements BatchReader {
   private final List<TableColumn> columns;
   private final ZoneId zone;
   private final FileLayout layout;
-  private final ValueSpelling spelling;
+  private final ValueFormat valueFormat;
   private final RecordParser parser;
   private final EmptyRows emptyRows;
   private final List<FlatVector> vectors;
@@ -37,7 +37,7 @@ public final class DelimitedReader implements BatchReader {
     this.columns = columns;
     this.zone = zone;
     layout = FileLayout.detectLayout(input, format, columns);
-    spelling = new ValueSpelling(format, layout, columns);
+    valueFormat = new ValueFormat(format, layout, columns);
     parser = RecordParser.createParser(input, format, layout.delimiter(), layout.ignoresSpaces());
     // With a NOT NULL column, an empty row cannot be a row of NULLs.
     emptyRows =
@@ -185,7 +185,7 @@ public final class DelimitedReader implements BatchReader {
           "\"%s\" does not have the type %s, which was inferred from the sample; set the option columns"
               .formatted(field, column.type()));
     }
-    byte[] bytes = spelling.normalizeValue(field, column.type()).getBytes(UTF_8);
+    byte[] bytes = valueFormat.normalizeValue(field, column.type()).getBytes(UTF_8);
     ValueText.appendParsed(bytes, 0, bytes.length, zone, vector);
   }
 }

@@ -70,8 +70,7 @@ record FileLayout(
       return new FileLayout(
           delimiter, ignoresSpaces, columnCount, HeaderFinder.BLANK_HEADER, 1, records);
     }
-    List<String> names =
-        columns.stream().map(column -> TextRecord.normalizeName(column.name())).toList();
+    List<String> names = TextRecord.listNames(columns);
     TextRecord header =
         HeaderFinder.findHeader(input, format, records, columnCount, names, isValidInPostgres);
     if (names.isEmpty()) {
@@ -99,8 +98,8 @@ record FileLayout(
     // With inferred columns, a second file can confirm the header, so InputSampler decides.
     if (format.header() == Header.AUTO
         && !columns.isEmpty()
-        && !HeaderEvidence.isConfirmed(layout, columns)) {
-      throw HeaderEvidence.createError(input, header);
+        && !HeaderDetector.hasHeader(layout, columns)) {
+      throw HeaderDetector.createError(input, header);
     }
     return layout;
   }
@@ -185,7 +184,7 @@ record FileLayout(
   private static boolean hasTypedFirstColumn(List<TextRecord> records, int columnCount) {
     List<TextRecord> rows =
         records.stream().filter(record -> record.hasColumnCount(columnCount)).toList();
-    return HeaderEvidence.hasOnlyTypedValues(
+    return HeaderDetector.hasOnlyTypedValues(
         TextRecord.listValues(rows.subList(rows.size() > 1 ? 1 : 0, rows.size()), 0));
   }
 

@@ -54,10 +54,9 @@ final class HeaderFinder {
           "the row can be the header, or a title above the header in line %d; name the columns in line 1, or %s"
               .formatted(
                   header.line(),
-                  !hasNames && header.hasDataValue()
-                      ? "remove the title"
-                      : "set the option header to '%s' to skip the title"
-                          .formatted(hasNames ? "match" : "auto")));
+                  hasNames
+                      ? "set the option header to 'match' to skip the title"
+                      : "remove the title"));
     }
     return header;
   }
@@ -136,7 +135,7 @@ final class HeaderFinder {
             ? 1
             : 0;
     for (int column = 0; column < columnCount; column++) {
-      if (HeaderEvidence.hasOnlyTypedValues(TextRecord.listValues(rows, column))) {
+      if (HeaderDetector.hasOnlyTypedValues(TextRecord.listValues(rows, column))) {
         count++;
       }
     }

@@ -30,7 +30,7 @@ public final class InputSampler {
   private int fileCount;
   private long charCount;
 
-  /** Not null while the header of the only sampled file can be data. */
+  /** Not null while the header can be data in every sampled file. */
   private @Nullable QueryException headerFailure;
 
   /** {@code declaredColumns} is empty if the columns are to be inferred. */
@@ -44,16 +44,15 @@ public final class InputSampler {
   /** Returns whether a decision is open and the limits of the sample permit another file. */
   public boolean needsFile() {
     List<TableColumn> columns = getColumns();
-    return headerFailure != null
-        || (fileCount < MAX_FILE_COUNT
-            && charCount < TextInput.SAMPLE_CHARS
-            && (columns.isEmpty()
-                || !listEmptyColumnNames().isEmpty()
-                || columns.stream().anyMatch(column -> isSpellingUndecided(column.type()))));
+    return fileCount < MAX_FILE_COUNT
+        && charCount < TextInput.SAMPLE_CHARS
+        && (columns.isEmpty()
+            || !listEmptyColumnNames().isEmpty()
+            || columns.stream().anyMatch(column -> isFormatUndecided(column.type())));
   }
 
-  private boolean isSpellingUndecided(DataType type) {
-    return DateSpelling.isDateType(type)
+  private boolean isFormatUndecided(DataType type) {
+    return DateFormat.isDateType(type)
         ? dateOrder == null && !hasDatesWithoutOrder
         : decimalSeparator == null && type.isNumber() && !type.isInteger();
   }
@@ -74,25 +73,26 @@ public final class InputSampler {
         addTypes(input, ColumnInference.inferDelimitedTypes(input, layout, this::isTypeUndecided));
       }
       if (decimalSeparator == null) {
-        decimalSeparator = ValueSpelling.findSeparator(layout, getColumns());
+        decimalSeparator = ValueFormat.findSeparator(layout, getColumns());
       }
-      dates = layout.listSampleValues(getColumns(), DateSpelling::isDateType);
+      dates = layout.listSampleValues(getColumns(), DateFormat::isDateType);
     }
     if (dateOrder == null) {
-      dateOrder = DateSpelling.findOrder(dates, format.isCopy());
+      dateOrder = DateFormat.findOrder(dates, format.isCopy());
       hasDatesWithoutOrder |=
           !dates.isEmpty()
-              && dates.stream().noneMatch(DateSpelling.YEAR_LAST_DATE.asMatchPredicate());
+              && dates.stream().noneMatch(DateFormat.YEAR_LAST_DATE.asMatchPredicate());
     }
   }
 
-  /** A later file has been required to repeat the first one's header, which confirms it. */
+  /** All files must have the same header, so the types of any one of them can confirm it. */
   private void examineHeader(TextInput input, FileLayout layout) {
     TextRecord header = layout.header();
     if (format.header() == Header.AUTO && header != null && header.countValues() > 0) {
       headerFailure =
-          inferredTypes.isEmpty() && !HeaderEvidence.isConfirmed(layout, List.of())
-              ? HeaderEvidence.createError(input, header)
+          (inferredTypes.isEmpty() || headerFailure != null)
+                  && !HeaderDetector.hasHeader(layout, List.of())
+              ? HeaderDetector.createError(input, header)
               : null;
     }
   }

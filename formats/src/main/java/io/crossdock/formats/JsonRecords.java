@@ -194,7 +194,7 @@ public final class JsonRecords {
     try (JsonParser sample = MAPPER.createParser(input.getSample())) {
       for (JsonToken token = sample.nextToken(); token != null; token = sample.nextToken()) {
         if (token == JsonToken.VALUE_STRING
-            && DateSpelling.isDateType(getValueType(sample.streamReadContext()))) {
+            && DateFormat.isDateType(getValueType(sample.streamReadContext()))) {
           dates.add(sample.getString().strip());
         }
       }

@@ -1,5 +1,6 @@
 package io.crossdock.formats;
 
+import io.crossdock.plan.table.TableColumn;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -29,6 +30,10 @@ record TextRecord(
   /** Returns the form in which column names are compared. */
   static String normalizeName(@Nullable String name) {
     return name == null ? "" : name.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+  }
+
+  static List<String> listNames(List<TableColumn> columns) {
+    return columns.stream().map(column -> normalizeName(column.name())).toList();
   }
 
   @Nullable String findField(int index) {
@@ -61,7 +66,7 @@ record TextRecord(
     return fields.stream()
         .anyMatch(field ->
             field != null
-                && (ValueSpelling.isNumber(field.strip()) || ValueSpelling.isDate(field.strip())));
+                && (ValueFormat.isNumber(field.strip()) || ValueFormat.isDate(field.strip())));
   }
 
   /** Returns the values of one column that are not blank, without surrounding spaces. */

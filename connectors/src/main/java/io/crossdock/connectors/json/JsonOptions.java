@@ -1,6 +1,6 @@
 package io.crossdock.connectors.json;
 
-import io.crossdock.formats.DateSpelling;
+import io.crossdock.formats.DateFormat;
 import io.crossdock.plan.EventFormat;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param epochUnit the unit of a timestamp that is a number; null if a number is an error
  */
 public record JsonOptions(
-    ZoneId zone, DateSpelling dates, EventFormat.@Nullable EpochUnit epochUnit) {
+    ZoneId zone, DateFormat dates, EventFormat.@Nullable EpochUnit epochUnit) {
   static JsonOptions parseSourceOptions(Map<String, String> options) {
     EventFormat format = EventFormat.parseOptions(options);
     return new JsonOptions(
-        ZoneOffset.UTC, new DateSpelling(format.dateOrder()), format.epochUnit());
+        ZoneOffset.UTC, new DateFormat(format.dateOrder()), format.epochUnit());
   }
 }

@@ -1,6 +1,6 @@
 package io.crossdock.connectors.json;
 
-import io.crossdock.formats.DateSpelling;
+import io.crossdock.formats.DateFormat;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
@@ -74,7 +74,7 @@ final class JsonValueConverter {
 
   private void appendText(byte[] data, int length, FlatVector output) {
     boolean isIsoDate = length > 7 && data[4] == '-' && data[7] == '-' && data[0] > ' ';
-    if (!isIsoDate && DateSpelling.isDateType(output.getType())) {
+    if (!isIsoDate && DateFormat.isDateType(output.getType())) {
       byte[] date =
           options
               .dates()

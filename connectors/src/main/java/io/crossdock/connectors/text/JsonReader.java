@@ -4,7 +4,7 @@ import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.json.JsonOptions;
 import io.crossdock.formats.BatchReader;
 import io.crossdock.formats.ColumnConstraints;
-import io.crossdock.formats.DateSpelling;
+import io.crossdock.formats.DateFormat;
 import io.crossdock.formats.JsonRecords;
 import io.crossdock.formats.TextInput;
 import io.crossdock.plan.TextFormat;
@@ -68,7 +68,7 @@ final class JsonReader implements BatchReader {
                 .toList(),
             IntStream.range(0, columns.size()).toArray(),
             -1,
-            new JsonOptions(zone, new DateSpelling(format, records.listSampleDates()), null));
+            new JsonOptions(zone, new DateFormat(format, records.listSampleDates()), null));
   }
 
   @Override

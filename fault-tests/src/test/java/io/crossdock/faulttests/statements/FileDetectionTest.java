@@ -6,7 +6,6 @@ import static io.crossdock.testing.StatementCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StatementCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -68,6 +67,11 @@ class FileDetectionTest {
         "SELECT %s FROM read_csv('%s') ORDER BY 1".formatted(selectList, writeFiles(contents)));
   }
 
+  private List<String> readCsvWithHeader(Path path) throws SQLException {
+    return queryRows(
+        connection, "SELECT * FROM read_csv('%s', header => true) ORDER BY 1".formatted(path));
+  }
+
   private List<String> readJson(String selectList, String... contents) throws Exception {
     return queryRows(
         connection,
@@ -116,27 +120,15 @@ class FileDetectionTest {
   }
 
   @Test
-  void headerAboveOnlyTextIsRecognizedByItsNames() throws Exception {
-    for (String header :
-        List.of(
-            "hub,zone",
-            "Hub Name,Side",
-            "hubId,x",
-            "origin_city,x",
-            "Hubs\n\nCITY,REGION",
-            "sep=,\nname,x")) {
-      assertThat(readCsv("*", header + "\nKiel,north\n")).as(header).containsExactly("Kiel|north");
-    }
+  void headerIsRecognizedByTypesOrTargetNames() throws Exception {
     assertThat(readCsv("*", "ort,tore\nKiel,4\n")).containsExactly("Kiel|4");
-    assertThat(readCsv("ort", "ort,lage\n", "ort,lage\nKiel,Nord\n")).containsExactly("Kiel");
-    assertThat(copyFiles("ort text, side text", CSV_HEADER + " 'auto'", "ort,lage\nKiel,Nord\n"))
+    assertThat(copyFiles("ort text, lage text", CSV_HEADER + " 'auto'", "ort,lage\nKiel,Nord\n"))
         .containsExactly("Kiel|Nord");
     assertThat(copyFiles("a text, b time", CSV_HEADER + " 'auto'", "ort,ab\nKiel,10:00\n"))
         .containsExactly("Kiel|10:00:00");
   }
 
   @Test
-  @ExpectedFailure("Expecting code to raise a throwable")
   void firstRowThatResemblesNamesIsNotDropped() {
     assertRefused(() -> readCsv("*", "kiel,north\nUlm,south\n"), "header to true or false");
   }
@@ -158,9 +150,10 @@ class FileDetectionTest {
     assertThat(copyFiles(TEXT_COLUMNS, CSV_HEADER + " 'match'", content))
         .containsExactly("Kiel|north");
     String otherNames = "Hubs,\ncity,gates\nKiel,4\n";
-    assertRefused(() -> copyFiles(TEXT_COLUMNS, CSV_HEADER, otherNames), "header to 'auto'");
-    assertThat(copyFiles(TEXT_COLUMNS, CSV_HEADER + " 'auto'", otherNames))
-        .containsExactly("Kiel|4");
+    assertRefused(() -> copyFiles(TEXT_COLUMNS, CSV_HEADER, otherNames), "remove the title");
+    assertRefused(
+        () -> copyFiles(TEXT_COLUMNS, CSV_HEADER + " 'auto'", otherNames), "header or data");
+    assertThat(copyFiles("hub text, size int", CSV_HEADER, otherNames)).containsExactly("Kiel|4");
   }
 
   @Test
@@ -178,7 +171,7 @@ class FileDetectionTest {
     String note = "Gate 4; ring\nMon; 8-17\nSat; closed";
     String row = "Kiel,\"" + note + "\"\n";
     assertThat(copyFiles(TEXT_COLUMNS, CSV, row)).containsExactly("Kiel|" + note);
-    assertThat(readCsv("*", "hub,note\n" + row)).containsExactly("Kiel|" + note);
+    assertThat(readCsvWithHeader(writeFiles("hub,note\n" + row))).containsExactly("Kiel|" + note);
     assertRefused(
         () -> copyFiles(TEXT_COLUMNS, CSV_HEADER, "hub;note\nKiel;a,b\n"), "option delimiter");
     assertThat(copyFiles("id int, cost real", CSV_HEADER, "id;cost\n1;2,5\n"))
@@ -223,26 +216,6 @@ class FileDetectionTest {
           "option delimiter");
       assertRefused(() -> copyFiles(TEXT_COLUMNS, CSV, content), "option delimiter");
     }
-  }
-
-  @Test
-  void headerIsRecognizedAboveCodesOrCategories() throws Exception {
-    for (String rows :
-        List.of(
-            "Kiel,A-100\nUlm,B-7\n",
-            "Kiel,08:00\nUlm,09:30\n",
-            "Kiel,DE\nWien,AT\n",
-            "Kiel,KEL\nHamburg,HAM\n",
-            "Kiel,a@example.com\nUlm,b@example.com\n",
-            "Kiel,Nord\nUlm,West\n".repeat(10))) {
-      assertThat(readCsv("ort, wert", "Ort,Wert\n" + rows))
-          .containsExactlyInAnyOrderElementsOf(rows.replace(',', '|').lines().toList());
-      assertRefused(() -> readCsv("*", rows + rows), "header to true or false");
-    }
-    assertThat(readCsv("shipment", "shipment,shipped_at\n")).isEmpty();
-    assertRefused(
-        () -> readCsv("*", "Kiel,Head Office\n" + "Ulm,Branch\n".repeat(30)),
-        "header to true or false");
   }
 
   @Test
@@ -317,7 +290,7 @@ class FileDetectionTest {
     assertThat(copyFiles(TEXT_COLUMNS, CSV, "\"Ulm\" , \"Kiel\"\n")).containsExactly("Ulm | Kiel");
     assertRefused(
         () -> copyFiles(TEXT_COLUMNS, CSV, "a,b\nUlm,48\" box\nKiel,50\" box\n"), "line 2", "quot");
-    assertThat(readCsv("*", "hub;note\nKiel;48\" box\nUlm;50\" box\n"))
+    assertThat(readCsvWithHeader(writeFiles("hub;note\nKiel;48\" box\nUlm;50\" box\n")))
         .containsExactly("Kiel|48\" box", "Ulm|50\" box");
   }
 
@@ -428,8 +401,11 @@ class FileDetectionTest {
     assertThat(readJson("max(size)", "[]", "{\"size\": null}", "{\"size\": 9} {\"size\": 120}"))
         .containsExactly("120");
     String sample = "hub,size\n" + "a,\n".repeat(20_000);
-    assertRefused(() -> readCsv("max(size)", sample + "b,9\n"), "line 20002", "option columns");
-    assertThat(readCsv("max(size)", sample + "b,large\n")).containsExactly("large");
+    assertRefused(
+        () -> readCsvWithHeader(writeFiles(sample + "b,9\n")), "line 20002", "option columns");
+    assertThat(readCsvWithHeader(writeFiles(sample + "b,large\n")))
+        .hasSize(20_001)
+        .endsWith("b|large");
   }
 
   @Test
@@ -471,8 +447,7 @@ class FileDetectionTest {
   void exportWithGzipSuffixIsCompressed() throws Exception {
     Path file = directory.resolve("hubs.csv.gz");
     executeSql(connection, "COPY (SELECT 'Kiel' AS hub) TO '%s' (%s)".formatted(file, CSV_HEADER));
-    assertThat(queryRows(connection, "SELECT * FROM read_csv('%s')".formatted(file)))
-        .containsExactly("Kiel");
+    assertThat(readCsvWithHeader(file)).containsExactly("Kiel");
   }
 
   @Test

@@ -411,7 +411,8 @@ class TextFileTest {
   void escapeCharacterIsSpecialOnlyWithinQuotes() throws Exception {
     String content = "a,b,c\n\"48\\\" pallet\",C:\\new,\"x,\\\\\"\n";
     String query =
-        "SELECT * FROM read_csv('%s', escape => '\\')".formatted(writeFile("a.csv", content));
+        "SELECT * FROM read_csv('%s', header => true, escape => '\\')"
+            .formatted(writeFile("a.csv", content));
     Path output = directory.resolve("out.csv");
     try (Connection connection = CLUSTER.connectAdmin()) {
       assertThat(queryRows(connection, query)).containsExactly("48\" pallet|C:\\new|x,\\");

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * an error. So is a date of a file that has another order than the sample of the whole input. If
  * that sample shows no order, the month is first, as in PostgreSQL.
  */
-public final class DateSpelling {
+public final class DateFormat {
   static final Pattern YEAR_LAST_DATE =
       Pattern.compile("(\\d{1,2})([./-]) ?(\\d{1,2})\\2 ?(\\d{4}|\\d{2})((?:[ T,].*)?)");
 
@@ -30,7 +30,7 @@ public final class DateSpelling {
   private final @Nullable DateOrder inputOrder;
 
   /** Creates the spelling of events, which have no sample, so that each date stands alone. */
-  public DateSpelling(@Nullable DateOrder option) {
+  public DateFormat(@Nullable DateOrder option) {
     hasOption = option != null;
     isCopy = false;
     dateOrder = option;
@@ -38,7 +38,7 @@ public final class DateSpelling {
   }
 
   /** {@code sampleDates} has the first values of one file's date and timestamp columns. */
-  public DateSpelling(TextFormat format, List<String> sampleDates) {
+  public DateFormat(TextFormat format, List<String> sampleDates) {
     hasOption = format.dateOrder() != null;
     isCopy = format.isCopy();
     dateOrder = hasOption ? format.dateOrder() : findOrder(sampleDates, isCopy);

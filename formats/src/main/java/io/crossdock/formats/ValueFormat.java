@@ -16,12 +16,15 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites one file's numbers and dates in the spelling that {@link ValueText} parses. An option or
+ * Rewrites one file's numbers and dates in the format that {@link ValueText} parses. An option or
  * an unambiguous value of the file's sample decides an ambiguous value; otherwise it is an error.
  * So is a number that has another decimal separator than the sample of the whole input.
  */
-final class ValueSpelling {
+final class ValueFormat {
   private static final int MAX_LENGTH = 80;
+  private static final CharMatcher SIGN_OR_DIGIT = CharMatcher.anyOf("+-0123456789");
+  private static final Pattern GROUPED_INTEGER =
+      Pattern.compile("[+-]?(?:%s|%s)".formatted(formatGroupsRegex(','), formatGroupsRegex('.')));
   private static final Pattern POINT_NUMBER = compileNumber('.', ',');
   private static final Pattern COMMA_NUMBER = compileNumber(',', '.');
   // One or two zeros, because 1.000 can be a thousand.
@@ -42,9 +45,9 @@ final class ValueSpelling {
   private final String inputSeparator;
 
   private final boolean isPointAssumed;
-  private final DateSpelling dates;
+  private final DateFormat dates;
 
-  ValueSpelling(TextFormat format, FileLayout layout, List<TableColumn> columns) {
+  ValueFormat(TextFormat format, FileLayout layout, List<TableColumn> columns) {
     fileSeparator =
         format.decimalSeparator() != null
             ? format.decimalSeparator()
@@ -59,14 +62,17 @@ final class ValueSpelling {
                     ? "+-0123456789."
                     : "+-0123456789")
             .precomputed();
-    dates = new DateSpelling(format, layout.listSampleValues(columns, DateSpelling::isDateType));
+    dates = new DateFormat(format, layout.listSampleValues(columns, DateFormat::isDateType));
   }
 
   private static Pattern compileNumber(char decimal, char grouping) {
     return Pattern.compile(
-        "[+-]?(?:(?:\\d+|[1-9]\\d{0,2}(?:[%2$s '\u2019\u00a0\u202f]\\d{3})+)(?:[%1$s]\\d+)?|[%1$s]\\d+)(?:[eE][+-]?\\d+)?"
-            .replace("%1$s", String.valueOf(decimal))
-            .replace("%2$s", String.valueOf(grouping)));
+        "[+-]?(?:(?:\\d+|%2$s)(?:[%1$s]\\d+)?|[%1$s]\\d+)(?:[eE][+-]?\\d+)?"
+            .formatted(decimal, formatGroupsRegex(grouping)));
+  }
+
+  private static String formatGroupsRegex(char grouping) {
+    return "[1-9]\\d{0,2}(?:[%s '\u2019\u00a0\u202f]\\d{3})+".formatted(grouping);
   }
 
   private static boolean isMatch(Pattern pattern, String value) {
@@ -81,8 +87,13 @@ final class ValueSpelling {
     return isMatch(INTEGER, value);
   }
 
+  /** Returns {@code value} without its thousands separators if it is an integer, else unchanged. */
+  static String removeGrouping(String value) {
+    return isMatch(GROUPED_INTEGER, value) ? SIGN_OR_DIGIT.retainFrom(value) : value;
+  }
+
   static boolean isDate(String value) {
-    if (isMatch(DateSpelling.YEAR_LAST_DATE, value)) {
+    if (isMatch(DateFormat.YEAR_LAST_DATE, value)) {
       return true;
     } else if (!isMatch(OTHER_DATE, value)) {
       return false;
@@ -101,7 +112,7 @@ final class ValueSpelling {
 
   /** Returns the decimal separator of the first number of the sample that shows one. */
   static @Nullable String findSeparator(FileLayout layout, List<TableColumn> columns) {
-    return layout.listSampleValues(columns, ValueSpelling::isNumberType).stream()
+    return layout.listSampleValues(columns, ValueFormat::isNumberType).stream()
         .flatMap(value -> findSeparator(value).stream())
         .findFirst()
         .orElse(null);
@@ -122,7 +133,7 @@ final class ValueSpelling {
           ? ZERO_FRACTION.matcher(number).replaceFirst("")
           : number;
     }
-    return DateSpelling.isDateType(type) ? dates.normalizeDate(value.strip()) : value;
+    return DateFormat.isDateType(type) ? dates.normalizeDate(value.strip()) : value;
   }
 
   private String normalizeNumber(String value) {

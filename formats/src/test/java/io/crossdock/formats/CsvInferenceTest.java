@@ -1,0 +1,161 @@
+package io.crossdock.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.plan.TextFormat;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.text.ValueText;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With its default options, read_csv neither drops a row nor rounds an integer. */
+class CsvInferenceTest {
+  private static final String HEADER_ERROR = "set the option header to true or false";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "kiel,north\nUlm,south\nBonn,west\n",
+        "Status,open\nOwner,Ulm\n",
+        "hubId,x\nKiel,north\n",
+        "Kiel,Germany\nUlm,DE\nWien,AT\n",
+        "Kiel,closed\nUlm,A-100\nBonn,B-7\n",
+        "Kiel,private\nUlm,a@example.com\nBonn,b@example.com\n",
+        "Kiel,n/a\nUlm,5\n",
+        "Kiel,<5\nUlm,5\n",
+        "Kiel,12 kg\nUlm,5\n",
+        "Kiel,EUR 12\nUlm,5\n",
+        "Kiel,#DIV/0!\nUlm,5\n",
+        "pending,true\n5,false\n",
+        "name,city\n"
+      })
+  void requiresHeaderOptionIfTypesDoNotDecide(String content) {
+    assertThatThrownBy(() -> readRows(content)).hasMessageContaining(HEADER_ERROR);
+  }
+
+  @Test
+  void uniqueCategoryIsNoHeader() {
+    assertThatThrownBy(() -> readRows("Bonn,East\n" + "Kiel,North\nUlm,South\n".repeat(10)))
+        .hasMessageContaining(HEADER_ERROR);
+  }
+
+  @Test
+  void equalFirstRowsOfTwoFilesAreNoHeader() {
+    assertThatThrownBy(() -> readRows("Kiel,North\nUlm,South\n", "Kiel,North\nBonn,West\n"))
+        .hasMessageContaining(HEADER_ERROR);
+  }
+
+  @Test
+  void nameAboveTypedColumnIsHeader() throws IOException {
+    for (String header : List.of("hub,gates", "Ort,Größe", "都市,数量", "NA,_count", ",Q1")) {
+      for (String value : List.of("4", "0.5", "007", "2026-03-15")) {
+        assertThat(readRows(header + "\nKiel," + value)).containsExactly("Kiel|" + value);
+      }
+    }
+    assertThat(readRows("hub,open\nKiel,true\n")).containsExactly("Kiel|t");
+    assertThat(readRows("hub,gates\n", "hub,gates\nKiel,4\n")).containsExactly("Kiel|4");
+  }
+
+  @Test
+  void declaredColumnsDecideInsteadOfSample() throws IOException {
+    List<TableColumn> textColumns =
+        List.of(TableColumn.of("hub", DataType.TEXT), TableColumn.of("code", DataType.TEXT));
+    for (String content : List.of("London,SW1A\nKiel,24103\n", "hub,north\ndepot,south\n")) {
+      assertThatThrownBy(() -> readRows(textColumns, content)).hasMessageContaining(HEADER_ERROR);
+    }
+    assertThat(readRows(textColumns, "Hub,Code\nKiel,x\n")).containsExactly("Kiel|x");
+    assertThat(readRows(List.of(TableColumn.of("id", DataType.INTEGER)), "Nummer\n1\n"))
+        .containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",", ".", " ", "'", "\u2019", "\u00a0", "\u202f"})
+  void groupedIntegerIsExactOrAnError(String separator) throws IOException {
+    String sample = "id;size\n1;1_250_000\n".replace("_", separator);
+    String row = "2;-9_007_199_254_740_993\n".replace("_", separator);
+    assertThat(readRows(sample + row + "3;7\n"))
+        .containsExactly("1|1250000", "2|-9007199254740993", "3|7");
+    assertThatThrownBy(() -> readRows(sample + "1;1\n".repeat(20_000) + row))
+        .hasMessageContainingAll("line 20003", "option columns");
+    assertThatThrownBy(() -> readRows(sample + row + "3;1e-1\n"))
+        .hasMessageContainingAll("line 3", "option columns");
+    assertThatThrownBy(
+            () -> readRows(sample + "2;19_223_372_036_854_775_807\n".replace("_", separator)))
+        .hasMessageContainingAll("line 3", "option columns");
+  }
+
+  /** The nearest double is 1234567890123456768, which is printed with the digits of the input. */
+  @Test
+  void integerIsComparedWithTheExactValueOfItsDouble() {
+    assertThatThrownBy(() -> readRows("size\n0.5\n1234567890123456800\n"))
+        .hasMessageContainingAll("line 3", "option columns");
+  }
+
+  @Test
+  void fractionAfterSampleOfGroupedIntegersIsRead() throws IOException {
+    String sample = "id;size\n1;9,007,199,254,740,992\n" + "1;1,250,000\n".repeat(20_000);
+    assertThat(readRows(sample + "2;1,250.5\n3;0.12345678901234567891\n"))
+        .endsWith("2|1250.5", "3|0.12345678901234568");
+  }
+
+  private List<String> readRows(String... contents) throws IOException {
+    return readRows(List.of(), contents);
+  }
+
+  private List<String> readRows(List<TableColumn> declaredColumns, String... contents)
+      throws IOException {
+    InputSampler sampler =
+        new InputSampler(
+            TextFormat.parseOptions(Map.of(), TextFormat.Kind.CSV, false), declaredColumns);
+    List<String> rows = new ArrayList<>();
+    try (BlobStore blobStore = BlobStores.create(null)) {
+      for (int i = 0; i < contents.length && sampler.needsFile(); i++) {
+        try (TextInput input = createInput(blobStore, contents[i])) {
+          sampler.addFile(input);
+        }
+      }
+      sampler.checkHeader();
+      for (String content : contents) {
+        try (TextInput input = createInput(blobStore, content)) {
+          BatchReader reader =
+              new DelimitedReader(input, sampler.getFormat(), sampler.getColumns(), ZoneOffset.UTC);
+          for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+            for (int row = 0; row < batch.rowCount(); row++) {
+              rows.add(formatRow(batch, row));
+            }
+          }
+        }
+      }
+    }
+    return rows;
+  }
+
+  private static String formatRow(RowBatch batch, int row) {
+    return batch.columns().stream()
+        .map(column -> ValueText.format(column, row, ZoneOffset.UTC))
+        .collect(Collectors.joining("|"));
+  }
+
+  private TextInput createInput(BlobStore blobStore, String content) throws IOException {
+    Path file = Files.writeString(Files.createTempFile(directory, "input", ".csv"), content);
+    return new TextInput(
+        blobStore, blobStore.findInfo(file.toString()).orElseThrow(), "input", "UTF-8");
+  }
+}
