@@ -1,17 +1,40 @@
 package io.crossdock.plan;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The options of a source that decide how its dates and timestamps are read. Null is unset. */
-public record EventFormat(TextFormat.@Nullable DateOrder dateOrder, @Nullable EpochUnit epochUnit) {
+/**
+ * The options of a source that decide how its dates and timestamps are read.
+ *
+ * @param unitsByOptionName has {@code timestamp_unit} for the source, and names such as {@code
+ *     timestamp_unit.column.field} for columns and the fields of rows
+ * @param checksUnits whether an inherited unit must not give a timestamp near the epoch
+ */
+public record EventFormat(
+    TextFormat.@Nullable DateOrder dateOrder,
+    Map<String, EpochUnit> unitsByOptionName,
+    boolean checksUnits) {
   public static final String DATE_ORDER = "date_order";
   public static final String TIMESTAMP_UNIT = "timestamp_unit";
+
+  /** An internal option. A stored source can lack it, and then rejects no timestamp near 1970. */
+  private static final String UNIT_CHECK = "timestamp_unit_check";
 
   /** A unit of time since 1970-01-01 00:00 UTC. */
   public enum EpochUnit {
@@ -50,14 +73,103 @@ public record EventFormat(TextFormat.@Nullable DateOrder dateOrder, @Nullable Ep
     }
   }
 
+  /**
+   * The unit of the timestamps in a column or field, including its array elements and map values.
+   *
+   * @param optionName the option that sets the unit of exactly this column or field
+   * @param epochUnit null if a number is not a timestamp
+   * @param fields the units of the fields, if the values are rows
+   */
+  public record ColumnUnit(
+      String optionName,
+      @Nullable EpochUnit epochUnit,
+      boolean rejectsNearEpoch,
+      List<ColumnUnit> fields) {
+    /** A unit that is 1,000 times too small maps the years 971 to 2968 into this distance. */
+    private static final long NEAR_EPOCH_MICROS = TimeUnit.DAYS.toMicros(365);
+
+    public long convertToMicros(BigDecimal count) {
+      long micros = requireNonNull(epochUnit).convertToMicros(count);
+      if (rejectsNearEpoch && micros != 0 && Math.abs(micros) < NEAR_EPOCH_MICROS) {
+        throw new QueryException(
+            SqlState.DATETIME_FIELD_OVERFLOW,
+            "%s %s is a timestamp in 1969 or 1970, which suggests another unit; set the option \"%s\""
+                .formatted(count, epochUnit.name().toLowerCase(Locale.ROOT), optionName));
+      }
+      return micros;
+    }
+  }
+
   /** Validates and reads the options of a source. */
   public static EventFormat parseOptions(Map<String, String> options) {
     return new EventFormat(
         options.containsKey(DATE_ORDER)
             ? TextFormat.parseChoice(options, DATE_ORDER, TextFormat.DateOrder.DMY)
             : null,
-        options.containsKey(TIMESTAMP_UNIT)
-            ? TextFormat.parseChoice(options, TIMESTAMP_UNIT, EpochUnit.SECONDS)
-            : null);
+        Maps.toMap(
+            Sets.filter(options.keySet(), EventFormat::isUnitOption),
+            name -> TextFormat.parseChoice(options, name, EpochUnit.SECONDS)),
+        options.containsKey(UNIT_CHECK));
+  }
+
+  /** Returns the options to store for a statement's {@code options}. */
+  public static Map<String, String> addUnitCheck(Map<String, String> options) {
+    Map<String, String> storedOptions = new TreeMap<>(options);
+    if (options.keySet().stream().anyMatch(EventFormat::isUnitOption)) {
+      storedOptions.put(UNIT_CHECK, "true");
+    }
+    return storedOptions;
+  }
+
+  /** Returns the names of the unit options that a source with {@code columns} accepts. */
+  public static Set<String> listUnitOptionNames(List<DataType.Field> columns) {
+    Set<String> names = listUnitOptionNames(TIMESTAMP_UNIT, columns);
+    names.add(TIMESTAMP_UNIT);
+    return names;
+  }
+
+  private static Set<String> listUnitOptionNames(String prefix, List<DataType.Field> fields) {
+    Set<String> names = new HashSet<>();
+    for (DataType.Field field : fields) {
+      String name = prefix + "." + field.name();
+      DataType type = unwrapCollections(field.type());
+      if (names.addAll(listUnitOptionNames(name, type.fields()))
+          || type.kind() == TypeKind.TIMESTAMP
+          || type.kind() == TypeKind.TIMESTAMPTZ) {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  /** A field without an option inherits the unit of its row, and a column that of the source. */
+  public ColumnUnit resolveUnit(DataType.Field column) {
+    return resolveUnit(column, TIMESTAMP_UNIT, unitsByOptionName.get(TIMESTAMP_UNIT));
+  }
+
+  private ColumnUnit resolveUnit(
+      DataType.Field field, String prefix, @Nullable EpochUnit inheritedUnit) {
+    String name = prefix + "." + field.name();
+    boolean isInherited = !unitsByOptionName.containsKey(name);
+    EpochUnit unit = isInherited ? inheritedUnit : unitsByOptionName.get(name);
+    return new ColumnUnit(
+        name,
+        unit,
+        checksUnits && isInherited,
+        unwrapCollections(field.type()).fields().stream()
+            .map(child -> resolveUnit(child, name, unit))
+            .toList());
+  }
+
+  private static boolean isUnitOption(String name) {
+    return name.equals(TIMESTAMP_UNIT) || name.startsWith(TIMESTAMP_UNIT + ".");
+  }
+
+  private static DataType unwrapCollections(DataType type) {
+    return switch (type.kind()) {
+      case ARRAY -> unwrapCollections(type.getElementType());
+      case MAP -> unwrapCollections(type.getElementType().fields().getLast().type());
+      default -> type;
+    };
   }
 }

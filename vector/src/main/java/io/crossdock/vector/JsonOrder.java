@@ -109,7 +109,7 @@ final class JsonOrder {
   }
 
   private static byte[] readString(JsonValue string) {
-    return requireNonNull(string.toSqlText()).getBytes(UTF_8);
+    return requireNonNull(string.toUnquotedString()).getBytes(UTF_8);
   }
 
   private static long hashBytes(byte[] bytes) {

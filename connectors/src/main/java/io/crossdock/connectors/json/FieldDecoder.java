@@ -3,6 +3,7 @@ package io.crossdock.connectors.json;
 import static io.crossdock.vector.text.Dates.MICROS_PER_HOUR;
 import static io.crossdock.vector.text.Dates.MICROS_PER_MINUTE;
 
+import io.crossdock.plan.EventFormat.ColumnUnit;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
@@ -38,6 +39,7 @@ final class FieldDecoder {
 
   private final DataType.Field column;
   private final JsonValueConverter converter;
+  private final ColumnUnit timestampUnit;
   private final FastPath fastPath;
   private final int scale;
   // The fast path accepts magnitudes below this.
@@ -55,6 +57,7 @@ final class FieldDecoder {
   FieldDecoder(DataType.Field column, JsonValueConverter converter) {
     this.column = column;
     this.converter = converter;
+    timestampUnit = converter.resolveUnit(column);
     DataType type = column.type();
     scale = type.scale();
     convertedValue = FlatVector.create(type);
@@ -146,7 +149,7 @@ final class FieldDecoder {
     scanner.setPosition(start);
     convertedValue.clear();
     try {
-      converter.appendValue(scanner, convertedValue);
+      converter.appendValue(scanner, timestampUnit, convertedValue);
     } catch (QueryException e) {
       throw new QueryException(
           e.getSqlState(), "column \"%s\": %s".formatted(column.name(), e.getMessage()), e);

@@ -1,6 +1,7 @@
 package io.crossdock.connectors.json;
 
 import io.crossdock.formats.DateFormat;
+import io.crossdock.plan.EventFormat.ColumnUnit;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
@@ -14,6 +15,7 @@ import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.JsonScanner;
 import io.crossdock.vector.text.NumberText;
 import io.crossdock.vector.text.TextBuffer;
+import io.crossdock.vector.text.Utf8;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -45,8 +47,12 @@ final class JsonValueConverter {
     return zone;
   }
 
+  ColumnUnit resolveUnit(DataType.Field column) {
+    return options.eventFormat().resolveUnit(column);
+  }
+
   /** Consumes the scanner's next value and appends it. After a failure, clear {@code output}. */
-  void appendValue(JsonScanner scanner, FlatVector output) {
+  void appendValue(JsonScanner scanner, ColumnUnit unit, FlatVector output) {
     DataType type = output.getType();
     int token = scanner.peekToken();
     if (token == '"' && !type.isJson() && !type.isNested()) {
@@ -58,17 +64,17 @@ final class JsonValueConverter {
       for (boolean hasMember = scanner.enterContainer('[');
           hasMember;
           hasMember = scanner.advanceMember(']')) {
-        appendValue(scanner, arrays.getElements());
+        appendValue(scanner, unit, arrays.getElements());
       }
       arrays.appendView(start, arrays.getElements().getSize() - start);
     } else if (token == '{' && type.kind() == TypeKind.MAP) {
-      appendMap(scanner, (ArrayVector) output);
+      appendMap(scanner, unit, (ArrayVector) output);
     } else if (token == '{' && type.kind() == TypeKind.ROW) {
-      appendRow(scanner, (RowVector) output);
+      appendRow(scanner, unit, (RowVector) output);
     } else {
       int start = scanner.getPosition();
       scanner.skipValue();
-      appendVerbatim(token, scanner.getData(), start, scanner.getPosition() - start, output);
+      appendVerbatim(token, scanner.getData(), start, scanner.getPosition() - start, unit, output);
     }
   }
 
@@ -91,12 +97,27 @@ final class JsonValueConverter {
       instant.clear();
       ValueText.appendParsed(data, 0, length, ZoneOffset.UTC, instant);
       output.appendRow(instant, 0);
+    } else if (output.getType().kind() == TypeKind.TEXT && containsNul(data, length)) {
+      byte[] replaced =
+          Utf8.replaceNul(new String(data, 0, length, StandardCharsets.UTF_8))
+              .getBytes(StandardCharsets.UTF_8);
+      ValueText.appendParsed(replaced, 0, replaced.length, zone, output);
     } else {
       ValueText.appendParsed(data, 0, length, zone, output);
     }
   }
 
-  private void appendVerbatim(int token, byte[] data, int start, int length, FlatVector output) {
+  private static boolean containsNul(byte[] data, int length) {
+    for (int i = 0; i < length; i++) {
+      if (data[i] == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void appendVerbatim(
+      int token, byte[] data, int start, int length, ColumnUnit unit, FlatVector output) {
     DataType type = output.getType();
     boolean isNumber = token == '-' || (token >= '0' && token <= '9');
     boolean isBoolean = token == 't' || token == 'f';
@@ -105,15 +126,13 @@ final class JsonValueConverter {
     } else if (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.JSON) {
       ((BytesVector) output).appendBytes(data, start, length);
     } else if (isNumber
-        && options.epochUnit() != null
+        && unit.epochUnit() != null
         && (type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ)) {
       ((LongVector) output)
           .appendLong(
-              options
-                  .epochUnit()
-                  .convertToMicros(
-                      NumberText.parseNumeric(
-                          new String(data, start, length, StandardCharsets.US_ASCII))));
+              unit.convertToMicros(
+                  NumberText.parseNumeric(
+                      new String(data, start, length, StandardCharsets.US_ASCII))));
     } else if (isNumber && type.isInteger()) {
       // Producers that have only floating-point numbers write 12.0 or 1.2e1.
       BigDecimal number =
@@ -139,7 +158,7 @@ final class JsonValueConverter {
   }
 
   /** The last value of a repeated key counts. */
-  private void appendMap(JsonScanner scanner, ArrayVector output) {
+  private void appendMap(JsonScanner scanner, ColumnUnit unit, ArrayVector output) {
     RowVector entries = (RowVector) output.getElements();
     FlatVector keys = entries.getFields().get(0);
     int start = entries.getSize();
@@ -157,14 +176,14 @@ final class JsonValueConverter {
     int end = scanner.getPosition();
     for (int position : valuePositions.values()) {
       scanner.setPosition(position);
-      appendValue(scanner, entries.getFields().get(1));
+      appendValue(scanner, unit, entries.getFields().get(1));
       entries.resize(entries.getSize() + 1);
     }
     scanner.setPosition(end);
     output.appendView(start, entries.getSize() - start);
   }
 
-  private void appendRow(JsonScanner scanner, RowVector output) {
+  private void appendRow(JsonScanner scanner, ColumnUnit unit, RowVector output) {
     FieldNames names =
         namesByRowType.computeIfAbsent(output.getType(), type -> new FieldNames(type.fields()));
     int row = output.getSize();
@@ -190,7 +209,7 @@ final class JsonValueConverter {
         output.getFields().get(index).appendNull();
       } else {
         scanner.setPosition(valuePositions[index]);
-        appendValue(scanner, output.getFields().get(index));
+        appendValue(scanner, unit.fields().get(index), output.getFields().get(index));
       }
     }
     scanner.setPosition(end);

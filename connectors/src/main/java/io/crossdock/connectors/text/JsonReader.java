@@ -7,6 +7,7 @@ import io.crossdock.formats.ColumnConstraints;
 import io.crossdock.formats.DateFormat;
 import io.crossdock.formats.JsonRecords;
 import io.crossdock.formats.TextInput;
+import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.BytesVector;
@@ -68,7 +69,10 @@ final class JsonReader implements BatchReader {
                 .toList(),
             IntStream.range(0, columns.size()).toArray(),
             -1,
-            new JsonOptions(zone, new DateFormat(format, records.listSampleDates()), null));
+            new JsonOptions(
+                zone,
+                new DateFormat(format, records.listSampleDates()),
+                EventFormat.parseOptions(Map.of())));
   }
 
   @Override

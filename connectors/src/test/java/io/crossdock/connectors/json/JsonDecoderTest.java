@@ -136,6 +136,68 @@ class JsonDecoderTest {
   }
 
   @Test
+  void unitOfAColumnOrFieldOverridesTheEnclosingUnit() {
+    DataType row =
+        DataType.ofRow(
+            List.of(
+                new DataType.Field("ms", DataType.TIMESTAMP),
+                new DataType.Field("us", DataType.TIMESTAMP)));
+    Map<String, String> options =
+        Map.of(
+            "timestamp_unit", "seconds",
+            "timestamp_unit.v", "microseconds",
+            "timestamp_unit.v.ms", "milliseconds");
+    Map.of(row, "%s", DataType.ofArray(row), "[%s]", DataType.ofMap(DataType.TEXT, row), "{'k':%s}")
+        .forEach((type, template) -> {
+          String value = template.formatted("{'ms':1773568805000,'us':1773568806000000}");
+          assertThat(decodeEvent(type, options, "{'v':%s}".formatted(value)))
+              .contains("2026-03-15 10:00:05", "2026-03-15 10:00:06");
+        });
+  }
+
+  @Test
+  void timestampNearTheEpochRequiresItsOwnUnit() {
+    DataType type = DataType.TIMESTAMP;
+    Map<String, String> options =
+        Map.of("timestamp_unit", "microseconds", "timestamp_unit_check", "true");
+    for (String number : List.of("1773568800000", "1773568800", "20527", "-631152000000")) {
+      assertThat(decodeEvent(type, options, "{'v':%s}".formatted(number)))
+          .contains(number, "\"timestamp_unit.v\"");
+    }
+    assertThat(decodeEvent(type, options, "{'v':0}")).isEqualTo("1970-01-01 00:00:00");
+    assertThat(decodeEvent(type, options, "{'v':31536000000000}")).isEqualTo("1971-01-01 00:00:00");
+    Map<String, String> columnOptions =
+        Map.of("timestamp_unit.v", "seconds", "timestamp_unit_check", "true");
+    assertThat(decodeEvent(type, columnOptions, "{'v':60}")).isEqualTo("1970-01-01 00:01:00");
+  }
+
+  @Test
+  void storedSourceWithoutUnitCheckAcceptsTimestampNearTheEpoch() {
+    assertThat(decodeEvent(DataType.TIMESTAMP, Map.of("timestamp_unit", "seconds"), "{'v':60}"))
+        .isEqualTo("1970-01-01 00:01:00");
+  }
+
+  @Test
+  void replacesNulInTextAtAnyDepth() {
+    DataType array = DataType.ofArray(DataType.TEXT);
+    Map.of(
+            "'a%s'",
+            DataType.TEXT,
+            "['a%s']",
+            array,
+            "{'a%1$s':'b%1$s'}",
+            DataType.ofMap(DataType.TEXT, DataType.TEXT),
+            "{'f':['a%s']}",
+            DataType.ofRow(List.of(new DataType.Field("f", array))))
+        .forEach((template, type) ->
+            assertThat(decodeEvent(type, Map.of(), "{'v':" + template.formatted("\\u0000") + "}"))
+                .contains("a\uFFFD")
+                .doesNotContain("\0"));
+    assertThat(decodeEvent(DataType.BYTEA, Map.of(), "{'v':'a\\u0000'}")).isEqualTo("\\x6100");
+    assertThat(decodeEvent(DataType.JSONB, Map.of(), "{'v':'\\u0000'}")).isEqualTo("\"\\u0000\"");
+  }
+
+  @Test
   void keepsTheLastValueOfRepeatedMapKey() {
     DataType type = DataType.ofMap(DataType.TEXT, DataType.INTEGER);
     assertThat(decodeEvent(type, Map.of(), "{'v':{'a':1,'b':3,'a':2,'c':4}}"))
@@ -212,7 +274,9 @@ class JsonDecoderTest {
     try {
       JsonScanner scanner = new JsonScanner().reset(json, 0, json.length);
       FlatVector row = FlatVector.create(ROW_TYPE);
-      new JsonValueConverter(DEFAULT_OPTIONS).appendValue(scanner, row);
+      JsonValueConverter converter = new JsonValueConverter(DEFAULT_OPTIONS);
+      converter.appendValue(
+          scanner, converter.resolveUnit(new DataType.Field("row", ROW_TYPE)), row);
       scanner.expectEnd();
       return row.isNull(0) ? null : ScalarValue.readRow(row, 0);
     } catch (QueryException _) {

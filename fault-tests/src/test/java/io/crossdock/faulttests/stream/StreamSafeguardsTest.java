@@ -243,6 +243,29 @@ class StreamSafeguardsTest {
   }
 
   @Test
+  void eachOutputKeepsTheTimestampUnitsOfItsCreation() throws Exception {
+    fixture.createTopic("units", 1);
+    fixture.executeSql(
+        "CREATE SOURCE units (updated_at TIMESTAMP, ts_ms TIMESTAMP, v INTEGER) WITH (connector = 'kafka', bootstrap_servers = '%s', topic = 'units', timestamp_unit = 'microseconds')"
+            .formatted(fixture.getCluster().getBootstrapServers()),
+        "CREATE MATERIALIZED VIEW one_unit AS SELECT updated_at, ts_ms FROM units",
+        "ALTER SOURCE units SET (\"timestamp_unit.ts_ms\" = 'milliseconds')",
+        "CREATE MATERIALIZED VIEW two_units AS SELECT updated_at, ts_ms FROM units");
+    fixture.sendEvents("units", 0, "{'updated_at': 1773568805000000, 'ts_ms': 1773568800000}");
+    fixture.waitUntilCommitted("one_unit", "two_units");
+    fixture.assertRows("TABLE one_unit");
+    fixture.assertRows(
+        "SELECT count(*) FROM one_unit_errors WHERE reason ~ 'timestamp_unit.ts_ms'", "1");
+    fixture.assertRows("TABLE two_units", "2026-03-15 10:00:05|2026-03-15 10:00:00");
+    assertSqlState(
+        () -> fixture.executeSql("ALTER SOURCE units SET (\"timestamp_unit.v\" = 'seconds')"),
+        "0A000");
+    assertSqlState(
+        () -> fixture.executeSql("ALTER SOURCE units SET (\"timestamp_unit.ts_ms\" = 'ms')"),
+        "22023");
+  }
+
+  @Test
   void validatesOnlyTheColumnsDeclaredBeforeAnOutput() throws Exception {
     createUntimedSource("evolved", "v INTEGER", "earliest");
     fixture.createTopic("evolved", 1);

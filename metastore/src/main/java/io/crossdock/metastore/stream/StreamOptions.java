@@ -2,6 +2,7 @@ package io.crossdock.metastore.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.AggregationPlan;
@@ -48,20 +49,21 @@ public final class StreamOptions {
     options.keySet().removeIf(name -> name.startsWith(KafkaSettings.PROPERTY_PREFIX));
     checkOptionNames(
         options,
-        Set.of(
-            "connector",
-            BOOTSTRAP_SERVERS,
-            TOPIC,
-            "format",
-            EventFormat.DATE_ORDER,
-            EventFormat.TIMESTAMP_UNIT,
-            "sasl_username",
-            "sasl_password",
-            StartupOptions.MODE,
-            StartupOptions.TIMESTAMP,
-            StartupOptions.GROUP_ID,
-            PARALLELISM,
-            CHECKPOINT_INTERVAL));
+        Sets.union(
+            EventFormat.listUnitOptionNames(source.columns()),
+            Set.of(
+                "connector",
+                BOOTSTRAP_SERVERS,
+                TOPIC,
+                "format",
+                EventFormat.DATE_ORDER,
+                "sasl_username",
+                "sasl_password",
+                StartupOptions.MODE,
+                StartupOptions.TIMESTAMP,
+                StartupOptions.GROUP_ID,
+                PARALLELISM,
+                CHECKPOINT_INTERVAL)));
     for (String name : List.of("connector", BOOTSTRAP_SERVERS, TOPIC)) {
       if (options.getOrDefault(name, "").isBlank()) {
         throw createInvalid("a source requires the option " + name);
@@ -83,12 +85,26 @@ public final class StreamOptions {
       }
     }
     KafkaSettings.createClientProperties(source);
-    var _ = EventFormat.parseOptions(options);
-    checkScheduleOptions(source);
+    checkAlterableOptions(source);
   }
 
-  /** Checks the options that {@code ALTER SOURCE} can change. */
-  public static void checkScheduleOptions(SourceDefinition source) {
+  /** Validates the {@code changes} of {@code ALTER SOURCE}, and returns the changed source. */
+  public static SourceDefinition alterSourceOptions(
+      SourceDefinition source, Map<String, String> changes) {
+    checkOptionNames(
+        changes,
+        Sets.union(
+            EventFormat.listUnitOptionNames(source.columns()),
+            Set.of(PARALLELISM, CHECKPOINT_INTERVAL)));
+    Map<String, String> options = new TreeMap<>(source.options());
+    options.putAll(EventFormat.addUnitCheck(changes));
+    SourceDefinition changed = source.withOptions(options);
+    checkAlterableOptions(changed);
+    return changed;
+  }
+
+  private static void checkAlterableOptions(SourceDefinition source) {
+    var _ = EventFormat.parseOptions(source.options());
     getParallelism(source);
     if (getCheckpointInterval(source).compareTo(MIN_CHECKPOINT_INTERVAL) < 0) {
       throw createInvalid(

@@ -160,8 +160,14 @@ public record JsonValue(byte[] data, int start, int end) {
     return position >= 0 && position < elements.size() ? elements.get((int) position) : null;
   }
 
-  /** Returns a string without quotes, null for null, and any other value as JSON. */
+  /** Returns {@link #toUnquotedString} as a TEXT value, which cannot contain NUL. */
   public @Nullable String toSqlText() {
+    String text = toUnquotedString();
+    return text == null ? null : Utf8.replaceNul(text);
+  }
+
+  /** Returns a string without quotes, null for null, and any other value as JSON. */
+  public @Nullable String toUnquotedString() {
     if (data[start] != '"') {
       return data[start] == 'n' ? null : toString();
     }
@@ -175,7 +181,7 @@ public record JsonValue(byte[] data, int start, int end) {
     return switch (getTypeName()) {
       case "object" -> formatObject(normalizeMembers());
       case "array" -> formatArray(normalizeElements());
-      case "string" -> quoteString(requireNonNull(toSqlText()));
+      case "string" -> quoteString(requireNonNull(toUnquotedString()));
       case "number" -> {
         BigDecimal number = NumberText.parseNumeric(toString());
         if (Math.abs(number.scale()) > MAX_NUMBER_DIGITS) {

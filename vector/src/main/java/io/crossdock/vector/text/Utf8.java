@@ -80,6 +80,13 @@ public final class Utf8 {
     return start + length;
   }
 
+  /**
+   * Replaces NUL with U+FFFD. PostgreSQL clients truncate TEXT at NUL, and COPY FROM refuses it.
+   */
+  public static String replaceNul(String text) {
+    return text.replace('\0', '\uFFFD');
+  }
+
   /** Fails with 22021 unless the range is well-formed. */
   public static void checkEncoding(byte[] data, int start, int end) {
     for (int position = isAscii(data, start, end) ? end : start; position < end; ) {

@@ -11,6 +11,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.text.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -108,6 +109,6 @@ final class ErrorAppender implements AutoCloseable {
 
   /** PostgreSQL clients accept no NUL in text, which a reason can quote. */
   private static ScalarValue toText(String text) {
-    return ScalarValue.ofText(text.replace('\0', '\uFFFD'));
+    return ScalarValue.ofText(Utf8.replaceNul(text));
   }
 }

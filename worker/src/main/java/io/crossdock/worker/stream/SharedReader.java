@@ -5,6 +5,7 @@ import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.connectors.kafka.RecordChunk;
 import io.crossdock.connectors.kafka.TopicReader;
 import io.crossdock.execution.operator.Resources;
+import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.protocol.stream.StreamCommand;
@@ -82,7 +83,10 @@ final class SharedReader implements AutoCloseable {
         pipelines.stream()
             .collect(
                 Collectors.groupingBy(
-                    pipeline -> pipeline.getSource().columns(),
+                    pipeline ->
+                        Map.entry(
+                            pipeline.getSource().columns(),
+                            EventFormat.parseOptions(pipeline.getSource().options())),
                     LinkedHashMap::new,
                     Collectors.toList()))
             .values()

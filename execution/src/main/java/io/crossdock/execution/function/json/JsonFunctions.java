@@ -18,6 +18,7 @@ import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.JsonValue;
 import io.crossdock.vector.text.NumberText;
 import io.crossdock.vector.text.TextBuffer;
+import io.crossdock.vector.text.Utf8;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -69,7 +70,7 @@ public final class JsonFunctions {
         .define("json_keys_array", "The rows of `json_object_keys`.")
         .addRowFunction(
             "anyjson -> text[]",
-            row -> readMembers(row).stream().map(JsonValue.Member::key).toList());
+            row -> readMembers(row).stream().map(member -> Utf8.replaceNul(member.key())).toList());
     table
         .define("json_values_array", "The values of the rows of `json_each`.")
         .addRowFunction(
@@ -344,7 +345,7 @@ public final class JsonFunctions {
   }
 
   private static boolean isString(JsonValue value, String text) {
-    return value.getTypeName().equals("string") && text.equals(value.toSqlText());
+    return value.getTypeName().equals("string") && text.equals(value.toUnquotedString());
   }
 
   private static boolean hasKey(JsonValue value, String key) {

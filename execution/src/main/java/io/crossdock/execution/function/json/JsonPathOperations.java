@@ -204,7 +204,7 @@ final class JsonPathOperations {
   }
 
   private static JsonValue convertToDouble(JsonValue item) {
-    String text = String.valueOf(item.toSqlText()).strip();
+    String text = String.valueOf(item.toUnquotedString()).strip();
     Double value = text.matches("[-+.\\deE]+") ? Doubles.tryParse(text) : null;
     if (value == null || !Double.isFinite(value)) {
       throw new QueryException(
@@ -284,7 +284,7 @@ final class JsonPathOperations {
   static Truth compareItems(String operator, JsonValue left, JsonValue right) {
     boolean isNotEqual = operator.equals("!=") || operator.equals("<>");
     if (!left.getTypeName().equals(right.getTypeName())) {
-      return left.toSqlText() == null || right.toSqlText() == null
+      return left.toUnquotedString() == null || right.toUnquotedString() == null
           ? Truth.of(isNotEqual)
           : Truth.UNKNOWN;
     } else if (left.isArray() || left.isObject()) {
@@ -294,15 +294,17 @@ final class JsonPathOperations {
         isNumber(left)
             ? new BigDecimal(left.toString()).compareTo(new BigDecimal(right.toString()))
             : Arrays.compare(
-                String.valueOf(left.toSqlText()).codePoints().toArray(),
-                String.valueOf(right.toSqlText()).codePoints().toArray());
+                String.valueOf(left.toUnquotedString()).codePoints().toArray(),
+                String.valueOf(right.toUnquotedString()).codePoints().toArray());
     return Truth.of(
         isNotEqual ? order != 0 : operator.contains(order < 0 ? "<" : order > 0 ? ">" : "="));
   }
 
   static Truth testStrings(JsonValue left, JsonValue right, BiPredicate<String, String> test) {
     return left.getTypeName().equals("string") && right.getTypeName().equals("string")
-        ? Truth.of(test.test(String.valueOf(left.toSqlText()), String.valueOf(right.toSqlText())))
+        ? Truth.of(
+            test.test(
+                String.valueOf(left.toUnquotedString()), String.valueOf(right.toUnquotedString())))
         : Truth.UNKNOWN;
   }
 

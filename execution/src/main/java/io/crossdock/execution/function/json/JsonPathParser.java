@@ -280,7 +280,7 @@ final class JsonPathParser {
             .append(character);
       }
     }
-    return String.valueOf(JsonValue.parseText(json.append('"').toString()).toSqlText());
+    return String.valueOf(JsonValue.parseText(json.append('"').toString()).toUnquotedString());
   }
 
   private Predicate requirePredicate(Path path) {

@@ -162,7 +162,9 @@ public final class TextUtilityFunctions {
         .addRowFunction("text, text -> bytea", TextUtilityFunctions::readUtf8);
     table
         .define("convert_from", "The string of bytes in encoding `UTF8`.")
-        .addRowFunction("bytea, text -> text", TextUtilityFunctions::readUtf8);
+        .addRowFunction(
+            "bytea, text -> text",
+            row -> Utf8.replaceNul(new String(readUtf8(row), StandardCharsets.UTF_8)));
     table
         .define("get_byte", "The byte at an index from 0.")
         .add(

@@ -17,6 +17,7 @@ import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
@@ -36,7 +37,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Stages one statement about a source, materialized view or sink. A statement that changes what a
@@ -175,6 +175,7 @@ final class StreamStatements {
                 .map(Statement.ColumnDefinition::name)
                 .toList());
     StreamOptions.checkSourceOptions(source);
+    source = source.withOptions(EventFormat.addUnitCheck(source.options()));
     String jobId = staged.getNewObjectId();
     Relations.createRelation(
         transaction,
@@ -232,15 +233,10 @@ final class StreamStatements {
   }
 
   private void setSourceOptions(QualifiedName name, Map<String, String> changes) {
-    StreamOptions.checkOptionNames(
-        changes, Set.of(StreamOptions.PARALLELISM, StreamOptions.CHECKPOINT_INTERVAL));
     String jobId = getRelation(name, ObjectKind.SOURCE).id();
     SourceDefinition source = transaction.get(StreamCatalog.SOURCES, jobId).orElseThrow();
-    Map<String, String> options = new TreeMap<>(source.options());
-    options.putAll(changes);
-    SourceDefinition changed = source.withOptions(options);
-    StreamOptions.checkScheduleOptions(changed);
-    transaction.put(StreamCatalog.SOURCES, jobId, changed);
+    transaction.put(
+        StreamCatalog.SOURCES, jobId, StreamOptions.alterSourceOptions(source, changes));
     advanceEpoch(jobId);
   }
 
