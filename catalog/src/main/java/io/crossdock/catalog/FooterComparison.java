@@ -184,7 +184,7 @@ final class FooterComparison {
   private static boolean hasComparableBounds(ParquetField stored, TableColumn column) {
     return ParquetTypes.isImportableAs(stored, column)
         && PortableFiles.isPortable(stored.requireLeaf())
-        && !column.type().isJson()
+        && !column.type().hasCustomStringOrder()
         && !column.type().isUnconstrainedNumeric();
   }
 

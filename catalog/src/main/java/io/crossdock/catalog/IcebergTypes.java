@@ -56,6 +56,8 @@ final class IcebergTypes {
           DataType.JSON,
           "CHAR",
           DataType.CHAR,
+          "BPCHAR",
+          DataType.BPCHAR,
           "VARCHAR",
           DataType.VARCHAR);
 
@@ -211,14 +213,15 @@ final class IcebergTypes {
                   ? toSqlType(field.type())
                   : requireNonNull(RECORDED_TYPES.get(recordedKind));
         };
-    String modifier = properties.get(MODIFIER_PROPERTY_PREFIX + field.fieldId());
+    String modifierText = properties.get(MODIFIER_PROPERTY_PREFIX + field.fieldId());
+    TypeModifier modifier = modifierText == null ? null : TypeModifier.parseText(modifierText);
     return new TableColumn(
         field.fieldId(),
         field.name(),
-        modifier != null && modifier.startsWith("bpchar") ? DataType.CHAR : type,
+        modifier != null && modifier.isCharLength() ? DataType.ofChar(modifier.value()) : type,
         field.isOptional(),
         children,
-        modifier == null ? null : TypeModifier.parseText(modifier));
+        modifier);
   }
 
   static DataType toSqlType(Type primitiveType) {

@@ -132,7 +132,7 @@ final class ParquetTypes {
 
   private static boolean isCompatibleLeaf(LeafColumn leaf, DataType target, boolean isImport) {
     DataType source = leaf.type();
-    if (source.equals(target)
+    if (source.equalsIgnoringTextVariants(target)
         || (source.isJson() && target.isJson() && !isImport)
         || leaf.representation() == Representation.ALWAYS_NULL) {
       return true;

@@ -131,7 +131,7 @@ final class SchemaEditor {
   }
 
   private static boolean isPadded(TableColumn column) {
-    return column.type().textVariant() == DataType.CHAR.textVariant();
+    return column.type().isBlankPadded();
   }
 
   /**

@@ -98,7 +98,6 @@ class SqlFileTest {
   }
 
   @Test
-  @ExpectedFailure("unpadded")
   void padsUnionOfDifferentCharLengths() throws SQLException {
     assertReturnsOne(
         "SELECT CASE WHEN min(octet_length(c)) = 4 THEN '1' ELSE 'unpadded' END"
@@ -106,7 +105,6 @@ class SqlFileTest {
   }
 
   @Test
-  @ExpectedFailure("the length of the inserted value")
   void derivedCharColumnDoesNotPadInsertedValues() throws SQLException {
     try (Connection connection = CLUSTER.openConnection()) {
       SqlCluster.useNewSchema(connection);

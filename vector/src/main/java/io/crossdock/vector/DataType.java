@@ -11,16 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param precision the digit count of a NUMERIC; 0 if it is unconstrained, and for other types
  * @param scale the fraction digit count of a NUMERIC, otherwise 0
  * @param fields the fields of a ROW, or the one element field of an ARRAY or MAP
- * @param textVariant how a TEXT was declared, or null for plain text. It only selects the
- *     conversions of operands, so it is no part of the type's equality, and no cast is needed
- *     between variants
+ * @param textVariant how a TEXT was declared, or null for plain text. Except for BPCHAR, it only
+ *     selects the conversions of operands, so it is no part of the type's equality
+ * @param charLength the length to which a CHAR is padded where its trailing spaces show, otherwise
+ *     0. A plan pads explicitly, so this is no part of the type's equality either
  */
 public record DataType(
     TypeKind kind,
     int precision,
     int scale,
     List<Field> fields,
-    @Nullable TextVariant textVariant) {
+    @Nullable TextVariant textVariant,
+    int charLength) {
   public static final int MAX_PRECISION = 38;
   public static final int MAX_LONG_PRECISION = 18;
 
@@ -36,8 +38,13 @@ public record DataType(
   public static final DataType NUMERIC = of(TypeKind.NUMERIC);
 
   public static final DataType TEXT = of(TypeKind.TEXT);
+
+  /** Text without trailing spaces, in which CHAR values of any length are compared. */
   public static final DataType CHAR =
       new DataType(TypeKind.TEXT, 0, 0, List.of(), TextVariant.CHAR);
+
+  public static final DataType BPCHAR =
+      new DataType(TypeKind.TEXT, 0, 0, List.of(), TextVariant.BPCHAR);
   public static final DataType VARCHAR =
       new DataType(TypeKind.TEXT, 0, 0, List.of(), TextVariant.VARCHAR);
   public static final DataType BYTEA = of(TypeKind.BYTEA);
@@ -55,14 +62,30 @@ public record DataType(
 
   /** The character types other than plain text. */
   public enum TextVariant {
-    /** Values have no trailing spaces. */
+    /** Values are held without trailing spaces, which {@code charLength} implies. */
     CHAR,
     /** Unlike plain text, it is converted to CHAR for a comparison with one. */
-    VARCHAR
+    VARCHAR,
+    /** CHAR without a length. Values keep their trailing spaces; order and hash ignore them. */
+    BPCHAR
   }
 
   public DataType(TypeKind kind, int precision, int scale, List<Field> fields) {
     this(kind, precision, scale, fields, null);
+  }
+
+  public DataType(
+      TypeKind kind,
+      int precision,
+      int scale,
+      List<Field> fields,
+      @Nullable TextVariant textVariant) {
+    this(kind, precision, scale, fields, textVariant, 0);
+  }
+
+  /** Returns CHAR({@code length}). A component of a nested type is {@link #BPCHAR} instead. */
+  public static DataType ofChar(int length) {
+    return new DataType(TypeKind.TEXT, 0, 0, List.of(), TextVariant.CHAR, length);
   }
 
   /** Returns the type of a kind that has no parameters. */
@@ -135,25 +158,43 @@ public record DataType(
     return textVariant == TextVariant.CHAR;
   }
 
+  public boolean hasCharLength() {
+    return charLength > 0;
+  }
+
+  public boolean isBpchar() {
+    return textVariant == TextVariant.BPCHAR;
+  }
+
+  /** Returns true for both representations of PostgreSQL's type {@code character}. */
+  public boolean isBlankPadded() {
+    return isChar() || isBpchar();
+  }
+
+  /**
+   * Returns true if values are stored as strings, but are not ordered as file formats order these.
+   */
+  public boolean hasCustomStringOrder() {
+    return isJson() || isBpchar();
+  }
+
+  /** Returns true if the types are equal, or differ only in text variants at any depth. */
+  public boolean equalsIgnoringTextVariants(DataType other) {
+    return equals(other) || replaceType(BPCHAR, TEXT).equals(other.replaceType(BPCHAR, TEXT));
+  }
+
   /** Returns false if equal values can differ: 0.0 and -0.0, or 1 month and 30 days. */
   public boolean hasExactEquality() {
     return !isFloatingPoint()
         && !isNested()
-        && !isJson()
+        && !hasCustomStringOrder()
         && !isUnconstrainedNumeric()
         && kind != TypeKind.INTERVAL;
   }
 
   /** Returns true if values are ordered by their unsigned bytes. */
   public boolean hasByteOrder() {
-    return kind == TypeKind.TEXT || kind == TypeKind.BYTEA;
-  }
-
-  /** Returns the TEXT types within this type, or this type itself, in depth-first order. */
-  public List<DataType> listTextTypes() {
-    return kind == TypeKind.TEXT
-        ? List.of(this)
-        : fields.stream().flatMap(field -> field.type().listTextTypes().stream()).toList();
+    return (kind == TypeKind.TEXT && !isBpchar()) || kind == TypeKind.BYTEA;
   }
 
   /** Returns true if this type, or a component at any depth, satisfies {@code predicate}. */
@@ -176,7 +217,8 @@ public record DataType(
                 .map(
                     field -> new Field(field.name(), field.type().replaceType(target, replacement)))
                 .toList(),
-            textVariant);
+            textVariant,
+            charLength);
   }
 
   @Override
@@ -185,6 +227,7 @@ public record DataType(
         && kind == type.kind
         && precision == type.precision
         && scale == type.scale
+        && isBpchar() == type.isBpchar()
         && fields.equals(type.fields);
   }
 

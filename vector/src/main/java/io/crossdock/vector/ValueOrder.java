@@ -127,6 +127,9 @@ public final class ValueOrder {
    * without a byte order.
    */
   public static long computePrefix(BytesVector vector, int row) {
+    if (vector.getType().isBpchar()) {
+      return BpcharValues.computePrefix(vector, row);
+    }
     return vector.getType().isJson()
         ? JsonOrder.computePrefix(JsonValue.readRow(vector, row))
         : computeDoublePrefix(Decimals.toDouble(vector, row));
@@ -141,6 +144,8 @@ public final class ValueOrder {
   private static int compareEncoded(BytesVector left, int i, BytesVector right, int j) {
     if (left.getType().kind() == TypeKind.NUMERIC) {
       return ScaledDecimals.compareRows(left, i, right, j);
+    } else if (left.getType().isBpchar()) {
+      return BpcharValues.compareRows(left, i, right, j);
     }
     int byteOrder = compareBytes(left, i, right, j);
     return byteOrder != 0 && left.getType().isJson()

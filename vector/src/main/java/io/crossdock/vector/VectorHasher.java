@@ -159,6 +159,9 @@ public final class VectorHasher {
       case IntVector ints -> ints.getInt(row);
       case BytesVector numbers when numbers.getType().isUnconstrainedNumeric() ->
           computeDecimalWord(Decimals.toBigDecimal(numbers, row));
+      case BytesVector padded when padded.getType().isBpchar() ->
+          computeBytesWord(
+              padded.getData(), padded.starts[row], BpcharValues.getTrimmedLength(padded, row));
       case BytesVector json when json.getType().isJson() ->
           JsonOrder.computeHash(JsonValue.readRow(json, row));
       case BytesVector bytes ->

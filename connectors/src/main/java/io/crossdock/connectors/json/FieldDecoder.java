@@ -71,7 +71,7 @@ final class FieldDecoder {
                   ? FastPath.DECIMAL
                   : FastPath.NONE;
           case DOUBLE -> FastPath.DOUBLE;
-          case TEXT -> FastPath.TEXT;
+          case TEXT -> type.isChar() ? FastPath.NONE : FastPath.TEXT;
           case TIMESTAMP, TIMESTAMPTZ -> FastPath.TIMESTAMP;
           default -> FastPath.NONE;
         };

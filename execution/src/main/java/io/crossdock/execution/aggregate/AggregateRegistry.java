@@ -232,7 +232,8 @@ public final class AggregateRegistry {
   private static @Nullable Binding resolveStringAggregate(String name, List<DataType> types) {
     DataType type = types.contains(DataType.BYTEA) ? DataType.BYTEA : DataType.TEXT;
     if (types.size() != 2
-        || !types.stream().allMatch(argument -> replaceUnknown(argument, type).equals(type))) {
+        || !types.stream()
+            .allMatch(argument -> replaceUnknown(argument, type).kind() == type.kind())) {
       return null;
     }
     return bind(

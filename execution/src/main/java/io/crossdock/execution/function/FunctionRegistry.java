@@ -169,6 +169,9 @@ public final class FunctionRegistry {
       return call.type();
     }
     DataType type = resolution.deriveResultType(call.arguments());
+    if (type.equalsIgnoringTextVariants(call.type())) {
+      return call.type();
+    }
     // An argument that became a literal after planning must not limit the digits of the result.
     return call.type().isUnconstrainedNumeric() && !type.isUnconstrainedNumeric()
         ? resolveTypes(call.name(), call.arguments().stream().map(Expression::type).toList())

@@ -96,6 +96,19 @@ class StreamSemanticsTest {
   }
 
   @Test
+  void joinedCharColumnCanBeReplacedWithBpchar() throws Exception {
+    fixture.createSource("depot_codes", 1, "code TEXT");
+    fixture.executeSql("CREATE TABLE char_depots AS SELECT 'a'::char(3) AS code");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW depot_matches AS SELECT d.code FROM depot_codes e"
+            + " JOIN char_depots d ON e.code = d.code WHERE d.code = 'b'");
+    fixture.executeSql("CREATE OR REPLACE TABLE char_depots AS SELECT max('b'::char(3)) AS code");
+    fixture.sendEvents("depot_codes", 0, "{'ts': '2026-03-01 10:00:00', 'code': 'b'}");
+    fixture.waitUntilCommitted("depot_matches");
+    assertRows("SELECT code FROM depot_matches", "b  ");
+  }
+
+  @Test
   void paddedViewColumnHasNoLengthLimit() throws Exception {
     fixture.createSource("zone_codes", 1, "code TEXT");
     fixture.executeSql(

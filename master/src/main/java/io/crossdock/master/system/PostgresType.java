@@ -34,7 +34,7 @@ public enum PostgresType {
   // The remaining types occur only as parameters.
   NAME(19, 1003, 64, DataType.TEXT),
   OID(26, 1028, 4, DataType.BIGINT),
-  BPCHAR(1042, 1014, -1, DataType.CHAR),
+  BPCHAR(1042, 1014, -1, DataType.BPCHAR),
   VARCHAR(1043, 1015, -1, DataType.VARCHAR);
 
   private static final int UNSPECIFIED_OID = 0;

@@ -64,7 +64,7 @@ public record ColumnBounds(
    * StoredNumerics}.
    */
   public ColumnBounds convertFromStored(DataType type) {
-    if (type.isJson()) {
+    if (type.hasCustomStringOrder()) {
       // The stored bounds are in the order of the text, and a truncated one is not valid JSON.
       return new ColumnBounds(
           ScalarValue.ofNull(), ScalarValue.ofNull(), mayHaveNulls, mayHaveValues);

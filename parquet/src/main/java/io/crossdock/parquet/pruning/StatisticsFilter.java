@@ -92,9 +92,12 @@ public final class StatisticsFilter {
         column, values.stream().filter(value -> !value.isNull()).toList());
   }
 
-  /** JSON is compared in a normal form, about which the statistics of its text say nothing. */
+  /**
+   * JSON and BPCHAR are compared in a normal form, about which the statistics of the text say
+   * nothing.
+   */
   private static boolean isComparedAsStored(DataType type) {
-    return !type.isJson();
+    return !type.hasCustomStringOrder();
   }
 
   private int findOutcomes(Expression predicate) {

@@ -91,7 +91,7 @@ public final class StatisticsDecoder {
         leaf.storageType() != Type.INT96
             && type.kind() != TypeKind.INTERVAL
             && !type.isUnconstrainedNumeric()
-            && !type.isJson()
+            && !type.hasCustomStringOrder()
             && (hasColumnOrders || hasSignedOrder());
     if (minBytes == null || maxBytes == null || !hasOrder) {
       return new ColumnBounds(

@@ -5,6 +5,7 @@ import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LeafColumn.Representation;
 import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.format.ParquetFormatException;
+import io.crossdock.vector.BpcharValues;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
@@ -115,6 +116,9 @@ final class ValueConverter {
       convertTimeUnit(longs.getValues(), longs.getSize());
     } else if (result instanceof BytesVector text && storedType.kind() != TypeKind.BYTEA) {
       checkUtf8(text);
+      for (int i = 0; storedType.isChar() && i < text.getSize(); i++) {
+        text.getLengths()[i] = BpcharValues.getTrimmedLength(text, i);
+      }
     }
     if (leaf.calendar() != null) {
       convertCalendar(leaf.calendar(), result);

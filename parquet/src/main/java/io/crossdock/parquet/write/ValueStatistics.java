@@ -18,8 +18,8 @@ record ValueStatistics(ScalarValue min, ScalarValue max, long nullCount, long na
   private static final int MAX_BOUND_BYTES = 1024;
 
   ValueStatistics merge(DataType columnType, ValueStatistics other) {
-    // Parquet and Iceberg order JSON by its bytes.
-    DataType type = columnType.isJson() ? DataType.TEXT : columnType;
+    // Parquet and Iceberg order all strings by their bytes.
+    DataType type = columnType.hasCustomStringOrder() ? DataType.TEXT : columnType;
     boolean hasOtherMin =
         min.isNull() || (!other.min.isNull() && ValueOrder.compareValues(type, other.min, min) < 0);
     boolean hasOtherMax =

@@ -24,11 +24,11 @@ public record TypeModifier(String typeName, int value) {
     return typeName.equals(INFERRED_SCALE);
   }
 
-  /** Marks a CHAR column whose values are padded to {@code length}, but can be longer. */
-  public static TypeModifier ofPaddedLength(int length) {
-    return new TypeModifier(PADDED_LENGTH, length);
+  public boolean isCharLength() {
+    return typeName.equals("bpchar") || isPaddedLength();
   }
 
+  /** Returns true for a CHAR column that 20858241 derived from an expression. It has no limit. */
   public boolean isPaddedLength() {
     return typeName.equals(PADDED_LENGTH);
   }

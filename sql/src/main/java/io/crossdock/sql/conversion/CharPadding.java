@@ -2,114 +2,70 @@ package io.crossdock.sql.conversion;
 
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Restores the trailing spaces of CHAR(n) values, which are not stored, for output and patterns.
- */
+/** Converts CHAR(n) values, which are held without trailing spaces, where those spaces show. */
 final class CharPadding {
-  private static final Set<String> LIKE_OPERATORS = Set.of("like", "ilike");
-  private static final Set<String> REGEX_OPERATORS = Set.of("similar_to", "~", "~*", "!~", "!~*");
+  /** The functions that PostgreSQL declares for a first argument of type {@code character}. */
+  private static final Set<String> PADDED_TEXT_FUNCTIONS =
+      Set.of("like", "ilike", "similar_to", "~", "~*", "!~", "!~*", "octet_length");
+
+  /** The functions that accept any type, but use its cast to text and not its output form. */
+  private static final Set<String> QUOTING_FUNCTIONS = Set.of("quote_literal", "quote_nullable");
 
   /** The end of a LIKE pattern for which trailing spaces make no difference. */
   private static final Pattern OPEN_END = Pattern.compile("[^ _%\\\\]%+\\z");
 
-  private final DeclaredModifiers modifiers;
-  private final IdentityHashMap<Expression, Expression> untrimmedLiterals = new IdentityHashMap<>();
+  private CharPadding() {}
 
-  CharPadding(DeclaredModifiers modifiers) {
-    this.modifiers = modifiers;
+  /** Converts a CHAR(n) to BPCHAR, and returns any other {@code value} unchanged. */
+  static Expression padValue(Expression value) {
+    return value.type().hasCharLength() ? createPaddingCall(value, DataType.BPCHAR) : value;
   }
 
-  /** Returns {@code converted}, and records the text of {@code untyped} if it became a CHAR. */
-  Expression recordLiteral(Expression.Literal untyped, Expression.Literal converted) {
-    if (converted.type().isChar()) {
-      untrimmedLiterals.put(converted, new Expression.Literal(DataType.TEXT, untyped.value()));
-    }
-    return converted;
+  static List<Expression> padValues(List<Expression> values) {
+    return values.stream().map(CharPadding::padValue).toList();
   }
 
-  /** Returns the text that was converted to the CHAR {@code value}, with its trailing spaces. */
-  private @Nullable Expression findUntrimmedText(Expression value) {
-    return value instanceof Expression.Call call && call.name().equals("rtrim")
-        ? call.arguments().getFirst()
-        : untrimmedLiterals.get(value);
-  }
-
-  /** Returns true if {@link #padValue} restores all trailing spaces of the CHAR {@code value}. */
-  private boolean hasKnownPadding(Expression value) {
-    if (modifiers.findModifier(value) != null
-        || modifiers.isUnmodifiedColumn(value)
-        || modifiers.charLengths.hasLengths(value)
-        || findUntrimmedText(value) != null) {
-      return true;
-    }
-    return switch (value) {
-      case Expression.Literal literal -> literal.value().isNull();
-      case Expression.Coalesce coalesce ->
-          coalesce.operands().stream().allMatch(this::hasKnownPadding);
-      case Expression.Case conditional ->
-          hasKnownPadding(conditional.defaultResult())
-              && conditional.branches().stream()
-                  .allMatch(branch -> hasKnownPadding(branch.result()));
-      default -> false;
-    };
-  }
-
-  /** Pads {@code value} as far as its length is known. The result must not be compared. */
-  Expression padValue(Expression value) {
-    if (!value.type().containsType(DataType::isChar)) {
-      return value;
-    } else if (consistsOfOperands(value)) {
-      return value.mapChildren(this::padValue);
-    } else if (!modifiers.charLengths.hasLengths(value)) {
-      return Objects.requireNonNullElse(findUntrimmedText(value), value);
-    }
-    List<Expression> arguments = new ArrayList<>(List.of(value));
-    for (int length : modifiers.charLengths.getLengths(value)) {
-      arguments.add(Expression.Literal.ofLong(DataType.BIGINT, length));
-    }
-    return new Expression.Call("pad_chars", List.copyOf(arguments), value.type());
-  }
-
-  /** Returns true if each operand of {@code value} can be padded to its own length. */
-  private static boolean consistsOfOperands(Expression value) {
-    return switch (value) {
-      case Expression.Case _, Expression.Coalesce _ -> true;
-      case Expression.Call call -> call.name().equals("array") || call.name().equals("row");
-      case Expression.Cast cast -> cast.type().isNested();
-      default -> false;
-    };
+  /** Returns true if a call of {@code resultType} must be resolved again with padded arguments. */
+  static boolean hasCharComponent(DataType resultType) {
+    return resultType.isNested() && resultType.containsType(DataType::hasCharLength);
   }
 
   /** Returns the arguments of a call, padded if {@code name} prints them or matches a pattern. */
-  List<Expression> padArguments(String name, List<Expression> arguments) {
-    if (Coercions.TEXT_OUTPUT_FUNCTIONS.contains(name)) {
-      return arguments.stream().map(this::padValue).toList();
+  static List<Expression> padArguments(String name, List<Expression> arguments) {
+    List<Expression> converted = new ArrayList<>(arguments);
+    if (!arguments.isEmpty() && arguments.getFirst().type().isBlankPadded()) {
+      if (PADDED_TEXT_FUNCTIONS.contains(name)) {
+        converted.set(
+            0,
+            isPrefixMatch(name, arguments)
+                ? arguments.getFirst()
+                : createPaddingCall(arguments.getFirst(), DataType.TEXT));
+        return converted;
+      } else if (QUOTING_FUNCTIONS.contains(name)) {
+        converted.set(0, new Expression.Cast(arguments.getFirst(), DataType.TEXT));
+      }
     }
-    boolean isLike = LIKE_OPERATORS.contains(name);
-    if (!(isLike || REGEX_OPERATORS.contains(name))
-        || arguments.size() < 2
-        || !arguments.getFirst().type().isChar()
-        || (isLike
-            && arguments.size() == 2
-            && arguments.getLast() instanceof Expression.Literal pattern
-            && (pattern.value().isNull() || OPEN_END.matcher(pattern.value().toString()).find()))) {
-      return arguments;
-    }
-    if (!hasKnownPadding(arguments.getFirst())) {
-      throw QueryException.createUnsupported(
-          "pattern matching on a CHAR value without a declared length; cast it to char(n) or text");
-    }
-    List<Expression> padded = new ArrayList<>(arguments);
-    padded.set(0, padValue(arguments.getFirst()));
-    return padded;
+    return Coercions.TEXT_OUTPUT_FUNCTIONS.contains(name) ? padValues(converted) : converted;
+  }
+
+  /** Such a match needs no padding, so file statistics can evaluate it. */
+  private static boolean isPrefixMatch(String name, List<Expression> arguments) {
+    return (name.equals("like") || name.equals("ilike"))
+        && arguments.size() == 2
+        && arguments.getLast() instanceof Expression.Literal pattern
+        && OPEN_END.matcher(pattern.value().toString()).find();
+  }
+
+  /** Unlike a cast to TEXT, the call also keeps the trailing spaces of a BPCHAR. */
+  private static Expression createPaddingCall(Expression value, DataType resultType) {
+    return new Expression.Call(
+        "pad_chars",
+        List.of(value, Expression.Literal.ofLong(DataType.BIGINT, value.type().charLength())),
+        resultType);
   }
 }

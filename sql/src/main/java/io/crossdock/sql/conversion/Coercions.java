@@ -75,7 +75,6 @@ final class Coercions {
   private final List<Literal> parameters;
   final ParameterTypes parameterTypes;
   final DeclaredModifiers modifiers = new DeclaredModifiers();
-  final CharPadding charPadding = new CharPadding(modifiers);
   final OversizedLiterals oversizedLiterals = new OversizedLiterals();
 
   Coercions(EvaluationContext context, List<Literal> parameters) {
@@ -141,20 +140,21 @@ final class Coercions {
 
   /** Converts by any cast that exists. An untyped literal is parsed now, as in PostgreSQL. */
   Expression convertType(Expression expression, DataType type) {
-    parameterTypes.recordConversion(expression, type);
-    if (type.isChar() && !expression.type().isChar() && !isUntyped(expression)) {
+    // A parameter has no length, and keeps its trailing spaces.
+    parameterTypes.recordConversion(expression, type.isChar() ? DataType.BPCHAR : type);
+    if (type.isBpchar() && expression.type().hasCharLength()) {
+      return CharPadding.padValue(expression);
+    } else if (type.isChar() && !expression.type().isChar() && !isUntyped(expression)) {
       return new Expression.Call("rtrim", List.of(convertType(expression, DataType.TEXT)), type);
     } else if (expression.type().equals(type)) {
       return expression;
     } else if (expression instanceof Literal literal && isUntyped(literal)) {
-      if (!type.equals(DataType.TEXT) && Casts.isRelativeTime(literal.value().toString())) {
+      if (type.kind() != TypeKind.TEXT && Casts.isRelativeTime(literal.value().toString())) {
         return TypeCoercion.coerce(literal, type);
       }
       return literal.value().isNull()
           ? Literal.ofNull(type)
-          : charPadding.recordLiteral(
-              literal,
-              new Literal(type, ValueText.parse(type, literal.value().toString(), timeZone)));
+          : new Literal(type, ValueText.parse(type, literal.value().toString(), timeZone));
     } else if (expression instanceof Literal(DataType literalType, ScalarValue value)
         && isExactNumber(literalType)
         && !value.isNull()) {
@@ -171,10 +171,6 @@ final class Coercions {
           return new Literal(type, ScalarValue.ofNumeric(type, number));
         }
       }
-    } else if (expression.type().isNested()) {
-      return type.kind() == TypeKind.TEXT
-          ? TypeCoercion.coerce(charPadding.padValue(expression), type)
-          : modifiers.charLengths.copyLengths(expression, TypeCoercion.coerce(expression, type));
     }
     return TypeCoercion.coerce(expression, type);
   }
@@ -245,8 +241,11 @@ final class Coercions {
     if (EXTREME_FUNCTIONS.contains(name)) {
       arguments = convertPreservingScales(arguments);
     }
-    arguments = charPadding.padArguments(name, arguments);
+    arguments = CharPadding.padArguments(name, arguments);
     ResolvedFunction function = FunctionRegistry.resolveFunction(name, arguments);
+    if (CharPadding.hasCharComponent(function.resultType())) {
+      function = FunctionRegistry.resolveFunction(name, CharPadding.padValues(arguments));
+    }
     arguments = convertTypes(arguments, function.argumentTypes());
     return modifiers.recordCall(
         name,
@@ -267,7 +266,7 @@ final class Coercions {
             .equals(modifiers.findModifier(operand))) {
       return operand;
     }
-    return modifiers.recordCast(operand, applyCast(operand, typeName), typeName);
+    return modifiers.recordCast(applyCast(operand, typeName), typeName);
   }
 
   private Expression applyCast(Expression operand, TypeName typeName) {
@@ -308,10 +307,13 @@ final class Coercions {
         typeName.type());
   }
 
-  /** Like {@link #convertType}, but the result also has the text variant of {@code type}. */
+  /**
+   * Like {@link #convertType}, but the result also has the text variant and length of {@code type}.
+   */
   Expression convertToVariant(Expression expression, DataType type) {
     Expression value = convertType(expression, type);
-    if (value.type().textVariant() == type.textVariant()) {
+    if (value.type().textVariant() == type.textVariant()
+        && value.type().charLength() == type.charLength()) {
       return value;
     }
     return value instanceof Literal literal

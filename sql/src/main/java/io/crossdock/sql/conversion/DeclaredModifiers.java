@@ -1,6 +1,5 @@
 package io.crossdock.sql.conversion;
 
-import com.google.common.collect.Sets;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.table.TableColumn;
@@ -9,7 +8,6 @@ import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.TypeKind;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,45 +15,31 @@ import org.jspecify.annotations.Nullable;
  * not show whether it was declared, so the modifier belongs to the instance of an expression.
  */
 final class DeclaredModifiers {
-  final CharLengths charLengths = new CharLengths();
   private final IdentityHashMap<Expression, TypeModifier> modifiers = new IdentityHashMap<>();
-  private final Set<Expression> unmodifiedColumns = Sets.newIdentityHashSet();
 
   @Nullable TypeModifier findModifier(Expression value) {
     return modifiers.get(value);
   }
 
-  /** Returns true if {@code value} reads a stored column that has no modifier. */
-  boolean isUnmodifiedColumn(Expression value) {
-    return unmodifiedColumns.contains(value);
-  }
-
   void recordScanColumn(Column column, TableColumn source) {
     if (source.modifier() == null) {
-      unmodifiedColumns.add(column);
       if (source.type().kind() == TypeKind.NUMERIC && !source.type().isUnconstrainedNumeric()) {
         setModifier(column, new TypeModifier("numeric", source.type().precision()));
       }
     } else if (!source.modifier().hasInferredScale()) {
       setModifier(column, source.modifier().isPaddedLength() ? null : source.modifier());
-      charLengths.setLengths(column, column.type(), List.of(source.modifier().value()));
     }
   }
 
   /**
-   * Returns an equal expression. {@code result} can be {@code operand}, which keeps its modifier.
+   * Returns an equal expression. {@code result} can be the cast's operand, which keeps its
+   * modifier.
    */
-  Expression recordCast(Expression operand, Expression result, TypeName type) {
+  Expression recordCast(Expression result, TypeName type) {
     Expression copy = copyLeaf(result);
     boolean isDeclared =
         type.restrictsValues() || (type.hasModifier() && type.type().kind() == TypeKind.NUMERIC);
     setModifier(copy, isDeclared ? new TypeModifier(type.name(), type.modifier()) : null);
-    if (!type.name().equals(TypeName.SINGLE_BYTE_CHAR)) {
-      charLengths.setLengths(
-          copy,
-          type.type(),
-          isDeclared ? List.of(type.modifier()) : charLengths.getLengths(operand));
-    }
     return copy;
   }
 
@@ -70,12 +54,7 @@ final class DeclaredModifiers {
 
   <T extends Expression> T copyModifier(Expression value, T copy) {
     setModifier(copy, findModifier(value));
-    if (isUnmodifiedColumn(value)) {
-      unmodifiedColumns.add(copy);
-    } else {
-      unmodifiedColumns.remove(copy);
-    }
-    return charLengths.copyLengths(value, copy);
+    return copy;
   }
 
   void copyModifiers(List<Column> originals, List<Column> copies) {
@@ -86,7 +65,6 @@ final class DeclaredModifiers {
 
   /** Gives {@code result}, which is one of {@code values} in each row, their common modifier. */
   <T extends Expression> T recordChoice(List<Expression> values, T result) {
-    charLengths.recordChoice(values, result);
     TypeModifier modifier = findModifier(values.getFirst());
     if (modifier != null
         && values.stream()
@@ -107,7 +85,6 @@ final class DeclaredModifiers {
     if (Coercions.EXTREME_FUNCTIONS.contains(name)) {
       return recordChoice(arguments, result);
     }
-    charLengths.recordCall(name, arguments, result);
     return result;
   }
 

@@ -340,10 +340,13 @@ final class ExpressionConverter {
 
   /** The comparison can widen a date, a REAL or a scale, but the result is {@code value} itself. */
   private Expression convertNullIf(Expression value, Expression other) {
-    if (value.type().textVariant() != null
-        && !Objects.requireNonNullElse(
-                TypeCoercion.findComparisonType(value.type(), other.type()), value.type())
-            .isChar()) {
+    if (Objects.requireNonNullElse(
+            TypeCoercion.findComparisonType(value.type(), other.type()), DataType.UNKNOWN)
+        .isChar()) {
+      value = value.type().isChar() ? value : coercions.convertType(value, DataType.BPCHAR);
+      return coercions.createCall(
+          "nullif", List.of(value, coercions.convertToVariant(other, value.type())));
+    } else if (value.type().textVariant() != null) {
       value = coercions.convertToVariant(value, DataType.TEXT);
     }
     Expression call =
@@ -381,7 +384,7 @@ final class ExpressionConverter {
             merged.sources().stream()
                 .map(source -> context.getOuterColumn(source).type())
                 .toList());
-    if (type.kind() == TypeKind.TEXT && value.type().isChar()) {
+    if (type.isBlankPadded() || value.type().isBlankPadded()) {
       return coercions.convertToVariant(value, type);
     }
     return type.kind() == value.type().kind()
@@ -459,7 +462,7 @@ final class ExpressionConverter {
           SqlState.UNDEFINED_COLUMN,
           "column \"%s\" not found in data type %s".formatted(name, row.type()));
     }
-    return coercions.modifiers.charLengths.createFieldAccess(row, index);
+    return new Expression.FieldAccess(row, index);
   }
 
   private Expression convertBetween(List<RexNode> operands, boolean isSymmetric) {
@@ -525,7 +528,7 @@ final class ExpressionConverter {
     if (commonType.kind() != TypeKind.TEXT) {
       return coercions.convertToCommonType(preserveScales(results));
     }
-    DataType type = Coercions.isUntyped(results.getLast()) ? commonType : results.getLast().type();
+    DataType type = TypeCoercion.getCommonType(List.of(results.getLast().type(), commonType));
     return results.stream().map(result -> coercions.convertToVariant(result, type)).toList();
   }
 }

@@ -229,6 +229,12 @@ final class GroupingConverter {
     AggregateSignature signature =
         AggregateRegistry.resolve(
             aggregate.name(), arguments.stream().map(Expression::type).toList());
+    if (CharPadding.hasCharComponent(signature.resultType())) {
+      signature =
+          AggregateRegistry.resolve(
+              aggregate.name(),
+              CharPadding.padValues(arguments).stream().map(Expression::type).toList());
+    }
     arguments =
         context.coercions.convertTypes(arguments, signature.parameterTypes()).stream()
             .map(argument -> builder.computeArgument(argument, filter))

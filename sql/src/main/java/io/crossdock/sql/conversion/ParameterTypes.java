@@ -93,7 +93,7 @@ final class ParameterTypes {
    */
   private static boolean preservesValue(DataType parsed, DataType target) {
     return parsed.equals(target)
-        || (parsed.kind() == TypeKind.TEXT && !parsed.isChar())
+        || (parsed.kind() == TypeKind.TEXT && !parsed.isBlankPadded())
         || ((parsed.isInteger() || parsed.kind() == TypeKind.NUMERIC) && target.isNumber());
   }
 }

@@ -144,7 +144,8 @@ final class Predicates {
   /** Returns {@code value operator ANY | ALL (array)}. */
   Expression compareWithArray(Construct.Quantified quantified, Expression value, Expression array) {
     if (Coercions.isUntyped(array)) {
-      DataType elementType = Coercions.isUntyped(value) ? DataType.TEXT : value.type();
+      DataType elementType =
+          Coercions.isUntyped(value) ? DataType.TEXT : CharPadding.padValue(value).type();
       array =
           coercions.convertType(
               array,
@@ -155,6 +156,19 @@ final class Predicates {
           SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
     }
     String operator = quantified.operator();
+    if (Coercions.findComparison(operator) != null
+        && array.type().getElementType().kind() == TypeKind.TEXT) {
+      DataType type = TypeCoercion.findComparisonType(value.type(), array.type().getElementType());
+      if (type != null
+          && (value.type().isBlankPadded() || array.type().getElementType().isBlankPadded())) {
+        value =
+            type.isChar()
+                ? coercions.convertType(value, type)
+                : coercions.convertToVariant(value, type);
+        array =
+            coercions.convertType(array, DataType.ofArray(type.isChar() ? DataType.BPCHAR : type));
+      }
+    }
     DataType elementType = array.type().getElementType();
     // Unlike an IN list, the elements are not converted to the type of the value.
     if (value.type().equals(DataType.REAL) || elementType.equals(DataType.REAL)) {
@@ -183,9 +197,10 @@ final class Predicates {
             testMembership(List.of(value), elements.stream().map(List::of).toList());
         return quantified.isAll() ? new Expression.Not(membership) : membership;
       }
+      List<Expression> leftOperand = List.of(value);
       List<Expression> terms =
           elements.stream()
-              .map(element -> applyOperator(operator, List.of(value), List.of(element)))
+              .map(element -> applyOperator(operator, leftOperand, List.of(element)))
               .toList();
       return quantified.isAll() ? combineWithAnd(terms) : combineWithOr(terms);
     }
@@ -257,7 +272,9 @@ final class Predicates {
         return coercions.createComparison(ComparisonOperator.EQUAL, value, constant);
       }
     }
-    operands = coercions.convertToCommonType(operands);
+    DataType commonType = TypeCoercion.deriveCommonType(operands);
+    DataType type = commonType.isBlankPadded() ? DataType.CHAR : commonType;
+    operands.replaceAll(operand -> coercions.convertType(operand, type));
     return new Expression.InList(
         operands.getLast(),
         operands.subList(0, constants.size()).stream()

@@ -38,7 +38,17 @@ public final class QueryConverter {
 
   public LogicalPlan convertQuery(AnalyzedQuery query) {
     ConvertedPlan plan = new RelationConverter(context).convertNode(query.root());
-    return createPlan(plan.node(), query.columnNames(), plan.fields());
+    return createPlan(
+        plan.node(),
+        query.columnNames(),
+        plan.fields().stream().map(this::padUndeclaredChar).toList());
+  }
+
+  /** As in PostgreSQL, the column for a result such as {@code max(char_column)} has no length. */
+  private Expression padUndeclaredChar(Column field) {
+    return context.coercions.modifiers.findModifier(field) == null
+        ? CharPadding.padValue(field)
+        : field;
   }
 
   public LogicalPlan convertClientQuery(AnalyzedQuery query) {
@@ -90,12 +100,6 @@ public final class QueryConverter {
     Map<Integer, TypeModifier> modifiers = new HashMap<>();
     for (int i = 0; i < names.size(); i++) {
       TypeModifier modifier = context.coercions.modifiers.findModifier(values.get(i));
-      CharLengths charLengths = context.coercions.modifiers.charLengths;
-      if (modifier == null
-          && values.get(i).type().isChar()
-          && charLengths.hasLengths(values.get(i))) {
-        modifier = TypeModifier.ofPaddedLength(charLengths.getLengths(values.get(i)).getFirst());
-      }
       if (modifier != null && !modifier.typeName().equals(TypeName.SINGLE_BYTE_CHAR)) {
         modifiers.put(i, modifier);
       }

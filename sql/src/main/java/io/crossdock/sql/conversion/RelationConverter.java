@@ -41,9 +41,6 @@ import org.apache.calcite.rex.RexNode;
 final class RelationConverter {
   private final QueryContext context;
 
-  /** The padded copy of each CHAR result whose length varies between rows. */
-  private final Map<Expression, Column> paddedColumns = new HashMap<>();
-
   RelationConverter(QueryContext context) {
     this.context = context;
   }
@@ -54,22 +51,15 @@ final class RelationConverter {
     PlanBuilder builder = new PlanBuilder(context, ElementOrder.orderResult(plan.node()));
     List<Column> fields =
         plan.fields().stream()
-            .map(field -> builder.computeColumn(padResult(field, builder)))
+            .map(field -> builder.computeColumn(CharPadding.padValue(field)))
             .toList();
     return new ConvertedPlan(builder.getNode(), fields);
-  }
-
-  private Expression padResult(Expression value, PlanBuilder builder) {
-    Column padded = paddedColumns.get(value);
-    return padded != null && builder.isOutputColumn(padded)
-        ? padded
-        : context.coercions.charPadding.padValue(value);
   }
 
   private ConvertedPlan convertOutermostNode(RelNode node) {
     return switch (node) {
       case LogicalProject project when !ValuesConverter.isValues(project) ->
-          convertProject(project, convertOutermostNode(project.getInput()), true);
+          convertProject(project, convertOutermostNode(project.getInput()));
       case LogicalSort sort ->
           new LimitConverter(context, sort)
               .convertSort(convertOutermostNode(sort.getInput()), true);
@@ -99,7 +89,7 @@ final class RelationConverter {
       case LogicalProject project ->
           ValuesConverter.isValues(project)
               ? new ValuesConverter(context).convertValues(project, null)
-              : convertProject(project, convertNode(project.getInput()), false);
+              : convertProject(project, convertNode(project.getInput()));
       case LogicalFilter filter -> {
         ConvertedPlan input = convertNode(filter.getInput());
         yield input.withNode(
@@ -165,8 +155,7 @@ final class RelationConverter {
     return new PlanNode.ScanColumn(column, source);
   }
 
-  private ConvertedPlan convertProject(
-      LogicalProject project, ConvertedPlan input, boolean isOutermost) {
+  private ConvertedPlan convertProject(LogicalProject project, ConvertedPlan input) {
     PlanBuilder builder = new PlanBuilder(context, input.node());
     RowMultiplier multiplier = new RowMultiplier(context, builder);
     ExpressionConverter converter =
@@ -197,14 +186,6 @@ final class RelationConverter {
         assignments.put(column, new Assignment(column, expression));
       }
       context.coercions.modifiers.copyModifier(expression, column);
-      if (isOutermost
-          && column.type().containsType(DataType::isChar)
-          && (column.type().isNested()
-              || !context.coercions.modifiers.charLengths.hasLengths(column))) {
-        Column padded = context.copyColumn(column);
-        assignments.put(padded, new Assignment(padded, padResult(expression, builder)));
-        paddedColumns.put(column, padded);
-      }
       fields.add(column);
     }
     // Sort keys that are not select items stay available to an enclosing query.

@@ -85,7 +85,7 @@ public final class RowMultiplier {
     }
     Column element = context.createColumn(name, array.type().getElementType());
     levels.get(depth).put(element, array);
-    return context.coercions.modifiers.charLengths.copyLengths(array, element);
+    return element;
   }
 
   Expression getOrdinality() {

@@ -6,6 +6,7 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.sql.decorrelation.LogicalNodes;
@@ -36,17 +37,17 @@ final class SetOperationConverter {
     for (Column field : plans.getFirst().fields()) {
       int index = fields.size();
       List<Expression> values = plans.stream().map(plan -> plan.getUntypedField(index)).toList();
+      // INTERSECT and EXCEPT return values of their first operand.
+      DataType commonType = TypeCoercion.deriveScalePreservingType(values);
+      DataType type =
+          operation.kind != SqlKind.UNION && field.type().isChar() ? field.type() : commonType;
       fields.add(
           context.coercions.modifiers.recordChoice(
-              values,
-              context.createColumn(field.name(), TypeCoercion.deriveScalePreservingType(values))));
-      if (operation.kind != SqlKind.UNION) {
-        context.coercions.modifiers.charLengths.copyLengths(values.getFirst(), fields.getLast());
-      }
+              values, context.createColumn(field.name(), type)));
     }
     List<PlanNode> inputs = plans.stream().map(plan -> convertOperand(plan, fields)).toList();
     if (operation.kind != SqlKind.UNION) {
-      return new ConvertedPlan(compareInputs(operation, inputs, fields), fields);
+      return compareInputs(operation, inputs, fields);
     }
     PlanNode union = new PlanNode.UnionAll(inputs, fields);
     return new ConvertedPlan(
@@ -81,7 +82,7 @@ final class SetOperationConverter {
    * Groups the rows of both inputs, and keeps the groups that have rows of the right inputs. With
    * ALL, equal rows are numbered in each input first, which makes them distinct.
    */
-  private PlanNode compareInputs(SetOp operation, List<PlanNode> inputs, List<Column> fields) {
+  private ConvertedPlan compareInputs(SetOp operation, List<PlanNode> inputs, List<Column> fields) {
     List<Column> keys = new ArrayList<>(fields);
     Column occurrence = context.createColumn("occurrence", DataType.BIGINT);
     Column side = context.createColumn("side", DataType.INTEGER);
@@ -105,19 +106,32 @@ final class SetOperationConverter {
     }
     Column firstSide = context.createColumn("first_side", DataType.INTEGER);
     Column lastSide = context.createColumn("last_side", DataType.INTEGER);
-    PlanNode groups =
-        LogicalNodes.createAggregate(
-            new PlanNode.UnionAll(
-                markedInputs, Stream.concat(keys.stream(), Stream.of(side)).toList()),
-            keys,
-            List.of(
-                AggregateCall.of(firstSide, "min", List.of(side)),
-                AggregateCall.of(lastSide, "max", List.of(side))));
-    return new PlanNode.Filter(
-        groups,
+    PlanNode rows =
+        new PlanNode.UnionAll(markedInputs, Stream.concat(keys.stream(), Stream.of(side)).toList());
+    List<AggregateCall> calls = new ArrayList<>();
+    calls.add(AggregateCall.of(firstSide, "min", List.of(side)));
+    calls.add(AggregateCall.of(lastSide, "max", List.of(side)));
+    List<Column> results = new ArrayList<>(fields);
+    for (int i = 0; i < fields.size(); i++) {
+      Column field = fields.get(i);
+      if (operation.kind == SqlKind.INTERSECT && field.type().containsType(DataType::isBpchar)) {
+        // The group key can have the padding of the second input.
+        Column firstValue = context.copyColumn(field);
+        Expression isFirstInput =
+            new Expression.Comparison(
+                ComparisonOperator.EQUAL, side, Literal.ofLong(DataType.INTEGER, 0));
+        rows =
+            LogicalNodes.appendColumn(rows, firstValue, Expressions.selectIf(isFirstInput, field));
+        results.set(i, context.copyColumn(field));
+        calls.add(AggregateCall.of(results.get(i), "any_value", List.of(firstValue)));
+      }
+    }
+    Expression condition =
         operation.kind == SqlKind.INTERSECT
             ? new Expression.Comparison(ComparisonOperator.LESS, firstSide, lastSide)
             : new Expression.Comparison(
-                ComparisonOperator.EQUAL, lastSide, Literal.ofLong(DataType.INTEGER, 0)));
+                ComparisonOperator.EQUAL, lastSide, Literal.ofLong(DataType.INTEGER, 0));
+    return new ConvertedPlan(
+        new PlanNode.Filter(LogicalNodes.createAggregate(rows, keys, calls), condition), results);
   }
 }

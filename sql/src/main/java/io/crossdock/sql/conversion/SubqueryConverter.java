@@ -8,6 +8,7 @@ import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SortKey;
 import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.decorrelation.OuterColumns;
 import io.crossdock.sql.syntax.Construct;
@@ -206,25 +207,19 @@ final class SubqueryConverter {
   }
 
   private Expression joinArray(PlanNode subquery, Column value) {
+    List<SortKey> order = LogicalNodes.findOrder(subquery);
+    if (value.type().hasCharLength()) {
+      Expression padded = CharPadding.padValue(value);
+      value = context.createColumn(value.name(), padded.type());
+      subquery = LogicalNodes.appendColumn(subquery, value, padded);
+    }
     Column array = context.createColumn("array", DataType.ofArray(value.type()));
     joinAggregates(
         subquery,
         List.of(
-            new AggregateCall(
-                array,
-                "array_agg",
-                List.of(value),
-                false,
-                null,
-                LogicalNodes.findOrder(subquery),
-                List.of())));
-    CharLengths charLengths = context.coercions.modifiers.charLengths;
-    return charLengths.copyLengths(
-        value,
-        new Expression.Coalesce(
-            List.of(
-                charLengths.copyLengths(value, array),
-                new Literal(array.type(), new ScalarValue.ListValue(List.of())))));
+            new AggregateCall(array, "array_agg", List.of(value), false, null, order, List.of())));
+    return new Expression.Coalesce(
+        List.of(array, new Literal(array.type(), new ScalarValue.ListValue(List.of()))));
   }
 
   private void joinAggregates(PlanNode input, List<AggregateCall> calls) {

@@ -54,6 +54,9 @@ final class WindowConverter {
             ? converter.convertCondition(operands.get(function.argumentCount()), "FILTER")
             : null;
     ResolvedFunction signature = resolveFunction(function.name(), arguments);
+    if (CharPadding.hasCharComponent(signature.resultType())) {
+      signature = resolveFunction(function.name(), CharPadding.padValues(arguments));
+    }
     arguments =
         context.coercions.convertTypes(arguments, signature.argumentTypes()).stream()
             .map(argument -> builder.computeArgument(argument, filter))

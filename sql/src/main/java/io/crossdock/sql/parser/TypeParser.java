@@ -74,7 +74,16 @@ final class TypeParser {
       throw QueryException.createUnsupported(
           "%s(%d) within an array, map or row type".formatted(type.name(), type.modifier()));
     }
-    return type.type();
+    return removeCharLength(type.type());
+  }
+
+  private static DataType removeCharLength(DataType type) {
+    return type.isChar() ? DataType.CHAR : type;
+  }
+
+  private static TypeName createCharType(int length) {
+    return new TypeName(
+        "bpchar", length == NO_MODIFIER ? DataType.BPCHAR : DataType.ofChar(length), length);
   }
 
   /** Skips the qualifier pg_catalog, which can be quoted. */
@@ -98,7 +107,10 @@ final class TypeParser {
         first.category == Category.QUOTED_IDENTIFIER
             && first.image.equals(TypeName.SINGLE_BYTE_CHAR);
     return SyntaxNodes.createCast(
-        operand, isSingleByte ? new TypeName(first.image, type.type(), type.modifier()) : type);
+        operand,
+        isSingleByte
+            ? new TypeName(first.image, removeCharLength(type.type()), type.modifier())
+            : type);
   }
 
   /** Returns true if a type name and a string are next. */
@@ -201,15 +213,12 @@ final class TypeParser {
       case "numeric", "decimal", "dec" -> parseNumeric();
       case "varchar" ->
           new TypeName(name, DataType.VARCHAR, parseBoundedModifier(name, Integer.MAX_VALUE));
-      case "bpchar" ->
-          new TypeName(name, DataType.CHAR, parseBoundedModifier(name, MAX_CHAR_LENGTH));
+      case "bpchar" -> createCharType(parseBoundedModifier(name, MAX_CHAR_LENGTH));
       case "char", "character" ->
           cursor.acceptTokens("varying")
               ? new TypeName(
                   "varchar", DataType.VARCHAR, parseBoundedModifier(name, Integer.MAX_VALUE))
-              : new TypeName(
-                  "bpchar",
-                  DataType.CHAR,
+              : createCharType(
                   cursor.isAt("(") || cursor.peekToken().category == Category.STRING
                       ? parseBoundedModifier(name, MAX_CHAR_LENGTH)
                       : 1);

@@ -7,6 +7,8 @@ import io.crossdock.catalog.TableStore;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
@@ -188,7 +190,10 @@ public final class IcebergStreamTables implements StreamTables {
               scan.scanId(),
               new ScanSource.IcebergTable(source.name(), table.metadataLocation()),
               columns,
-              scan.filter(),
+              scan.filter() == null
+                      || tableColumns.stream().noneMatch(column -> column.type().isBpchar())
+                  ? scan.filter()
+                  : hideCharColumns(scan.filter()),
               scan.outputs(),
               true);
       return new CheckpointInterval.JoinedTable(outputId, bound, store.planSplits(bound));
@@ -197,28 +202,41 @@ public final class IcebergStreamTables implements StreamTables {
         outputId, bound, List.of(new Split.Series(0, ((ScanSource.Series) scan.source()).count())));
   }
 
-  private static TableColumn replaceJsonb(TableColumn column) {
+  private static TableColumn replaceType(
+      TableColumn column, DataType target, DataType replacement) {
     return new TableColumn(
         column.fieldId(),
         column.name(),
-        column.type().replaceType(DataType.JSONB, DataType.JSON),
+        column.type().replaceType(target, replacement),
         column.nullable(),
-        column.children().stream().map(IcebergStreamTables::replaceJsonb).toList());
+        column.children().stream().map(child -> replaceType(child, target, replacement)).toList());
+  }
+
+  /**
+   * Keeps file statistics, which include the padding of a BPCHAR, from evaluating a CHAR filter.
+   */
+  private static Expression hideCharColumns(Expression filter) {
+    return filter instanceof Column column && column.type().isChar()
+        ? new Expression.Call("rtrim", List.of(column), column.type())
+        : filter.mapChildren(IcebergStreamTables::hideCharColumns);
   }
 
   /**
    * Matches by name, because a table that was replaced has new field ids. A plan of the first
-   * release has json for jsonb, and reads the column's text as that.
+   * release has json for jsonb, and one of 20858241 or earlier has CHAR for BPCHAR. Each reads the
+   * column's text as its own type.
    */
   private static TableColumn findColumn(
       String outputId, String tableName, List<TableColumn> tableColumns, TableColumn expected) {
     return tableColumns.stream()
-        .filter(column ->
-            column.name().equals(expected.name())
-                && (column.type().equals(expected.type())
-                    || replaceJsonb(column).type().equals(expected.type())))
+        .filter(column -> column.name().equals(expected.name()))
+        .flatMap(column -> Stream.of(column, replaceType(column, DataType.JSONB, DataType.JSON)))
+        .flatMap(column ->
+            expected.type().containsType(DataType::isChar)
+                ? Stream.of(column, replaceType(column, DataType.BPCHAR, DataType.CHAR))
+                : Stream.of(column))
+        .filter(column -> column.type().equals(expected.type()))
         .findFirst()
-        .map(column -> column.type().equals(expected.type()) ? column : replaceJsonb(column))
         .orElseThrow(() ->
             new OutputFailedException(
                 outputId,

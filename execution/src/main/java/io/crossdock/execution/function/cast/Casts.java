@@ -28,6 +28,7 @@ import io.crossdock.execution.function.numeric.NumericErrors;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.vector.ArrayVector;
+import io.crossdock.vector.BpcharValues;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
@@ -118,6 +119,9 @@ public final class Casts {
     if (from.kind() == TypeKind.UNKNOWN) {
       return _ -> (_, rowCount, result) -> result.appendNulls(rowCount);
     }
+    if (from.isBpchar() && to.kind() == TypeKind.TEXT) {
+      return _ -> Casts::trimPadding;
+    }
     if (from.kind() == TypeKind.TEXT || to.kind() == TypeKind.JSONB) {
       return Casts::createParsingKernel;
     }
@@ -156,6 +160,15 @@ public final class Casts {
       case TIMESTAMPTZ -> TimeZones.toLocal(row.getZone(), row.getLong(index));
       default -> row.getLong(index);
     };
+  }
+
+  private static void trimPadding(FlatVector[] arguments, int rowCount, FlatVector result) {
+    BytesVector input = (BytesVector) arguments[0];
+    for (int i = 0; i < rowCount; i++) {
+      ((BytesVector) result)
+          .appendBytes(
+              input.getData(), input.getStarts()[i], BpcharValues.getTrimmedLength(input, i));
+    }
   }
 
   private static void truncateToDate(FlatVector[] arguments, int rowCount, FlatVector result) {

@@ -69,6 +69,13 @@ public final class TypeCoercion {
 
   /** Returns the type of a {@code CASE} or {@code UNION} of the two types, if there is one. */
   public static @Nullable DataType findCommonType(DataType left, DataType right) {
+    if (isTextOrUntyped(left) && isTextOrUntyped(right)) {
+      // The first type decides, as in PostgreSQL, but a length holds only if both types have it.
+      DataType first = left.kind() == TypeKind.UNKNOWN ? right : left;
+      return first.isChar() && (left.charLength() != right.charLength() || right.isBpchar())
+          ? DataType.BPCHAR
+          : first;
+    }
     if (left.equals(right) || right.kind() == TypeKind.UNKNOWN) {
       return left;
     }
@@ -111,10 +118,10 @@ public final class TypeCoercion {
    * CHAR and a VARCHAR use CHAR.
    */
   public static @Nullable DataType findComparisonType(DataType left, DataType right) {
-    if (left.equals(right) && (left.isChar() || right.isChar())) {
-      return left.textVariant() == null || right.textVariant() == null
-          ? DataType.TEXT
-          : DataType.CHAR;
+    if (isTextOrUntyped(left)
+        && isTextOrUntyped(right)
+        && (left.isBlankPadded() || right.isBlankPadded())) {
+      return isComparableAsChar(left) && isComparableAsChar(right) ? DataType.CHAR : DataType.TEXT;
     }
     DataType common = findCommonType(left, right);
     return DataType.REAL.equals(common)
@@ -259,6 +266,16 @@ public final class TypeCoercion {
       return getLiteralType(BigDecimal.valueOf(constant));
     }
     return type.isInteger() || type.kind() == TypeKind.NUMERIC ? toNumericType(type) : null;
+  }
+
+  private static boolean isTextOrUntyped(DataType type) {
+    return type.kind() == TypeKind.TEXT || type.kind() == TypeKind.UNKNOWN;
+  }
+
+  private static boolean isComparableAsChar(DataType type) {
+    return type.isBlankPadded()
+        || type.kind() == TypeKind.UNKNOWN
+        || type.textVariant() == DataType.TextVariant.VARCHAR;
   }
 
   private static boolean precedes(List<TypeKind> order, DataType first, DataType second) {

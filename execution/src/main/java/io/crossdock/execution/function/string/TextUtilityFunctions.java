@@ -190,7 +190,10 @@ public final class TextUtilityFunctions {
     return count.toPlainString() + " " + units.get(unit);
   }
 
-  /** The arguments from {@code lengthIndex} are the lengths of the texts within {@code type}. */
+  /**
+   * The arguments from {@code lengthIndex} are the lengths of the texts within {@code type}. Only
+   * stored plans of 20858241 pass a nested value.
+   */
   private static ScalarValue padChars(
       ScalarValue value, DataType type, Arguments row, int lengthIndex) {
     if (value instanceof ScalarValue.ListValue(List<ScalarValue> parts)) {
@@ -199,7 +202,7 @@ public final class TextUtilityFunctions {
       for (ScalarValue part : parts) {
         DataType partType = type.fields().get(isRow ? padded.size() : 0).type();
         padded.add(padChars(part, partType, row, lengthIndex));
-        lengthIndex += isRow ? partType.listTextTypes().size() : 0;
+        lengthIndex += isRow ? countTextTypes(partType) : 0;
       }
       return new ScalarValue.ListValue(padded);
     } else if (value.isNull() || type.kind() != TypeKind.TEXT) {
@@ -208,6 +211,12 @@ public final class TextUtilityFunctions {
     String text = value.toString();
     long length = Math.max(row.getLong(lengthIndex), text.codePointCount(0, text.length()));
     return ScalarValue.ofText(padText(text, length, " ", false));
+  }
+
+  private static int countTextTypes(DataType type) {
+    return type.kind() == TypeKind.TEXT
+        ? 1
+        : type.fields().stream().mapToInt(field -> countTextTypes(field.type())).sum();
   }
 
   /** Precedes the construction of a string that can be much larger than the arguments. */
