@@ -99,6 +99,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [View state beyond memory](stream-state-trees.md)
 - [Changing a view's parallelism](stream-rescaling.md)
 - [Error tables, privileges and the history of streams](stream-safeguards.md)
+- [Offsets that Kafka cannot confirm](unconfirmed-kafka-offsets.md)
 
 ## Clients
 

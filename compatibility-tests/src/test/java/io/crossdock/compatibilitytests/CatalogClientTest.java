@@ -23,8 +23,8 @@ class CatalogClientTest {
   @BeforeAll
   static void startCluster() throws IOException, SQLException {
     cluster = TestCluster.start("catalog-clients", "--masters=1", "--workers=1");
-    // No statement reads the source, so any address of this cluster will do.
-    String unusedAddress = "127.0.0.1:" + cluster.getEnvironment().get("PGPORT");
+    // With an invalid port, a Kafka client fails at once instead of after its timeout.
+    String unusedAddress = "127.0.0.1:99999";
     cluster.executeSql(
         "CREATE TABLE parcels (id bigint NOT NULL, weight numeric(5, 2))",
         "CREATE VIEW heavy AS SELECT id FROM parcels WHERE weight > 9",

@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.exchange.SegmentClient;
@@ -14,6 +15,7 @@ import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.system.ClusterTables;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metadata.raft.RaftMetadataLog;
@@ -363,6 +365,11 @@ public final class MasterServer implements AutoCloseable {
 
   public SessionFactory getSessionFactory() {
     return sessionFactory;
+  }
+
+  @VisibleForTesting
+  MetadataLog getLog() {
+    return log;
   }
 
   /** Returns whether this master has joined the others, can write its log and knows a leader. */

@@ -9,6 +9,7 @@ import io.crossdock.master.session.Session;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MasterConfig.StartupMode;
+import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.TestConfigs;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.sql.ParsedStatement;
@@ -99,6 +100,10 @@ public final class InProcessCluster implements AutoCloseable {
 
   public MasterServer getMaster(String name) {
     return masters.get(name);
+  }
+
+  public MetadataLog getLog(String masterName) {
+    return masters.get(masterName).getLog();
   }
 
   public WorkerServer getWorker(String name) {

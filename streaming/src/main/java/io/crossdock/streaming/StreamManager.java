@@ -8,13 +8,11 @@ import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.JobOwnership;
 import io.crossdock.metastore.stream.StreamCatalog;
-import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
-import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
@@ -30,6 +28,7 @@ import io.crossdock.streaming.checkpoint.StreamTables;
 import io.crossdock.streaming.offset.AdminClients;
 import io.crossdock.streaming.offset.GroupOffsetPublisher;
 import io.crossdock.streaming.offset.StartupOffsets;
+import io.crossdock.streaming.offset.TopicIdRecorder;
 import io.crossdock.streaming.offset.TopicInspector;
 import io.crossdock.streaming.placement.JobHistory;
 import io.crossdock.vector.QueryException;
@@ -52,6 +51,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class StreamManager implements StreamService {
   private static final Duration GROUP_OFFSET_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration TOPIC_ID_INTERVAL = Duration.ofSeconds(2);
   private static final long SPLIT_OFFSET_COUNT = 1_000_000;
 
   /** Together, the attempts of a statement outlast the replacement of a silent broker. */
@@ -75,6 +75,7 @@ public final class StreamManager implements StreamService {
   private final long originNanos = System.nanoTime();
   private final PeriodicTask groupOffsetTask = new PeriodicTask();
   private final PeriodicTask clientEvictionTask = new PeriodicTask();
+  private final PeriodicTask topicIdTask = new PeriodicTask();
   private volatile boolean closed;
 
   private StreamManager(MasterContext context) {
@@ -113,6 +114,11 @@ public final class StreamManager implements StreamService {
         () ->
             manager.publisher.publishOffsets(
                 context.log().getLocalSnapshot(), manager.getOwnedJobs().keySet()));
+    TopicIdRecorder recorder = new TopicIdRecorder(context.log(), manager.topics);
+    manager.topicIdTask.start(
+        "topic-ids",
+        TOPIC_ID_INTERVAL,
+        () -> recorder.recordTopicIds(manager.getOwnedJobs().keySet()));
     return manager;
   }
 
@@ -159,6 +165,7 @@ public final class StreamManager implements StreamService {
     closed = true;
     eventQueues.values().forEach(queue -> queue.add(new CheckpointCoordinator.LeaseLost()));
     groupOffsetTask.close();
+    topicIdTask.close();
     clientEvictionTask.close();
     adminClients.close();
   }
@@ -188,26 +195,11 @@ public final class StreamManager implements StreamService {
     }
   }
 
-  private SourceOffsets readStartOffsets(String jobId, SourceDefinition source) {
-    long createdMillis =
-        StreamCatalog.listUnresolvedOutputs(context.log().getLocalSnapshot(), jobId).stream()
-            .mapToLong(StreamOutput::createdMillis)
-            .min()
-            .orElse(0);
-    return StartupOffsets.readDelayedStartOffsets(source, createdMillis, topics);
-  }
-
   private void runCoordinator(JobLease lease, BlockingQueue<Event> events, JobHistory history) {
     ClusterEnvironment environment = new ClusterEnvironment();
     CheckpointCoordinator coordinator =
-        new CheckpointCoordinator(
-            lease,
-            environment,
-            context.log(),
-            tables,
-            source -> readStartOffsets(lease.jobId(), source),
-            executor,
-            history);
+        new CheckpointCoordinator(lease, environment, context.log(), tables, executor, history);
+
     try {
       while (coordinator.getState() != CheckpointCoordinator.State.STOPPED) {
         Event event =

@@ -256,8 +256,7 @@ final class StreamSystemTables {
             .map(CheckpointSummary::checkpointId)
             .orElse(null);
     SourceOffsets committed = StreamCatalog.getOffsets(snapshot, output.getId());
-    boolean isSameTopic =
-        committed.topicId() == null || committed.topicId().equals(endOffsets.topicId());
+    boolean isSameTopic = committed.topicId() == null || committed.hasSameTopic(endOffsets);
     SortedMap<Integer, SourceOffsets.Position> positions = new TreeMap<>(committed.positions());
     endOffsets
         .positions()

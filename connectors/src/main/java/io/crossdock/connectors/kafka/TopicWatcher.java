@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
+import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class TopicWatcher implements AutoCloseable {
   private static final long REFRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
-  // A broker that has just started may not know the topic yet.
+  // A broker that has just started may not know the topic or its id yet.
   private static final int MAX_UNKNOWN_TOPIC_REPLIES = 10;
 
   private final Map<String, Object> properties;
@@ -84,7 +85,18 @@ final class TopicWatcher implements AutoCloseable {
     try {
       TopicDescription description = reply.get();
       String currentId = description.topicId().toString();
-      if (topicId != null && !topicId.equals(currentId)) {
+      if (topicId != null
+          && !topicId.equals(SourceOffsets.ZERO_TOPIC_ID)
+          && !topicId.equals(currentId)) {
+        if (currentId.equals(SourceOffsets.ZERO_TOPIC_ID)) {
+          if (++unknownTopicCount < MAX_UNKNOWN_TOPIC_REPLIES) {
+            return false;
+          }
+          throw new QueryException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "the broker reports no id for topic \"%s\", but the offsets belong to %s"
+                  .formatted(topic, topicId));
+        }
         throw new QueryException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "topic \"%s\" was deleted and created again: its id is %s, but the offsets belong to %s"

@@ -2,9 +2,9 @@ package io.crossdock.faulttests.stream;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.CommandResult;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import io.crossdock.testing.TestPorts;
@@ -18,16 +18,12 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,33 +33,10 @@ class SecuredKafkaTest {
   private static final String KEYSTORE_PASSWORD = "test-keystore";
   private static final int BROKER_STARTUP_TIMEOUT_MILLIS = 180_000;
 
-  private static @Nullable String backdatedViewOutcome;
-
   @TempDir Path directory;
 
   @Test
   void readsWithSaslOverTlsAndReportsRejectedLogins() throws Exception {
-    runScenarioOnce();
-  }
-
-  @Test
-  @ExpectedFailure("outcome of backdated_view.*\"7\"")
-  void delayedViewReportsDeletedRecordsWithBackdatedTimestamps() throws Exception {
-    runScenarioOnce();
-    assertThat(backdatedViewOutcome)
-        .as("outcome of backdated_view")
-        .contains("offsets 0 to 0 were deleted");
-  }
-
-  /** The tests share one run, because it starts a broker and stops its cluster. */
-  private void runScenarioOnce() throws Exception {
-    if (backdatedViewOutcome == null) {
-      backdatedViewOutcome = runScenario();
-    }
-  }
-
-  /** Returns the outcome of the view whose deleted record had a backdated timestamp. */
-  private String runScenario() throws Exception {
     int basePort = TestPorts.takeBasePort();
     String plaintextAddress = "127.0.0.1:" + basePort;
     String securedAddress = "127.0.0.1:" + (basePort + 1);
@@ -85,8 +58,12 @@ class SecuredKafkaTest {
             "scram",
             securedAddress,
             "right_password, \"properties.sasl.mechanism\" = 'SCRAM-SHA-256'" + trust);
-        createView(cluster, "rejected", securedAddress, "wrong_password" + trust);
-        createView(cluster, "untrusted", securedAddress, "right_password");
+        assertThatThrownBy(
+                () -> createView(cluster, "rejected", securedAddress, "wrong_password" + trust))
+            .hasMessageContaining("Authentication failed")
+            .hasMessageNotContaining(PASSWORD);
+        assertThatThrownBy(() -> createView(cluster, "untrusted", securedAddress, "right_password"))
+            .hasMessageContaining("handshake");
 
         for (String source : List.of("plain", "scram")) {
           TestCluster.waitUntil(
@@ -97,16 +74,18 @@ class SecuredKafkaTest {
                       .equals(List.of("7")));
           assertThat(cluster.queryRows("SELECT v FROM " + source)).containsExactly("7");
         }
+        cluster.executeSql(
+            "ALTER SECRET wrong_password AS '%s'".formatted(PASSWORD),
+            "BEGIN; CREATE MATERIALIZED VIEW rejected_view AS SELECT sum(v) FROM rejected; PAUSE JOB rejected_view; COMMIT",
+            "ALTER SECRET wrong_password AS 'not-%s'".formatted(PASSWORD),
+            "RESUME JOB rejected_view");
         assertThat(waitForError(cluster, "rejected_view"))
             .containsIgnoringCase("authentication failed");
-        assertThat(waitForError(cluster, "untrusted_view")).containsIgnoringCase("handshake");
         cluster.executeSql(
             "ALTER SECRET wrong_password AS '%s'".formatted(PASSWORD.replace("'", "''")));
         TestCluster.waitUntil(
             "the source uses the changed secret",
             () -> cluster.queryRows("SELECT * FROM rejected_view").equals(List.of("7")));
-        verifyDelayedStart(cluster, plaintextAddress, securedAddress, trust);
-        String outcome = waitForOutcome(cluster, "backdated_view");
         assertThat(cluster.queryRows("EXPLAIN SELECT * FROM plain"))
             .noneMatch(line -> line.contains(PASSWORD));
         assertThat(cluster.queryRows("SELECT sql, error FROM system.jobs"))
@@ -126,76 +105,19 @@ class SecuredKafkaTest {
                 .isFalse();
           }
         }
-        return outcome;
       } finally {
         broker.destroyForcibly().waitFor();
       }
     }
   }
 
-  /** Kafka deletes the first record of three topics, whose views wait for their first offsets. */
-  private static void verifyDelayedStart(
-      TestCluster cluster, String plaintextAddress, String securedAddress, String trust)
-      throws Exception {
-    Map<String, Object> properties = Map.of("bootstrap.servers", plaintextAddress);
-    cluster.executeSql("CREATE SECRET delayed_password AS 'wrong'");
-    try (Admin admin = Admin.create(properties);
-        KafkaProducer<byte[], byte[]> producer =
-            new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
-      for (String topic : List.of("earlier", "later", "backdated")) {
-        admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
-        long earlierMillis = System.currentTimeMillis() - 1;
-        if (!topic.equals("earlier")) {
-          createView(cluster, topic, topic, securedAddress, "delayed_password" + trust);
-        }
-        long recordMillis = topic.equals("later") ? System.currentTimeMillis() : earlierMillis;
-        for (int i = 0; i < 2; i++) {
-          producer
-              .send(
-                  new ProducerRecord<>(
-                      topic, 0, recordMillis, null, "{\"v\": 7}".getBytes(ISO_8859_1)))
-              .get();
-        }
-        admin
-            .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
-            .all()
-            .get();
-      }
-    }
-    createView(cluster, "earlier", "earlier", securedAddress, "delayed_password" + trust);
-    cluster.executeSql("ALTER SECRET delayed_password AS '%s'".formatted(PASSWORD));
-    assertThat(waitForOutcome(cluster, "later_view")).contains("offsets 0 to 0 were deleted");
-    cluster.executeSql("RESUME JOB later_view SKIP MISSING OFFSETS");
-    TestCluster.waitUntil(
-        "both views have the remaining record",
-        () ->
-            cluster
-                .queryRows("TABLE earlier_view UNION ALL TABLE later_view")
-                .equals(List.of("7", "7")));
-  }
-
   private static void createView(
       TestCluster cluster, String source, String address, String secretAndOptions)
       throws SQLException {
-    createView(cluster, source, "secured", address, secretAndOptions);
-  }
-
-  private static void createView(
-      TestCluster cluster, String source, String topic, String address, String secretAndOptions)
-      throws SQLException {
     cluster.executeSql(
-        "CREATE SOURCE %s (v INTEGER) WITH (connector = 'kafka', bootstrap_servers = '%s', topic = '%s', sasl_username = 'etl', sasl_password = SECRET %s)"
-            .formatted(source, address, topic, secretAndOptions),
+        "CREATE SOURCE %s (v INTEGER) WITH (connector = 'kafka', bootstrap_servers = '%s', topic = 'secured', sasl_username = 'etl', sasl_password = SECRET %s)"
+            .formatted(source, address, secretAndOptions),
         "CREATE MATERIALIZED VIEW %1$s_view AS SELECT sum(v) AS total FROM %1$s".formatted(source));
-  }
-
-  /** Returns the error with which {@code view} has failed, or its first total. */
-  private static String waitForOutcome(TestCluster cluster, String view) throws Exception {
-    String query =
-        "SELECT error FROM system.streams WHERE name = '%1$s' AND state = 'failed' UNION ALL SELECT total::text FROM %1$s WHERE total > 0"
-            .formatted(view);
-    TestCluster.waitUntil(view + " has started", () -> !cluster.queryRows(query).isEmpty());
-    return cluster.queryRows(query).getFirst();
   }
 
   private static String waitForError(TestCluster cluster, String view) throws Exception {

@@ -6,6 +6,7 @@ import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
@@ -131,6 +132,7 @@ class PrivilegeTest {
 
   @TempDir static Path directory;
   private static InProcessCluster cluster;
+  private static StubKafkaBroker broker;
 
   private static Session admin;
   private static int userCount;
@@ -141,23 +143,25 @@ class PrivilegeTest {
   static void createObjects() throws IOException {
     cluster = new InProcessCluster(directory, 1, 1);
     admin = cluster.openSession("master-1", "admin");
-    // With an invalid port, a Kafka client fails at once instead of after its timeout.
+    broker = new StubKafkaBroker();
     runSql(
         admin,
         """
         CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE target (id int); CREATE VIEW v AS TABLE t;
         CREATE ROLE readers; CREATE SECRET p AS 'x'; CREATE JOB j SCHEDULE '0 0 29 2 *' AS SELECT 1;
-        CREATE SOURCE s (id int) WITH (connector = 'kafka', topic = 's', bootstrap_servers = '127.0.0.1:99999');
+        CREATE SOURCE s (id int) WITH (%s);
         CREATE MATERIALIZED VIEW m AS SELECT id, count(*) FROM s GROUP BY id; PAUSE JOB m;
         CREATE MATERIALIZED VIEW m2 AS SELECT id, count(*) FROM s GROUP BY id; PAUSE JOB m2;
         CREATE SINK k INTO target AS TABLE s; PAUSE JOB k\
-        """);
+        """
+            .formatted(broker.formatSourceOptions()));
   }
 
   @AfterAll
-  static void stopCluster() {
+  static void stopCluster() throws IOException {
     admin.close();
     cluster.close();
+    broker.close();
   }
 
   @BeforeEach

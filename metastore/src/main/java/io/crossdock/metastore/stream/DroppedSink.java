@@ -9,7 +9,6 @@ import io.crossdock.vector.SqlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +69,7 @@ public record DroppedSink(
 
   private boolean hasSameTopicAndTable(DroppedSink other) {
     return (tableId.equals(other.tableId) || tableName.equals(other.tableName))
-        && Objects.equals(offsets.topicId(), other.offsets.topicId());
+        && offsets.hasSameTopic(other.offsets);
   }
 
   public boolean startsAtEndOf(DroppedSink earlier) {

@@ -2,7 +2,6 @@ package io.crossdock.metastore.stream;
 
 import io.crossdock.plan.stream.SourceOffsets;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The stored effects of {@code RESUME JOB ... SKIP MISSING OFFSETS} on one output, in order. */
@@ -12,8 +11,17 @@ public record SkippedOffsets(List<Skip> skips) {
   /** The output had read up to {@code before}, and continued at {@code after}. */
   public record Skip(SourceOffsets before, SourceOffsets after) {}
 
+  /** See {@link SourceOffsets#assignTopicId}. */
+  public SkippedOffsets assignTopicId(String topicId) {
+    return new SkippedOffsets(
+        skips.stream()
+            .map(skip ->
+                new Skip(skip.before().assignTopicId(topicId), skip.after().assignTopicId(topicId)))
+            .toList());
+  }
+
   public SkippedOffsets withSkip(SourceOffsets before, SourceOffsets after) {
-    return Objects.equals(before.topicId(), after.topicId()) && !after.isPast(before)
+    return before.hasSameTopic(after) && !after.isPast(before)
         ? this
         : new SkippedOffsets(
             Stream.concat(skips.stream(), Stream.of(new Skip(before, after))).toList());

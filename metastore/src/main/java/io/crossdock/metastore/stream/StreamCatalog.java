@@ -95,15 +95,14 @@ public final class StreamCatalog {
         .toList();
   }
 
-  /** Returns the running outputs that were created while Kafka did not answer. */
-  public static List<StreamOutput> listUnresolvedOutputs(MetadataView view, String jobId) {
-    return listOutputs(view, jobId).stream()
-        .filter(output -> output.isRunning() && getOffsets(view, output.getId()).topicId() == null)
-        .toList();
-  }
-
+  /**
+   * An earlier release stored no offsets while Kafka did not answer. Such an output starts at the
+   * startup offsets of its source, so its reader reports every deleted record.
+   */
   public static SourceOffsets getOffsets(MetadataView view, String outputId) {
-    return view.get(OFFSETS, outputId).orElse(SourceOffsets.UNRESOLVED);
+    return view.get(OFFSETS, outputId)
+        .or(() -> view.get(OUTPUTS, outputId).map(output -> getStartOffsets(view, output)))
+        .orElse(SourceOffsets.UNRESOLVED);
   }
 
   /** Prefers the snapshot, because a read in the transaction conflicts with every checkpoint. */

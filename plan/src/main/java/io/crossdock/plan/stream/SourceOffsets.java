@@ -8,12 +8,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The prefix of a topic that an output has consumed.
  *
- * @param topicId null until the start offsets are resolved; detects a topic that was deleted and
- *     created again
+ * @param topicId detects a topic that was deleted and created again; null if Kafka has confirmed no
+ *     offset
  * @param positions by partition id; an absent partition starts at offset 0
  */
 public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> positions) {
   public static final SourceOffsets UNRESOLVED = new SourceOffsets(null, Map.of());
+
+  /** The id that a Kafka client reports for every topic of a broker without topic ids. */
+  public static final String ZERO_TOPIC_ID = "AAAAAAAAAAAAAAAAAAAAAA";
 
   /**
    * The next record to read.
@@ -36,12 +39,33 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
   public SourceOffsets mergeWith(SourceOffsets newer) {
     Map<Integer, Position> merged = new TreeMap<>(positions);
     merged.putAll(newer.positions);
-    return new SourceOffsets(newer.topicId == null ? topicId : newer.topicId, merged);
+    // The readers of one topic learn its assigned id at different times.
+    boolean keepsId = newer.topicId == null || (newer.hasZeroTopicId() && topicId != null);
+    return new SourceOffsets(keepsId ? topicId : newer.topicId, merged);
+  }
+
+  public boolean hasZeroTopicId() {
+    return ZERO_TOPIC_ID.equals(topicId);
+  }
+
+  /** Replaces {@link #ZERO_TOPIC_ID} with {@code assignedId}, and keeps any other id. */
+  public SourceOffsets assignTopicId(String assignedId) {
+    return hasZeroTopicId() ? new SourceOffsets(assignedId, positions) : this;
+  }
+
+  /**
+   * {@link #ZERO_TOPIC_ID} matches any id, because a broker's upgrade assigns ids to its topics.
+   */
+  public boolean hasSameTopic(SourceOffsets other) {
+    return Objects.equals(topicId, other.topicId)
+        || (topicId != null
+            && other.topicId != null
+            && (hasZeroTopicId() || other.hasZeroTopicId()));
   }
 
   /** Returns whether these offsets exceed {@code other} in a partition of the same topic. */
   public boolean isPast(SourceOffsets other) {
-    return Objects.equals(topicId, other.topicId)
+    return hasSameTopic(other)
         && positions.keySet().stream().anyMatch(id -> getNextOffset(id) > other.getNextOffset(id));
   }
 

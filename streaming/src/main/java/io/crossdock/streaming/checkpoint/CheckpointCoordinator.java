@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.crossdock.metadata.MetadataLog;
-import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.CheckpointSummary;
@@ -13,8 +12,6 @@ import io.crossdock.metastore.stream.OutputFailedException;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
-import io.crossdock.plan.SourceDefinition;
-import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
@@ -30,11 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -121,10 +115,8 @@ public final class CheckpointCoordinator {
   private final Environment environment;
   private final MetadataLog log;
   private final StreamTables tables;
-  private final Function<SourceDefinition, SourceOffsets> startOffsetReader;
   private final CheckpointLog checkpointLog;
   private final JobHistory history;
-  private final Executor executor;
   private final Map<String, String> outputErrors = new TreeMap<>();
   private final Map<String, JoinedVersions> failedJoins = new TreeMap<>();
   private final SlowWorkerDetector slowWorkers = new SlowWorkerDetector();
@@ -135,9 +127,6 @@ public final class CheckpointCoordinator {
   private CheckpointInterval interval = new CheckpointInterval(0, 0, Long.MIN_VALUE, List.of());
   private @Nullable PendingCheckpoint pending;
 
-  /** The request for the offsets of outputs that were created while Kafka did not answer. */
-  private @Nullable CompletableFuture<SourceOffsets> startOffsets;
-
   private long nextTriggerMillis;
   private long watermarkMicros = Long.MIN_VALUE;
 
@@ -146,15 +135,12 @@ public final class CheckpointCoordinator {
       Environment environment,
       MetadataLog log,
       StreamTables tables,
-      Function<SourceDefinition, SourceOffsets> startOffsetReader,
       Executor executor,
       JobHistory history) {
     this.environment = environment;
     this.log = log;
     this.tables = tables;
-    this.startOffsetReader = startOffsetReader;
     this.history = history;
-    this.executor = executor;
     job = new JobEpoch(lease.jobId(), lease.epoch());
     checkpointLog = new CheckpointLog(log, tables, lease, executor);
     deadlineMillis = environment.getMonotonicMillis() + history.getRestartDelay().toMillis();
@@ -245,7 +231,7 @@ public final class CheckpointCoordinator {
 
   private void startEpoch() {
     if (start == null) {
-      start = checkpointLog.beginEpoch(startOffsetReader);
+      start = checkpointLog.beginEpoch();
     }
     List<NodeAddress> usableWorkers = getUsableWorkers();
     if (start.outputs().isEmpty()) {
@@ -458,9 +444,7 @@ public final class CheckpointCoordinator {
       return;
     }
     // Only the tasks of a new epoch can use an earlier retention clock.
-    if (pollStartOffsets()
-        || current.isOutdated(getUsableWorkers())
-        || readRetentionMicros() < interval.nowMicros()) {
+    if (current.isOutdated(getUsableWorkers()) || readRetentionMicros() < interval.nowMicros()) {
       // Right after a commit, a restart repeats the least work.
       endEpoch();
       return;
@@ -477,26 +461,6 @@ public final class CheckpointCoordinator {
                       current.workers().size())),
           compaction);
     }
-  }
-
-  /**
-   * Returns true if the unresolved outputs now have offsets. Does not wait for Kafka, which needs
-   * all partitions to answer.
-   */
-  private boolean pollStartOffsets() {
-    MetadataSnapshot snapshot = log.getLocalSnapshot();
-    if (checkpointLog.listUnresolvedOutputs(snapshot).isEmpty()) {
-      return false;
-    }
-    if (startOffsets == null || startOffsets.isCompletedExceptionally()) {
-      SourceDefinition source = snapshot.get(StreamCatalog.SOURCES, job.jobId()).orElseThrow();
-      startOffsets = CompletableFuture.supplyAsync(() -> startOffsetReader.apply(source), executor);
-    }
-    if (startOffsets.state() != Future.State.SUCCESS) {
-      return false;
-    }
-    checkpointLog.resolveOutputs(startOffsets.resultNow());
-    return true;
   }
 
   /** Ends the epoch and returns true if its rewrites have committed or stalled. */

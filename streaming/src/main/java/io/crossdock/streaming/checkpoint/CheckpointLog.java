@@ -20,7 +20,6 @@ import io.crossdock.metastore.stream.UncommittedRewrite;
 import io.crossdock.metastore.transaction.CommitQueue;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.plan.SourceDefinition;
-import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.StreamReport;
@@ -38,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -86,37 +84,8 @@ final class CheckpointLog {
     this.executor = executor;
   }
 
-  List<StreamOutput> listUnresolvedOutputs(MetadataSnapshot snapshot) {
-    return StreamCatalog.listUnresolvedOutputs(snapshot, lease.jobId());
-  }
-
-  /** Sets the offsets of the outputs of {@link #listUnresolvedOutputs}. */
-  void resolveOutputs(SourceOffsets startOffsets) {
-    log.update(transaction -> {
-      lease.verify(transaction);
-      listUnresolvedOutputs(transaction.getSnapshot())
-          .forEach(
-              output -> StreamCatalog.putStartOffsets(transaction, output.getId(), startOffsets));
-    });
-  }
-
-  /**
-   * Skips the ids that earlier epochs can have used, and discards their files.
-   *
-   * @param startOffsetReader gives the offsets of the unresolved outputs, if there is no other to
-   *     run
-   */
-  EpochStart beginEpoch(Function<SourceDefinition, SourceOffsets> startOffsetReader) {
-    MetadataSnapshot current = log.readSnapshot();
-    int unresolvedCount = listUnresolvedOutputs(current).size();
-    if (unresolvedCount > 0
-        && unresolvedCount
-            == StreamCatalog.listOutputs(current, lease.jobId()).stream()
-                .filter(StreamOutput::isRunning)
-                .count()) {
-      resolveOutputs(
-          startOffsetReader.apply(current.get(StreamCatalog.SOURCES, lease.jobId()).orElseThrow()));
-    }
+  /** Skips the ids that earlier epochs can have used, and discards their files. */
+  EpochStart beginEpoch() {
     return log.updateAndGet(transaction -> {
       lease.verify(transaction);
       MetadataSnapshot snapshot = transaction.getSnapshot();
@@ -125,7 +94,6 @@ final class CheckpointLog {
           new ArrayList<>(StreamCatalog.listOutputs(snapshot, lease.jobId()));
       outputs.forEach(
           output -> StreamCatalog.discardUncommittedFiles(transaction, output.spec(), previous));
-      outputs.removeAll(listUnresolvedOutputs(snapshot));
       JobProgress progress =
           new JobProgress(
               previous.nextCheckpointId() + JobProgress.UNCOMMITTED_CHECKPOINT_COUNT,

@@ -6,8 +6,10 @@ import com.google.common.base.Joiner;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.metastore.stream.StartupOptions;
+import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.DataType;
@@ -29,15 +31,13 @@ import java.util.TreeMap;
  */
 public final class StartupOffsets {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
   private static final Duration CLOCK_POLL_INTERVAL = Duration.ofMillis(50);
 
   private StartupOffsets() {}
 
-  /**
-   * Returns the options that store the offsets of the startup mode of {@code source}. Blocks unless
-   * that is {@code earliest}.
-   */
+  /** Returns the options that store the offsets of the startup mode of {@code source}. Blocks. */
   public static Map<String, String> resolveOptions(SourceDefinition source, TopicInspector topics) {
     Map<String, String> options = source.options();
     String mode = options.getOrDefault(StartupOptions.MODE, "earliest").toLowerCase(Locale.ROOT);
@@ -63,9 +63,11 @@ public final class StartupOffsets {
               .formatted(StartupOptions.TIMESTAMP, StartupOptions.MODE));
     }
     if (mode.equals("earliest")) {
+      probeTopicId(source, topics);
       return Map.of();
     }
     TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
+    requireTopicId(source, topic.topicId());
     Map<Integer, SourceOffsets.Position> positions =
         switch (mode) {
           case "group_offsets" -> readGroupPositions(source, topic, topics);
@@ -80,6 +82,49 @@ public final class StartupOffsets {
         joiner.join(Maps.transformValues(positions, SourceOffsets.Position::nextOffset)),
         StartupOptions.RESOLVED_EPOCHS,
         joiner.join(Maps.transformValues(positions, SourceOffsets.Position::leaderEpoch)));
+  }
+
+  /** A source can precede its topic and its broker, so each new output repeats this check. */
+  private static void probeTopicId(SourceDefinition source, TopicInspector topics) {
+    try {
+      requireTopicId(source, topics.readTopicId(source, PROBE_TIMEOUT));
+    } catch (QueryException e) {
+      if (!TopicInspector.isTopicUnavailable(e)) {
+        throw e;
+      }
+    }
+  }
+
+  private static void requireTopicId(SourceDefinition source, String topicId) {
+    if (topicId.equals(SourceOffsets.ZERO_TOPIC_ID)) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a broker without topic ids is not supported: %s reports no id for topic \"%s\", so events would be lost undetected if the topic were created again; upgrade the broker (Kafka 2.8 or later, also in inter.broker.protocol.version)"
+              .formatted(
+                  StreamOptions.getBootstrapServers(source), KafkaSettings.getTopic(source)));
+    }
+  }
+
+  /**
+   * Returns the positions of {@code offsets}, or none if they belong to an earlier topic of that
+   * name. Throws 0A000 if the broker no longer reports the id that decides it.
+   */
+  private static Map<Integer, SourceOffsets.Position> findValidPositions(
+      SourceDefinition source, SourceOffsets offsets, TopicInspector.TopicState topic) {
+    if (offsets.topicId() == null
+        || offsets.hasZeroTopicId()
+        || topic.topicId().equals(offsets.topicId())) {
+      return new TreeMap<>(offsets.positions());
+    }
+    requireTopicId(source, topic.topicId());
+    return new TreeMap<>();
+  }
+
+  /** Applies {@link SourceOffsets#assignTopicId} to the startup offsets of {@code source}. */
+  static SourceDefinition assignTopicId(SourceDefinition source, String topicId) {
+    Map<String, String> options = new TreeMap<>(source.options());
+    options.replace(StartupOptions.RESOLVED_TOPIC_ID, SourceOffsets.ZERO_TOPIC_ID, topicId);
+    return source.withOptions(options);
   }
 
   /** Starts before any open transaction, because its records become visible later. */
@@ -154,18 +199,13 @@ public final class StartupOffsets {
 
   /** Returns the offsets of a new view or sink, which are those at which a query starts. Blocks. */
   public static SourceOffsets readStartOffsets(SourceDefinition source, TopicInspector topics) {
-    return findStartOffsets(source, topics.inspectTopic(source, TIMEOUT));
-  }
-
-  private static SourceOffsets findStartOffsets(
-      SourceDefinition source, TopicInspector.TopicState topic) {
+    TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
+    requireTopicId(source, topic.topicId());
     Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
-    SourceOffsets startup = StartupOptions.getOffsets(source);
+    Map<Integer, SourceOffsets.Position> startup =
+        findValidPositions(source, StartupOptions.getOffsets(source), topic);
     for (Split.Kafka range : findReadableRanges(startup, topic)) {
-      SourceOffsets.Position position =
-          topic.topicId().equals(startup.topicId())
-              ? startup.positions().get(range.partitionId())
-              : null;
+      SourceOffsets.Position position = startup.get(range.partitionId());
       SourceOffsets.Position start =
           position == null || range.startOffset() == 0
               ? new SourceOffsets.Position(range.startOffset(), -1, System.currentTimeMillis())
@@ -188,42 +228,15 @@ public final class StartupOffsets {
   }
 
   /**
-   * Like {@link #readStartOffsets}, for an output that has waited for Kafka since {@code
-   * createdMillis}. A partition that retains no earlier record can have lost later ones. It keeps
-   * its startup offset, so that the reader reports the deleted range. Blocks.
-   */
-  public static SourceOffsets readDelayedStartOffsets(
-      SourceDefinition source, long createdMillis, TopicInspector topics) {
-    TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
-    Map<Integer, SourceOffsets.Position> firstLater =
-        topics.findOffsetsAtTime(
-            source,
-            topic.partitions().stream().map(Split.Kafka::partitionId).toList(),
-            createdMillis,
-            TIMEOUT);
-    List<Split.Kafka> requiredRanges =
-        topic.partitions().stream()
-            .map(partition -> {
-              SourceOffsets.Position later = firstLater.get(partition.partitionId());
-              long creationOffset = later == null ? partition.endOffset() : later.nextOffset();
-              return partition.startOffset() < creationOffset
-                  ? partition
-                  : partition.withRange(0, partition.endOffset());
-            })
-            .toList();
-    return findStartOffsets(source, new TopicInspector.TopicState(topic.topicId(), requiredRanges));
-  }
-
-  /**
    * Moves each of {@code offsets} to the first unread record that the log has. A topic that was
    * created again starts at its beginning. Blocks.
    */
   public static SourceOffsets skipMissingOffsets(
       SourceDefinition source, SourceOffsets offsets, TopicInspector topics) {
     TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
-    Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
-    if (topic.topicId().equals(offsets.topicId())) {
-      positions.putAll(topics.rewindTruncatedPositions(source, offsets.positions(), TIMEOUT));
+    Map<Integer, SourceOffsets.Position> positions = findValidPositions(source, offsets, topic);
+    if (!positions.isEmpty()) {
+      positions.putAll(topics.rewindTruncatedPositions(source, positions, TIMEOUT));
     }
     Map<Integer, SourceOffsets.Position> ends = topics.readHighWatermarks(source, topic, TIMEOUT);
     for (Split.Kafka partition : topic.partitions()) {
@@ -245,11 +258,12 @@ public final class StartupOffsets {
    */
   public static List<Split.Kafka> readQueryRanges(SourceDefinition source, TopicInspector topics) {
     TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
-    SourceOffsets start = StartupOptions.getOffsets(source);
+    Map<Integer, SourceOffsets.Position> start =
+        findValidPositions(source, StartupOptions.getOffsets(source), topic);
     // Only a later leader can have truncated the log.
     Map<Integer, SourceOffsets.Position> unverified = new TreeMap<>();
     for (Split.Kafka partition : topic.partitions()) {
-      SourceOffsets.Position position = start.positions().get(partition.partitionId());
+      SourceOffsets.Position position = start.get(partition.partitionId());
       if (position != null
           && position.leaderEpoch() >= 0
           && partition.leaderEpoch() != null
@@ -257,24 +271,18 @@ public final class StartupOffsets {
         unverified.put(partition.partitionId(), position);
       }
     }
-    if (!unverified.isEmpty() && topic.topicId().equals(start.topicId())) {
-      start =
-          start.mergeWith(
-              new SourceOffsets(
-                  topic.topicId(), topics.rewindTruncatedPositions(source, unverified, TIMEOUT)));
+    if (!unverified.isEmpty()) {
+      start.putAll(topics.rewindTruncatedPositions(source, unverified, TIMEOUT));
     }
     return findReadableRanges(start, topic);
   }
 
   /** Returns the offset ranges that {@code topic} still has, from {@code start} on. */
   private static List<Split.Kafka> findReadableRanges(
-      SourceOffsets start, TopicInspector.TopicState topic) {
+      Map<Integer, SourceOffsets.Position> start, TopicInspector.TopicState topic) {
     return topic.partitions().stream()
         .map(partition -> {
-          SourceOffsets.Position position =
-              topic.topicId().equals(start.topicId())
-                  ? start.positions().get(partition.partitionId())
-                  : null;
+          SourceOffsets.Position position = start.get(partition.partitionId());
           return position == null
               ? partition
               : partition.withRange(

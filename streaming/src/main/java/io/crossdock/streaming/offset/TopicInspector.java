@@ -66,6 +66,16 @@ public final class TopicInspector {
     this.maxAttemptCount = maxAttemptCount;
   }
 
+  /** Returns whether a method threw {@code error} because the topic is missing or inaccessible. */
+  public static boolean isTopicUnavailable(QueryException error) {
+    return error.getSqlState() == SqlState.UNDEFINED_OBJECT
+        || error.getSqlState() == SqlState.IO_ERROR;
+  }
+
+  String readTopicId(SourceDefinition source, Duration timeout) {
+    return describeTopic(source, timeout).topicId().toString();
+  }
+
   TopicState inspectTopic(SourceDefinition source, Duration timeout) {
     TopicDescription description = describeTopic(source, timeout);
     List<Integer> partitionIds = listPartitionIds(description);

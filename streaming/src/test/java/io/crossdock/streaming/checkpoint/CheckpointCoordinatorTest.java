@@ -9,7 +9,6 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
-import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
@@ -20,7 +19,6 @@ import java.lang.reflect.InvocationHandler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +41,7 @@ class CheckpointCoordinatorTest {
   private boolean refusesStateFiles;
   private boolean overflowsNextCommand;
   private boolean hidesStateFiles;
-  private boolean hasOfflinePartition;
+
   private boolean stallsSourceTask;
 
   /** The time after the start of each epoch at which the view fails. */
@@ -118,32 +116,6 @@ class CheckpointCoordinatorTest {
     stallsSourceTask = true;
     runFor(Duration.ofSeconds(30));
     assertThat(history.getLastError()).contains("did not acknowledge");
-  }
-
-  @Test
-  void commitsOtherOutputsWhileANewViewHasNoOffsets() {
-    log.update(transaction -> {
-      StreamCatalog.putStartOffsets(transaction, "sink", readStartOffsets());
-      transaction.remove(StreamCatalog.OFFSETS, "view");
-    });
-    hasOfflinePartition = true;
-    runFor(Duration.ofMinutes(1));
-    assertThat(getNextOffset("sink")).isEqualTo(1);
-    assertThat(getNextOffset("view")).isZero();
-    hasOfflinePartition = false;
-    runFor(Duration.ofMinutes(1));
-    assertThat(getNextOffset("view")).isEqualTo(1);
-  }
-
-  private SourceOffsets readStartOffsets() {
-    if (hasOfflinePartition) {
-      throw new QueryException(SqlState.IO_ERROR, "a partition has no leader");
-    }
-    return new SourceOffsets("topic", Map.of());
-  }
-
-  private long getNextOffset(String outputId) {
-    return StreamCatalog.getOffsets(log.readSnapshot(), outputId).getNextOffset(0);
   }
 
   @Test
@@ -226,7 +198,6 @@ class CheckpointCoordinatorTest {
               new SimulatedEnvironment(),
               createLimitedLog(),
               tables,
-              _ -> readStartOffsets(),
               Runnable::run,
               history);
       long epochStartMillis = nowMillis;

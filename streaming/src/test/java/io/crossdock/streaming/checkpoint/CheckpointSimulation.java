@@ -21,7 +21,6 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
-import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.protocol.stream.FileChanges;
@@ -370,7 +369,6 @@ final class CheckpointSimulation {
               this,
               this,
               tables,
-              _ -> new SourceOffsets("topic", Map.of()),
               Runnable::run,
               histories.computeIfAbsent(lease.masterName(), _ -> new JobHistory()));
     }

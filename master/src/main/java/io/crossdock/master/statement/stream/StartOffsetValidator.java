@@ -34,12 +34,14 @@ import java.util.stream.Stream;
  * twice. Methods block.
  */
 final class StartOffsetValidator {
+
   private final MasterContext master;
   private final StagedStatement staged;
   private final StatementContext context;
   private final MetadataTransaction transaction;
 
   StartOffsetValidator(MasterContext master, StagedStatement staged, StatementContext context) {
+
     this.master = master;
     this.staged = staged;
     this.context = context;
@@ -48,17 +50,10 @@ final class StartOffsetValidator {
 
   /**
    * Starts a new output at the first events of its source. Throws 42704 if the topic does not
-   * exist.
+   * exist, 58030 if Kafka does not answer, and 0A000 if it has no topic ids.
    */
   void startOutput(String outputId, StreamPlan plan) {
-    try {
-      StreamCatalog.putStartOffsets(transaction, outputId, readStartOffsets(plan));
-    } catch (QueryException e) {
-      if (e.getSqlState() != SqlState.IO_ERROR) {
-        throw e;
-      }
-      context.addNotice("the job starts when Kafka answers: " + e.getMessage());
-    }
+    StreamCatalog.putStartOffsets(transaction, outputId, readStartOffsets(plan));
   }
 
   /** Throws 55000 if the first output of a source would continue a consumer group after a gap. */
@@ -107,13 +102,18 @@ final class StartOffsetValidator {
         isResumed ? staged.readStartOffsets(plan.getSource()) : readStartOffsets(plan);
     if (isResumed) {
       String topicId = requireNonNull(start.topicId());
+      // Without a topic id, only the sink's name relates its offsets to this topic.
       droppedSinks =
           droppedSinks.stream()
-              .filter(dropped -> topicId.equals(dropped.offsets().topicId()))
+              .filter(dropped ->
+                  dropped.offsets().hasZeroTopicId()
+                      ? dropped.sinkName().equals(name)
+                      : topicId.equals(dropped.offsets().topicId()))
               .toList();
       start =
           DroppedSink.findResumeOffsets(
-              droppedSinks, name, filter, StreamOptions.allowsDuplicates(options), table);
+                  droppedSinks, name, filter, StreamOptions.allowsDuplicates(options), table)
+              .assignTopicId(topicId);
       droppedSinks.stream()
           .map(DroppedSink::tableId)
           .filter(tableId -> !tableId.equals(table.id()))
@@ -353,13 +353,14 @@ final class StartOffsetValidator {
     });
   }
 
-  /** A sink that was created while Kafka did not answer has only the name of its topic. */
+  /** A sink of an earlier release can have only the name of its topic. */
   private boolean hasSameTopic(StreamOutput other, StreamPlan plan, SourceOffsets start) {
-    String otherTopicId = StreamCatalog.getCommittedOffsets(transaction, other).topicId();
-    return (otherTopicId == null || start.topicId() == null)
+    SourceOffsets committed = StreamCatalog.getCommittedOffsets(transaction, other);
+    return Stream.of(committed, start)
+            .anyMatch(offsets -> offsets.topicId() == null || offsets.hasZeroTopicId())
         ? KafkaSettings.getTopic(other.spec().plan().getSource())
             .equals(KafkaSettings.getTopic(plan.getSource()))
-        : otherTopicId.equals(start.topicId());
+        : committed.hasSameTopic(start);
   }
 
   private static QueryException createOverlapError(Relation table, StreamOutput other) {

@@ -391,16 +391,18 @@ final class StreamStatements {
 
   private void skipMissingOffsets(StreamOutput output) {
     SourceOffsets offsets = StreamCatalog.getOffsets(transaction, output.getId());
-    if (offsets.topicId() != null) {
-      SourceDefinition source =
-          transaction.get(StreamCatalog.SOURCES, output.spec().jobId()).orElseThrow();
-      SourceOffsets next = staged.skipMissingOffsets(source, offsets);
-      transaction.put(StreamCatalog.OFFSETS, output.getId(), next);
-      transaction.put(
-          StreamCatalog.SKIPPED_OFFSETS,
-          output.getId(),
-          StreamCatalog.getSkippedOffsets(transaction, output.getId()).withSkip(offsets, next));
+    SourceDefinition source =
+        transaction.get(StreamCatalog.SOURCES, output.spec().jobId()).orElseThrow();
+    SourceOffsets next = staged.skipMissingOffsets(source, offsets);
+    if (offsets.topicId() == null) {
+      StreamCatalog.putStartOffsets(transaction, output.getId(), next);
+      return;
     }
+    transaction.put(StreamCatalog.OFFSETS, output.getId(), next);
+    transaction.put(
+        StreamCatalog.SKIPPED_OFFSETS,
+        output.getId(),
+        StreamCatalog.getSkippedOffsets(transaction, output.getId()).withSkip(offsets, next));
   }
 
   private void putOutput(StreamOutput output) {

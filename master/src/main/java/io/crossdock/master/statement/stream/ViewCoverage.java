@@ -9,11 +9,11 @@ import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.streaming.offset.TopicInspector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** The offsets that a view has read or will read, which a swap must not hide. */
 final class ViewCoverage {
@@ -25,7 +25,7 @@ final class ViewCoverage {
     }
 
     boolean hasSameTopic(Segment other) {
-      return Objects.equals(end.topicId(), other.end.topicId());
+      return end.hasSameTopic(other.end);
     }
   }
 
@@ -65,7 +65,7 @@ final class ViewCoverage {
     try {
       return staged.skipMissingOffsets(source, offsets);
     } catch (QueryException e) {
-      if (e.getSqlState() != SqlState.UNDEFINED_OBJECT && e.getSqlState() != SqlState.IO_ERROR) {
+      if (!TopicInspector.isTopicUnavailable(e)) {
         throw e;
       }
       return offsets;
@@ -73,7 +73,7 @@ final class ViewCoverage {
   }
 
   private void addSegment(SourceOffsets start, SourceOffsets end) {
-    if (start.topicId() == null || start.topicId().equals(end.topicId())) {
+    if (start.topicId() == null || start.hasSameTopic(end)) {
       segments.add(new Segment(start, end));
     } else {
       // The view changed its topic without a stored skip, at unknown offsets.

@@ -1,0 +1,187 @@
+package io.crossdock.master;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Ints;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+
+/** A loopback server that serves one topic with one partition through the Kafka protocol. */
+public final class StubKafkaBroker implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+  private static final String TOPIC = "events";
+  private static final Map<ApiKeys, Integer> MAX_VERSIONS =
+      Map.of(
+          ApiKeys.API_VERSIONS,
+          4,
+          ApiKeys.METADATA,
+          12,
+          ApiKeys.LIST_OFFSETS,
+          5,
+          ApiKeys.FETCH,
+          12);
+
+  private final ServerSocket serverSocket =
+      new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+  private final List<SimpleRecord> records = new CopyOnWriteArrayList<>();
+  private volatile Uuid topicId = Uuid.randomUuid();
+  private volatile long logStartOffset;
+
+  public StubKafkaBroker() throws IOException {
+    Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  /** Returns the required options of {@code CREATE SOURCE}. */
+  public String formatSourceOptions() {
+    return "connector = 'kafka', topic = '%s', bootstrap_servers = '%s:%d'"
+        .formatted(TOPIC, HOST, serverSocket.getLocalPort());
+  }
+
+  /** A client reports {@link Uuid#ZERO_UUID} for a broker without topic ids. */
+  public void setTopicId(Uuid newTopicId) {
+    topicId = newTopicId;
+  }
+
+  /** Appends one event for each of {@code ids}, as its field {@code id}. */
+  public void appendEvents(int... ids) {
+    for (int id : ids) {
+      records.add(new SimpleRecord(0, "{\"id\": %d}".formatted(id).getBytes(UTF_8)));
+    }
+  }
+
+  public void deleteRecordsBefore(long offset) {
+    logStartOffset = offset;
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket client = serverSocket.accept();
+        Thread.startVirtualThread(() -> serveRequests(client));
+      }
+    } catch (IOException _) {
+      // The broker is closed.
+    }
+  }
+
+  private void serveRequests(Socket client) {
+    try (client) {
+      client.setTcpNoDelay(true);
+      DataInputStream input = new DataInputStream(client.getInputStream());
+      while (!serverSocket.isClosed()) {
+        ByteBuffer request = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+        RequestHeader header = RequestHeader.parse(request);
+        ResponseHeader replyHeader = header.toResponseHeader();
+        ByteBuffer reply =
+            RequestUtils.serialize(
+                replyHeader.data(),
+                replyHeader.headerVersion(),
+                createReply(header, new ByteBufferAccessor(request)),
+                header.apiVersion());
+        client.getOutputStream().write(Ints.toByteArray(reply.remaining()));
+        Channels.newChannel(client.getOutputStream()).write(reply);
+      }
+    } catch (IOException | InterruptedException _) {
+      // The client has closed its connection.
+    }
+  }
+
+  private ApiMessage createReply(RequestHeader header, ByteBufferAccessor body)
+      throws InterruptedException {
+    return switch (header.apiKey()) {
+      case API_VERSIONS -> listApiVersions();
+      case METADATA -> describeCluster();
+      case LIST_OFFSETS -> listOffsets(new ListOffsetsRequestData(body, header.apiVersion()));
+      case FETCH -> fetchRecords(new FetchRequestData(body, header.apiVersion()));
+      default -> throw new UnsupportedOperationException("request " + header.apiKey());
+    };
+  }
+
+  private static ApiMessage listApiVersions() {
+    ApiVersionsResponseData reply = new ApiVersionsResponseData();
+    MAX_VERSIONS.forEach((key, version) ->
+        reply
+            .apiKeys()
+            .add(
+                new ApiVersionsResponseData.ApiVersion()
+                    .setApiKey(key.id)
+                    .setMaxVersion(version.shortValue())));
+    return reply;
+  }
+
+  private ApiMessage describeCluster() {
+    var broker =
+        new MetadataResponseData.MetadataResponseBroker()
+            .setHost(HOST)
+            .setPort(serverSocket.getLocalPort());
+    var topic = new MetadataResponseData.MetadataResponseTopic().setName(TOPIC).setTopicId(topicId);
+    topic.partitions().add(new MetadataResponseData.MetadataResponsePartition());
+    MetadataResponseData reply = new MetadataResponseData().setClusterId("stub").setControllerId(0);
+    reply.brokers().add(broker);
+    reply.topics().add(topic);
+    return reply;
+  }
+
+  private ApiMessage listOffsets(ListOffsetsRequestData request) {
+    long timestamp = request.topics().getFirst().partitions().getFirst().timestamp();
+    var partition = new ListOffsetsResponseData.ListOffsetsPartitionResponse();
+    if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+      partition.setOffset(logStartOffset);
+    } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
+      partition.setOffset(records.size());
+    }
+    var topic = new ListOffsetsResponseData.ListOffsetsTopicResponse().setName(TOPIC);
+    return new ListOffsetsResponseData()
+        .setTopics(List.of(topic.setPartitions(List.of(partition))));
+  }
+
+  private ApiMessage fetchRecords(FetchRequestData request) throws InterruptedException {
+    long offset = request.topics().getFirst().partitions().getFirst().fetchOffset();
+    SimpleRecord[] unread = records.stream().skip(offset).toArray(SimpleRecord[]::new);
+    var partition =
+        new FetchResponseData.PartitionData()
+            .setHighWatermark(records.size())
+            .setLastStableOffset(records.size())
+            .setRecords(MemoryRecords.EMPTY);
+    if (offset < logStartOffset) {
+      partition.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+    } else if (unread.length == 0) {
+      Thread.sleep(request.maxWaitMs());
+    } else {
+      partition.setRecords(MemoryRecords.withRecords(offset, Compression.NONE, unread));
+    }
+    var topic = new FetchResponseData.FetchableTopicResponse().setTopic(TOPIC);
+    return new FetchResponseData().setResponses(List.of(topic.setPartitions(List.of(partition))));
+  }
+
+  @Override
+  public void close() throws IOException {
+    serverSocket.close();
+  }
+}
