@@ -122,6 +122,11 @@ public final class MetadataTransaction implements MetadataView {
   @Override
   public <V> SortedMap<String, V> list(Keyspace<V> keyspace) {
     addCondition(keyspace, null);
+    return listWithoutCondition(keyspace);
+  }
+
+  /** Like {@link #list}, but a concurrent write to {@code keyspace} is no conflict. */
+  public <V> SortedMap<String, V> listWithoutCondition(Keyspace<V> keyspace) {
     SortedMap<String, V> values = snapshot.list(keyspace);
     writes.forEach((key, value) -> {
       if (key.keyspace().equals(keyspace.name())) {

@@ -65,10 +65,19 @@ public final class AccessControl {
     checkOwner(relation.ownerName(), "relation", relation.name());
   }
 
-  /** Also requires USAGE on the relation's schema, and SELECT on the inputs of an error table. */
+  /**
+   * Also requires USAGE on the relation's schema, and SELECT on the inputs of an error table.
+   * Throws 40001 if only a later snapshot has the privilege.
+   */
   public void checkRelation(Relation relation, Privilege privilege) {
     checkSchema(relation.schemaName(), Privilege.USAGE);
     if (!hasPrivilege(relation.ownerName(), relation.id(), privilege)) {
+      if (hasPrivilege(null, Grants.buildSuccessorKey(relation.id()), privilege)) {
+        throw new QueryException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: relation \"%s\" was swapped, and %s was granted, after the transaction's snapshot"
+                .formatted(relation.name(), privilege));
+      }
       throw createDenied(
           "permission denied for relation \"%s\": %s is required"
               .formatted(relation.name(), privilege));

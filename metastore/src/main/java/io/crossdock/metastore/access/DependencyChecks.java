@@ -111,11 +111,12 @@ public final class DependencyChecks {
   /**
    * Returns {@code output} with the owner {@code ownerName}, or throws 42501 if that role lacks a
    * privilege on a relation that the query names. A plain view keeps its own owner's privileges.
+   * The error is redacted unless that role can select the joined tables.
    */
   public static StreamOutput changeOwner(
       MetadataTransaction transaction, StreamOutput output, String ownerName) {
-    RelationIndex relations = new RelationIndex(transaction.getSnapshot());
-    Set<String> viewInputIds = listInputsOfOwnViews(transaction, relations, output);
+    RelationIndex committed = new RelationIndex(transaction.getSnapshot());
+    Set<String> viewInputIds = listInputsOfOwnViews(transaction, committed, output);
     StreamOutput changed =
         output.withOwnerName(
             ownerName,
@@ -124,12 +125,17 @@ public final class DependencyChecks {
                     dependency.isDirect(),
                     () ->
                         dependency.roleName().equals(output.ownerName())
-                            && relations
+                            && committed
                                 .findRelation(dependency)
                                 .filter(relation -> viewInputIds.contains(relation.id()))
                                 .isEmpty()));
+    RelationIndex relations = new RelationIndex(transaction);
     checkOwnerPrivileges(transaction, relations, changed);
-    return changed;
+    return changed.error() == null || canSelectJoinedTables(transaction, relations, changed)
+        ? changed
+        : changed.withStatus(
+            changed.status(),
+            "the view failed under its previous owner, with an error that can quote a hidden row of a joined table");
   }
 
   /**
@@ -172,17 +178,20 @@ public final class DependencyChecks {
 
   /** Returns what the owner of an output may see of an error that can quote a joined row. */
   public static String redactDataError(MetadataSnapshot snapshot, String outputId, String error) {
+    return snapshot.get(StreamCatalog.OUTPUTS, outputId).stream()
+            .allMatch(
+                output -> canSelectJoinedTables(snapshot, new RelationIndex(snapshot), output))
+        ? error
+        : "an expression failed on a joined row, which a view may hide; for the cause, run the query as the view's owner";
+  }
+
+  private static boolean canSelectJoinedTables(
+      MetadataView view, RelationIndex relations, StreamOutput output) {
     try {
-      snapshot
-          .get(StreamCatalog.OUTPUTS, outputId)
-          .ifPresent(output ->
-              checkJoinedTablesSelectable(
-                  new AccessControl(snapshot, output.ownerName()),
-                  new RelationIndex(snapshot),
-                  output));
-      return error;
+      checkJoinedTablesSelectable(new AccessControl(view, output.ownerName()), relations, output);
+      return true;
     } catch (QueryException _) {
-      return "an expression failed on a joined row, which a view may hide; for the cause, run the query as the view's owner";
+      return false;
     }
   }
 

@@ -1,6 +1,7 @@
 package io.crossdock.metastore.catalog;
 
 import io.crossdock.metadata.Keyspace;
+import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.sql.Statement.Privilege;
 import java.util.List;
@@ -11,6 +12,12 @@ import java.util.List;
  */
 public record Grants(List<Grant> entries) {
   public static final Keyspace<Grants> KEYSPACE = new Keyspace<>("grants", Grants.class);
+
+  /** Identifies the grants of a name across swaps, by the relation that had them first. */
+  public record Origin(String relationId) {}
+
+  /** By the id of each relation that was swapped. */
+  public static final Keyspace<Origin> ORIGINS = new Keyspace<>("grant_origins", Origin.class);
 
   /** The key of the database. */
   public static final String DATABASE_KEY = "database";
@@ -25,6 +32,33 @@ public record Grants(List<Grant> entries) {
   /** Returns the key of a schema. That of a relation is its id, so grants follow a rename. */
   public static String buildSchemaKey(String schemaName) {
     return "schema/" + schemaName;
+  }
+
+  /**
+   * Returns the key under which the view of a REPEATABLE READ transaction has the current grants
+   * that a swap has taken from {@code relationId}. It is never stored.
+   */
+  public static String buildSuccessorKey(String relationId) {
+    return "successor/" + relationId;
+  }
+
+  private static Origin getOrigin(MetadataView view, String relationId) {
+    return view.get(ORIGINS, relationId).orElseGet(() -> new Origin(relationId));
+  }
+
+  /** Exchanges the grants of two relations that exchange their names. */
+  public static void swapGrants(
+      MetadataTransaction transaction, String relationId, String otherId) {
+    Grants grants = getGrants(transaction, relationId);
+    Origin origin = getOrigin(transaction, relationId);
+    transaction.put(KEYSPACE, relationId, getGrants(transaction, otherId));
+    transaction.put(ORIGINS, relationId, getOrigin(transaction, otherId));
+    transaction.put(KEYSPACE, otherId, grants);
+    transaction.put(ORIGINS, otherId, origin);
+  }
+
+  public Grants intersectWith(Grants other) {
+    return new Grants(entries.stream().filter(other.entries::contains).toList());
   }
 
   public static Grants getGrants(MetadataView view, String key) {

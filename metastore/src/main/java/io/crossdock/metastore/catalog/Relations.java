@@ -111,6 +111,7 @@ public final class Relations {
   public static void removeRelation(MetadataTransaction transaction, Relation relation) {
     transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
     transaction.remove(Grants.KEYSPACE, relation.id());
+    transaction.remove(Grants.ORIGINS, relation.id());
     transaction.remove(ViewBinding.KEYSPACE, relation.id());
     transaction.remove(LAST_REWRITES, relation.id());
     transaction.remove(LAST_ROLLBACKS, relation.id());

@@ -1,6 +1,7 @@
 package io.crossdock.metastore.stream;
 
 import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.sql.Statement.Privilege;
@@ -14,7 +15,16 @@ public final class RelationIndex {
   private final Map<String, Relation> relationsByName = new HashMap<>();
 
   public RelationIndex(MetadataSnapshot snapshot) {
-    for (Relation relation : snapshot.list(Relations.KEYSPACE).values()) {
+    this(snapshot.list(Relations.KEYSPACE));
+  }
+
+  /** Includes the changes of {@code transaction}, and adds no conflict to it. */
+  public RelationIndex(MetadataTransaction transaction) {
+    this(transaction.listWithoutCondition(Relations.KEYSPACE));
+  }
+
+  private RelationIndex(Map<String, Relation> relations) {
+    for (Relation relation : relations.values()) {
       relationsById.put(relation.id(), relation);
       relationsByName.put(relation.getQualifiedName(), relation);
     }

@@ -28,7 +28,30 @@ record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements
         .withKeyspaceOf(snapshot, Relations.LAST_REWRITES)
         .withKeyspaceOf(snapshot, ReplacedTables.KEYSPACE)
         .withKeyspaceOf(snapshot, ViewBinding.KEYSPACE)
-        .withEntries(Grants.KEYSPACE, deriveGrantsOfRemovedRelations(latest));
+        .withEntries(Grants.KEYSPACE, deriveGrants(latest));
+  }
+
+  /**
+   * Returns the entries that replace those of {@code latest}. A relation that was swapped has the
+   * grants that it had in the snapshot and that their current relation has too.
+   */
+  private Map<String, Grants> deriveGrants(MetadataSnapshot latest) {
+    Map<String, Grants> grantsByKey = deriveGrantsOfRemovedRelations(latest);
+    Map<Grants.Origin, String> oldIds = new HashMap<>();
+    snapshot.list(Grants.ORIGINS).forEach((id, origin) -> oldIds.put(origin, id));
+    latest
+        .list(Grants.ORIGINS)
+        .forEach((currentId, origin) -> {
+          String oldId = oldIds.getOrDefault(origin, origin.relationId());
+          if (!oldId.equals(currentId)) {
+            Grants current = Grants.getGrants(latest, currentId);
+            grantsByKey.put(oldId, Grants.getGrants(snapshot, oldId).intersectWith(current));
+            grantsByKey.put(Grants.buildSuccessorKey(oldId), current);
+            // The relation that took the grants of currentId may have been dropped.
+            grantsByKey.putIfAbsent(currentId, new Grants(List.of()));
+          }
+        });
+    return grantsByKey;
   }
 
   /**
@@ -43,15 +66,11 @@ record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements
             .get(Relations.KEYSPACE, key)
             .filter(old ->
                 !old.id().equals(current.id()) && old.ownerName().equals(current.ownerName()))
-            .ifPresent(old -> {
-              List<Grants.Grant> currentGrants = Grants.getGrants(latest, current.id()).entries();
-              grantsById.put(
-                  old.id(),
-                  new Grants(
-                      Grants.getGrants(snapshot, old.id()).entries().stream()
-                          .filter(currentGrants::contains)
-                          .toList()));
-            }));
+            .ifPresent(old ->
+                grantsById.put(
+                    old.id(),
+                    Grants.getGrants(snapshot, old.id())
+                        .intersectWith(Grants.getGrants(latest, current.id())))));
     // A renamed relation still has grants of its own.
     currentRelations.values().forEach(current -> grantsById.remove(current.id()));
     return grantsById;

@@ -353,9 +353,12 @@ final class StreamStatements {
     renameTables(view, temporaryName);
     renameTables(other, name.name());
     renameTables(view, otherName.name());
-    swapGrants(view.tableId(), other.tableId());
-    swapGrants(view.errorTableId(), other.errorTableId());
+    Grants.swapGrants(transaction, view.tableId(), other.tableId());
+    Grants.swapGrants(transaction, view.errorTableId(), other.errorTableId());
     if (!view.ownerName().equals(other.ownerName())) {
+      // One view can join the other, so all tables change their owner before the first check.
+      changeTableOwners(view, other.ownerName());
+      changeTableOwners(other, view.ownerName());
       changeOwner(view, other.ownerName());
       changeOwner(other, view.ownerName());
     }
@@ -368,16 +371,12 @@ final class StreamStatements {
               .formatted(output.ownerName(), ownerName));
     }
     putOutput(DependencyChecks.changeOwner(transaction, output, ownerName));
+  }
+
+  private void changeTableOwners(StreamOutput output, String ownerName) {
     for (String tableId : List.of(output.tableId(), output.errorTableId())) {
       Relations.putRelation(transaction, getTable(tableId).withOwnerName(ownerName));
     }
-  }
-
-  /** Grants are stored by relation id, and the readers of each name must keep them. */
-  private void swapGrants(String relationId, String otherRelationId) {
-    Grants grants = Grants.getGrants(transaction, relationId);
-    transaction.put(Grants.KEYSPACE, relationId, Grants.getGrants(transaction, otherRelationId));
-    transaction.put(Grants.KEYSPACE, otherRelationId, grants);
   }
 
   /** A coordinator finds tables by id, so it is not affected. */
