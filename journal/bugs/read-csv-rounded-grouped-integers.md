@@ -9,5 +9,6 @@ compared with the shortest decimal form of the double, so it accepted 1234567890
 
 **Fix.** The check removes the separators and compares with the exact value. A column becomes `BIGINT` only if a sampled integer needs it.
 Inferring `BIGINT` for all grouped integers was tried earlier and rejected: it refuses a fraction after the sample, which was read before.
+The first fix missed integers that a spreadsheet saves with `.0` or `.00`; generated variants of a sample file showed it.
 
 **Test.** `CsvInferenceTest.groupedIntegerIsExactOrAnError` and `fractionAfterSampleOfGroupedIntegersIsRead`.

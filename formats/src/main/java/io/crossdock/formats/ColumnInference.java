@@ -74,7 +74,7 @@ final class ColumnInference {
     DataType type = inferCommonType(values.stream());
     return type.equals(DataType.DOUBLE)
             && values.stream().anyMatch(ColumnInference::isIntegerRoundedByDouble)
-            && inferCommonType(values.stream().map(ValueFormat::removeGrouping))
+            && inferCommonType(values.stream().map(ValueFormat::normalizeInteger))
                 .equals(DataType.BIGINT)
         ? DataType.BIGINT
         : type;
@@ -90,7 +90,7 @@ final class ColumnInference {
     if (value.length() <= DOUBLE_EXACT_DIGITS) {
       return false;
     }
-    String digits = ValueFormat.removeGrouping(value);
+    String digits = ValueFormat.normalizeInteger(value);
     return ValueFormat.isInteger(digits)
         && new BigDecimal(Double.parseDouble(digits)).compareTo(new BigDecimal(digits)) != 0;
   }

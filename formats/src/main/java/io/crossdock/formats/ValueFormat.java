@@ -28,7 +28,7 @@ final class ValueFormat {
   private static final Pattern POINT_NUMBER = compileNumber('.', ',');
   private static final Pattern COMMA_NUMBER = compileNumber(',', '.');
   // One or two zeros, because 1.000 can be a thousand.
-  private static final Pattern ZERO_FRACTION = Pattern.compile("\\.00?$");
+  private static final Pattern ZERO_FRACTION = Pattern.compile("[.,]00?$");
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
 
   private static final Pattern OTHER_DATE =
@@ -87,9 +87,10 @@ final class ValueFormat {
     return isMatch(INTEGER, value);
   }
 
-  /** Returns {@code value} without its thousands separators if it is an integer, else unchanged. */
-  static String removeGrouping(String value) {
-    return isMatch(GROUPED_INTEGER, value) ? SIGN_OR_DIGIT.retainFrom(value) : value;
+  /** Removes a zero fraction, and the thousands separators of an integer. */
+  static String normalizeInteger(String value) {
+    String number = ZERO_FRACTION.matcher(value).replaceFirst("");
+    return isMatch(GROUPED_INTEGER, number) ? SIGN_OR_DIGIT.retainFrom(number) : number;
   }
 
   static boolean isDate(String value) {

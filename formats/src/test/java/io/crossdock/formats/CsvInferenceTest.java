@@ -101,6 +101,13 @@ class CsvInferenceTest {
         .hasMessageContainingAll("line 3", "option columns");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"9007199254740993.0", "9,007,199,254,740,993.00", "9.007.199.254.740.993,00"})
+  void integerWithZeroFractionIsExact(String value) throws IOException {
+    assertThat(readRows("id;size\n1;" + value)).containsExactly("1|9007199254740993");
+  }
+
   /** The nearest double is 1234567890123456768, which is printed with the digits of the input. */
   @Test
   void integerIsComparedWithTheExactValueOfItsDouble() {
