@@ -22,14 +22,14 @@ Only the third was built, and no speed was measured.
 - `DeclaredModifiers` no longer affects padding. It remains for the limit or precision that `CREATE TABLE AS` copies, for all types.
 
 **Result.** 26 expressions in 32 query forms, each from a subquery and from a stored table, were compared with PostgreSQL 15. Of the 1,664
-queries, 673 differed or failed at 20858241, and 10 differ now. All 10 are inner joins with `USING` of a `char(n)` and a `bpchar`, where
+queries, 673 differed or failed at 20858241, and 8 differ now. All 8 are inner joins with `USING` of a `char(n)` and a `bpchar`, where
 PostgreSQL returns the right one of two equal values and Crossdock the left one. `char_padding.slt` has a test of each kind.
 
 **What went wrong.**
 
 - `precision` looked like a free field for the length, but several callers take `precision > 0` to mean `NUMERIC`.
 - `CASE` took the type of its `ELSE`, which now has a length. The comparison had no such `CASE`; `type_modifiers.slt` found it.
-- `string_agg` compared its argument types for equality with `TEXT`, and refused `BPCHAR` in 34 of the queries.
+- `string_agg` compared its argument types for equality with `TEXT`, and refused `BPCHAR` in 36 of the queries.
 - Kernels are resolved again from a plan's argument types, in which the optimizer may have exchanged equal types of different lengths. The
   planned result type therefore decides between text variants.
 - A job that replaces a table with `max(c)` now changes that column to `BPCHAR`, which would fail an older view that joins the table. Such
