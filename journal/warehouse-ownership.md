@@ -37,6 +37,13 @@ Concurrent commits of a master share one renewal: a lookup, a log entry and a wr
 since the commit, so masters do not conflict repeatedly. The garbage collector also requests a renewal, so that a copy does not start with a
 checkpoint whose files are deleted. That adds up to one PUT per second. It proceeds after a failed renewal, because only deletions free a full warehouse.
 
+Single-row inserts on three masters with a local warehouse, in three alternating runs on a busy machine. S3 was not measured.
+
+| | 20858241 | With the renewal |
+| --- | --- | --- |
+| Median of 80 inserts of one client | 59, 60, 54 ms | 83, 64, 58 ms |
+| Inserts per second of eight clients | 51, 53, 69 | 46, 50, 69 |
+
 Earlier, a commit was acknowledged after 3 s in an outage of the warehouse. That would leave the same loss, so it now reports 40003 after 30 s. It still takes effect at once.
 
 `BackupTest` used to expect the refusal of an exact copy of a stopped cluster, which [no program can tell from a restore](limits/storage.md#a-copy-of-a-cluster-that-starts-first).
