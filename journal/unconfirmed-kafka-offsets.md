@@ -35,4 +35,7 @@ an overlap with any topic, and only a sink of the same name can resume it.
 **What remains.** An existing output cannot detect a topic that is created again before its id is stored. Leader epochs restart at 0, and
 retention or compaction can delete any record that would serve as a fingerprint.
 
+A source that names a PostgreSQL port ends the master with an `OutOfMemoryError`, probably because the Kafka client takes the reply's first four
+bytes for its size. In `20858241` the source and its first view did that; with the probe, `CREATE SOURCE` alone does.
+
 **Tests.** `StreamOffsetsTest` runs a real master and worker against `StubKafkaBroker`. No real broker before Kafka 2.8 was run.
