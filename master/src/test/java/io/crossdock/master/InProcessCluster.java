@@ -82,12 +82,18 @@ public final class InProcessCluster implements AutoCloseable {
 
   /** Starts a worker that connects only to {@code masterNames}. */
   public void startWorker(String name, List<String> masterNames) throws IOException {
+    workers.put(name, createWorker(name, masterNames, directory.resolve(name)));
+  }
+
+  /** Starts a worker that the caller must close. */
+  public WorkerServer createWorker(String name, List<String> masterNames, Path dataDirectory)
+      throws IOException {
     WorkerConfig config =
         new WorkerConfig(
             name,
             new NodeAddress("127.0.0.1", 0),
             masterNames.stream().map(masterAddresses::get).toList(),
-            directory.resolve(name),
+            dataDirectory,
             "test-secret",
             2,
             256 << 20,
@@ -95,7 +101,7 @@ public final class InProcessCluster implements AutoCloseable {
             name,
             null,
             true);
-    workers.put(name, WorkerServer.start(config, Duration.ZERO));
+    return WorkerServer.start(config, Duration.ZERO);
   }
 
   public MasterServer getMaster(String name) {

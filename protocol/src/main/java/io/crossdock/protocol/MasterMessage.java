@@ -44,6 +44,9 @@ public sealed interface MasterMessage {
       List<WorkerInfo> joinedWorkers, List<String> lostNames, Set<String> drainingNames)
       implements MasterMessage {}
 
+  /** Answers a registration if {@code successor} runs with the same name. The worker must stop. */
+  record WorkerDisplaced(WorkerInfo successor) implements MasterMessage {}
+
   /**
    * Precedes a stage's first task on a worker. Sending it again replaces {@code inputs} for the
    * tasks that start later.

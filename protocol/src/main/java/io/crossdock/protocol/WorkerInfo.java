@@ -1,6 +1,7 @@
 package io.crossdock.protocol;
 
 import io.crossdock.rpc.NodeAddress;
+import java.util.Comparator;
 
 /**
  * One worker process.
@@ -15,6 +16,11 @@ public record WorkerInfo(
     String failureDomain,
     int coreCount,
     long memoryBytes) {
+  /** The total order of the processes of one name. Every master prefers the greatest. */
+  public static final Comparator<WorkerInfo> INCARNATION_ORDER =
+      Comparator.comparingLong(WorkerInfo::incarnation)
+          .thenComparing(worker -> worker.address().toString());
+
   /** The buffers that a running task cannot spill, and its share of the memory that it can. */
   private static final long MEMORY_BYTES_PER_TASK = 24 << 20;
 

@@ -10,7 +10,6 @@ import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.NodeAddress;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -92,7 +91,7 @@ final class PeerDirectory {
   private void updateCacheMembers(Set<WorkerInfo> peers) {
     Map<String, CacheMembers.Member> membersByName = new HashMap<>();
     peers.stream()
-        .sorted(Comparator.comparingLong(WorkerInfo::incarnation))
+        .sorted(WorkerInfo.INCARNATION_ORDER)
         .forEach(peer -> membersByName.put(peer.name(), toCacheMember(peer)));
     cache.setMembers(new CacheMembers(toCacheMember(localWorker), membersByName.values()));
   }

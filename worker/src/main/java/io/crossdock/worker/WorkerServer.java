@@ -20,6 +20,7 @@ import io.crossdock.protocol.MasterMessage.ReleaseStage;
 import io.crossdock.protocol.MasterMessage.RunningTasks;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.MasterMessage.StartTasks;
+import io.crossdock.protocol.MasterMessage.WorkerDisplaced;
 import io.crossdock.protocol.MasterMessage.WorkerList;
 import io.crossdock.protocol.MasterMessage.WorkerListChange;
 import io.crossdock.protocol.TaskAssignment;
@@ -92,6 +93,7 @@ public final class WorkerServer implements AutoCloseable {
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private final StallDetector stallDetector = new StallDetector(HEARTBEAT_INTERVAL_MILLIS);
   private final AtomicLong heartbeatCount = new AtomicLong();
+  private final CompletableFuture<WorkerInfo> displacement = new CompletableFuture<>();
   private volatile boolean isDraining;
 
   private WorkerServer(WorkerConfig config, DataDirectory dataDirectory, Transport transport)
@@ -226,6 +228,13 @@ public final class WorkerServer implements AutoCloseable {
     return heartbeatCount.get();
   }
 
+  /**
+   * Completes with the process that took this worker's name, after this one has left all masters.
+   */
+  public CompletableFuture<WorkerInfo> getDisplacementFuture() {
+    return displacement;
+  }
+
   private void warmUp(Duration duration) {
     try {
       new WarmUp(context, Ticker.systemTicker())
@@ -261,6 +270,7 @@ public final class WorkerServer implements AutoCloseable {
         peers.applyList(master, list);
       }
       case WorkerListChange change -> peers.applyChange(master, change);
+      case WorkerDisplaced(WorkerInfo successor) -> leaveCluster(successor);
       case StartStage stage -> tasks.startStage(stage, master);
       case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
       case CancelTask(AttemptId attempt) -> tasks.cancelTask(attempt, master);
@@ -272,6 +282,15 @@ public final class WorkerServer implements AutoCloseable {
       case AdoptJob adoption -> origin.reply(tasks.adoptJob(adoption, master));
       case ListTasks _ -> origin.reply(new RunningTasks(tasks.listRunningTasks()));
     }
+  }
+
+  private void leaveCluster(WorkerInfo successor) {
+    LOG.error(
+        "Worker {} stops, because a later process with the same name runs at {}; give each worker its own --name",
+        successor.name(),
+        successor.address());
+    masterLinks.forEach(MasterLink::close);
+    displacement.complete(successor);
   }
 
   private void removeMaster(Connection master) {

@@ -93,7 +93,7 @@ public final class WorkerCommand implements Callable<Integer> {
   private boolean isColumnCacheEnabled;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     long freeBytes = WorkerServer.reclaimDiskSpace(node.createDataDirectory());
     WorkerServer worker =
         WorkerServer.start(
@@ -121,11 +121,13 @@ public final class WorkerCommand implements Callable<Integer> {
         .addShutdownHook(
             new Thread(() -> {
               try (worker) {
-                worker.drain();
+                if (!worker.getDisplacementFuture().isDone()) {
+                  worker.drain();
+                }
               }
             }));
-    Thread.currentThread().join();
-    return 0;
+    worker.getDisplacementFuture().join();
+    return 1;
   }
 
   private static long computePoolBytes(long heapBytes) {

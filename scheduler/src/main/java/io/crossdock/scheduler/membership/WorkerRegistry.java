@@ -11,6 +11,7 @@ import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,8 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     final WorkerInfo info;
     final LiveWorker worker;
     final AtomicInteger silentChecks = new AtomicInteger();
+    final AtomicLong heartbeatCount = new AtomicLong();
+    final Map<WorkerInfo, Long> heartbeatCountsAtRefusal = new HashMap<>();
     volatile @Nullable Heartbeat heartbeat;
     boolean isDraining;
     boolean hasDrained;
@@ -104,17 +108,20 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   /** Accepts a worker, or closes its connection. */
   public synchronized void handleRegister(Register message, Connection connection) {
     WorkerInfo info = message.worker();
-    Registration previous = latestByName.get(info.name());
-    if (message.protocolVersion() != WorkerMessage.PROTOCOL_VERSION
-        || (previous != null
-            && isLive(previous)
-            && previous.info.incarnation() > info.incarnation())) {
+    if (message.protocolVersion() != WorkerMessage.PROTOCOL_VERSION) {
       LOGGER.warn(
-          "Refusing {} with protocol version {}: expected version {} and no live worker of that name with a later incarnation",
+          "Refusing {} with protocol version {}: expected version {}",
           info,
           message.protocolVersion(),
           WorkerMessage.PROTOCOL_VERSION);
       connection.close();
+      return;
+    }
+    Registration current = latestByName.get(info.name());
+    if (current != null
+        && isLive(current)
+        && WorkerInfo.INCARNATION_ORDER.compare(info, current.info) < 0) {
+      refusePredecessor(info, connection, current);
       return;
     }
     for (Registration other : List.copyOf(byConnection.values())) {
@@ -145,11 +152,29 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
             Thread::startVirtualThread);
   }
 
+  /**
+   * Stops {@code predecessor} once a heartbeat shows that both processes run. Until then it
+   * retries: after a clock step, it can be the replacement of a process whose crash is not yet
+   * detected.
+   */
+  private static void refusePredecessor(
+      WorkerInfo predecessor, Connection connection, Registration successor) {
+    long heartbeatCount = successor.heartbeatCount.get();
+    if (successor.heartbeatCountsAtRefusal.computeIfAbsent(predecessor, _ -> heartbeatCount)
+        == heartbeatCount) {
+      connection.close();
+    } else {
+      LOGGER.warn("Stopping {}: {} has the same name", predecessor, successor.info);
+      connection.send(Lane.CONTROL, new MasterMessage.WorkerDisplaced(successor.info));
+    }
+  }
+
   public void handleHeartbeat(Heartbeat heartbeat, Connection connection) {
     Registration registration = byConnection.get(connection);
     if (registration != null) {
       registration.heartbeat = heartbeat;
       registration.silentChecks.set(0);
+      registration.heartbeatCount.incrementAndGet();
       if (heartbeat.isDraining()) {
         markDraining(registration);
       }

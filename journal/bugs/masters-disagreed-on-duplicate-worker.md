@@ -1,0 +1,19 @@
+# Masters listed different processes for one worker name
+
+**Who found it.** An independent model-run test of 20858241.
+
+**How it showed.** A second `worker-1` reached one of three masters. That master listed it, and the others listed the first process, which
+logged nothing. Two processes with equal incarnations kept replacing each other. No query was wrong.
+
+**Cause.** Each `WorkerRegistry` decided alone, accepted an equal incarnation, and refused a worker only by closing its connection.
+
+**Fix.** All masters order the processes of a name by incarnation and then address. A master sends the lesser one `WorkerDisplaced`; it
+leaves all masters, logs the cause and exits. The master first waits for a further heartbeat of the greater one. Otherwise the registration of a
+crashed process would stop its replacement on a machine with an empty disk and an earlier clock.
+
+Refusing whichever process registers second was rejected: masters see registrations in different orders, and so disagree.
+
+**Limits.** Two processes that reach no common master both run until they do. A supervisor that restarts the displaced process makes it the
+later one, so the two alternate, each with the cause in its log.
+
+**Test.** `DuplicateWorkerTest`.

@@ -1,0 +1,76 @@
+package io.crossdock.master;
+
+import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.metadata.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.session.Session;
+import io.crossdock.worker.WorkerServer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs two worker processes with one name. */
+@Timeout(120)
+class DuplicateWorkerTest {
+  @TempDir Path directory;
+
+  @Test
+  void earlierWorkerLeavesMastersThatTheLaterOneDoesNotReach() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 3, 1);
+        WorkerServer later =
+            cluster.createWorker("worker-1", List.of("master-1"), directory.resolve("later"))) {
+      String laterAddress = later.getContext().transport().getLocalAddress().toString();
+      waitUntil(() -> listAddresses(cluster, "master-2").isEmpty());
+      waitUntil(() -> listAddresses(cluster, "master-3").isEmpty());
+      assertThat(listAddresses(cluster, "master-1")).containsExactly(laterAddress);
+      assertThat(cluster.getWorker("worker-1").getDisplacementFuture().join().address())
+          .hasToString(laterAddress);
+      assertThat(later.getDisplacementFuture()).isNotDone();
+    }
+  }
+
+  @Test
+  void allMastersChooseTheSameOfTwoEqualIncarnations() throws IOException {
+    List<String> masterNames = List.of("master-1", "master-2", "master-3");
+    try (InProcessCluster cluster = new InProcessCluster(directory, 3, 0);
+        WorkerServer first =
+            cluster.createWorker("worker-1", masterNames, createDataDirectory("first"));
+        WorkerServer second =
+            cluster.createWorker("worker-1", masterNames, createDataDirectory("second"))) {
+      waitUntil(
+          () -> first.getDisplacementFuture().isDone() || second.getDisplacementFuture().isDone());
+      WorkerServer successor = first.getDisplacementFuture().isDone() ? second : first;
+      List<String> expectedAddresses =
+          List.of(successor.getContext().transport().getLocalAddress().toString());
+      for (String masterName : masterNames) {
+        waitUntil(() -> listAddresses(cluster, masterName).equals(expectedAddresses));
+      }
+      assertThat(successor.getDisplacementFuture()).isNotDone();
+    }
+  }
+
+  /**
+   * Records an incarnation beyond the clock, so that the next one is the same in every directory.
+   */
+  private Path createDataDirectory(String name) throws IOException {
+    Path dataDirectory = Files.createDirectory(directory.resolve(name));
+    Files.write(
+        dataDirectory.resolve("incarnation"),
+        ByteBuffer.allocate(Long.BYTES).putLong(1L << 42).array());
+    return dataDirectory;
+  }
+
+  private static List<String> listAddresses(InProcessCluster cluster, String masterName) {
+    try (Session session = cluster.openSession(masterName)) {
+      return runSql(
+          session,
+          "SELECT address FROM system.nodes WHERE name = 'worker-1' AND state = 'running'");
+    }
+  }
+}
