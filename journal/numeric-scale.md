@@ -16,9 +16,7 @@ and generated only rounded quotients. They now compare values exactly, and the `
 | **A variable-width value with its own scale, only for `NUMERIC` without a precision** | Chosen |
 
 We had guessed that every kernel would need a second form. Most already had a `BigDecimal` path; only comparison, hashing, sums and
-variances needed new code. `NUMERIC(p, s)` keeps its kernels. For that reason `coalesce(amount, 0)` and `CASE ... ELSE 0` also keep
-the column's type and print `0.00`: such expressions are usually summed. The exception is the outermost select list of a
-client's `SELECT`, whose values are neither summed nor stored; there each operand keeps its scale.
+variances needed new code. `NUMERIC(p, s)` keeps its kernels.
 
 Seconds for 10 million rows of two `NUMERIC(12, 2)` columns on 2 workers of 2 cores, as the range of three warm runs. The machine
 was loaded, and the versions ran one after another.
@@ -38,3 +36,15 @@ was loaded, and the versions ran one after another.
 | `decimal(38, 20)` alone | Rounds small values, and cannot tell 1.5 from 1.50 |
 | A string | Exact, but other engines see every stored average as text, and statistics prune nothing |
 | **`decimal(38, 20)`, and the exact text in a Parquet field that the Iceberg schema omits** | Chosen. It costs a second column, and a value must stay below 1e18. If another engine rewrites a file, its values keep 20 fraction digits |
+
+## Conditional expressions in stored results
+
+A stored `coalesce(amount, 0)` kept the column's type and printed `0.00`, whereas the same query returned `0` to a client.
+
+| Option | Result |
+| --- | --- |
+| One scale in stored results | Until `20858241`. Text and hashes of the stored value differ from PostgreSQL's |
+| A decimal type per column beside the exact text | Not built. It would keep 38 digits, but bounds, partition values and the writer all assume one stored type |
+| **The same types in every statement** | Chosen; it deletes a mode of the planner. Such a column is `decimal(38, 20)` for other engines, a value from 1e18 fails with 22003, and its sum is [about 35% slower](bugs/conditional-numeric-gained-zeros.md). A cast to `numeric(p, s)` avoids all three |
+
+Predicates still use one scale, which no comparison can observe.

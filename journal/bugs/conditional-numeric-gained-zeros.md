@@ -14,7 +14,6 @@ A later change extended this to views and to the argument of `sum`. Over 10 mill
 `sum(CASE WHEN ... THEN n * (1 - d) ELSE 0 END)` took 0.14 to 0.15 s with one scale and 0.19 to 0.20 s with each operand's, in three
 alternating runs at f0d47fe, where a subquery selected the second form.
 
-**Still open.** The numeric columns of stored results and of their subqueries, and the argument of `avg`, have one scale. Their values are equal to
-PostgreSQL's as numbers. A table column with a scale for each value holds only 18 integer digits, and other engines read it with 20 fraction digits.
+Stored results and the argument of `avg` followed last; [the decision](../numeric-scale.md#conditional-expressions-in-stored-results) has their cost.
 
-**Test.** `type_modifiers.slt` and `SqlFileTest.sumOfConditionalExpressionHasScaleOfItsTerms`. `storedConditionalExpressionKeepsEachScale` is an expected failure.
+**Test.** `type_modifiers.slt`, `stored_scales.slt` and `SqlFileTest.sumOfConditionalExpressionHasScaleOfItsTerms`.

@@ -9,8 +9,10 @@ expressions instead of ordinals, PostgreSQL too has one key. Conversely, a `varc
 
 **Fix.** `SelectResolver` marks the later item as a `SeparateKey`. A cast to the declared type of its operand returns the operand.
 
-**Still open.** `name` is the same type as `text`, and `max` of a `varchar` is a `varchar`, so their casts to `text` make one key too few or
-too many. With two identical select items as keys, `HAVING` or a subquery can read the other key than in PostgreSQL 15.
+That left two faults. `name` was the same type as `text`, and `max` of a `varchar` was a `varchar`, so their casts to `text` made one key
+too few or too many. `name` is now a text variant, and such a maximum is `text`.
 
-**Test.** `type_modifiers.slt`. `SqlFileTest.separatesNameAndTextInGroupingSets` is an expected failure.
-So is `havingReadsTheFirstOfTwoIdenticalGroupingKeys`.
+Also, `HAVING`, a subquery or a third select item read the equal key that `GROUP BY` names first. In PostgreSQL 15 only `GROUPING` does
+that; the others read the first key in the select list. A `SeparateKey` now has its offset in that list.
+
+**Test.** `type_modifiers.slt` and `grouping_keys.slt`.

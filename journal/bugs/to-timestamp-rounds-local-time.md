@@ -7,6 +7,7 @@ clock change also differs.
 
 **Cause.** The scanner rounds the fraction as it reads it. PostgreSQL rounds the instant, and a tie away from 2000-01-01.
 
-**Fix.** None was attempted; it is open. Stored plans would have to keep the present result, which needs a new function version.
+**Fix.** The scanner keeps the fraction, converts the whole second to an instant, and rounds then. That also removed an exception from the
+range check of the fraction.
 
-**Test.** `SqlFileTest.toTimestampRoundsATieBefore2000Down` is expected to fail.
+**Test.** `timestamp_rounding.slt`.

@@ -58,6 +58,8 @@ final class IcebergTypes {
           DataType.CHAR,
           "BPCHAR",
           DataType.BPCHAR,
+          "NAME",
+          DataType.NAME,
           "VARCHAR",
           DataType.VARCHAR);
 

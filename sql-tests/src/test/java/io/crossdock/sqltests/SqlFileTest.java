@@ -141,44 +141,6 @@ class SqlFileTest {
     }
   }
 
-  /** PostgreSQL rounds a tie away from 2000-01-01. */
-  @Test
-  @ExpectedFailure("1991-01-01")
-  void toTimestampRoundsATieBefore2000Down() throws SQLException {
-    assertReturnsOne(
-        "SELECT CASE WHEN t = TIMESTAMPTZ '1990-12-31 23:59:59.9' THEN '1' ELSE t::text END"
-            + " FROM (SELECT to_timestamp('1990-12-31 23:59:59.95', 'YYYY-MM-DD HH24:MI:SS.FF1') AS t) u");
-  }
-
-  @Test
-  @ExpectedFailure("merged keys")
-  void separatesNameAndTextInGroupingSets() throws SQLException {
-    assertReturnsOne(
-        "SELECT CASE WHEN count(t) = 2 THEN '1' ELSE 'merged keys' END"
-            + " FROM (SELECT n::text AS t FROM (SELECT v::name AS n FROM attributes) a GROUP BY ROLLUP (n, n::text)) u");
-  }
-
-  @Test
-  @ExpectedFailure("0\\.00")
-  void storedConditionalExpressionKeepsEachScale() throws SQLException {
-    try (Connection connection = CLUSTER.openConnection()) {
-      SqlCluster.useNewSchema(connection);
-      Outcome.requireSuccess(
-          connection,
-          "CREATE TABLE t AS SELECT coalesce(n, 0) AS n FROM (VALUES (NULL::numeric(12, 2))) v(n)");
-      assertThat(Outcome.executeSql(connection, "SELECT n::text FROM t").getLines(false))
-          .containsExactly("0");
-    }
-  }
-
-  @Test
-  @ExpectedFailure("other key")
-  void havingReadsTheFirstOfTwoIdenticalGroupingKeys() throws SQLException {
-    assertReturnsOne(
-        "SELECT CASE WHEN count(*) = 2 THEN '1' ELSE 'other key' END"
-            + " FROM (SELECT k AS a, k AS b FROM attributes GROUP BY ROLLUP (b, a) HAVING k IS NOT NULL) u");
-  }
-
   @Test
   @ExpectedFailure("integer out of range")
   void subqueryDoesNotOverflowOnTheRowOfAnotherKey() throws SQLException {

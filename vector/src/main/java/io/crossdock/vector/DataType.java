@@ -47,6 +47,8 @@ public record DataType(
       new DataType(TypeKind.TEXT, 0, 0, List.of(), TextVariant.BPCHAR);
   public static final DataType VARCHAR =
       new DataType(TypeKind.TEXT, 0, 0, List.of(), TextVariant.VARCHAR);
+  public static final DataType NAME =
+      new DataType(TypeKind.TEXT, 0, 0, List.of(), TextVariant.NAME);
   public static final DataType BYTEA = of(TypeKind.BYTEA);
   public static final DataType JSON = of(TypeKind.JSON);
   public static final DataType JSONB = of(TypeKind.JSONB);
@@ -67,7 +69,9 @@ public record DataType(
     /** Unlike plain text, it is converted to CHAR for a comparison with one. */
     VARCHAR,
     /** CHAR without a length. Values keep their trailing spaces; order and hash ignore them. */
-    BPCHAR
+    BPCHAR,
+    /** Behaves as plain text, but its cast to text is another grouping key. */
+    NAME
   }
 
   public DataType(TypeKind kind, int precision, int scale, List<Field> fields) {

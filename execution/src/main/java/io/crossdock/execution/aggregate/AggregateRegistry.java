@@ -91,7 +91,9 @@ public final class AggregateRegistry {
     for (String name : List.of("min", "max", "any_value")) {
       resolvers.put(
           name,
-          adaptUnary(DataType.TEXT, (_, type) -> resolveExtreme(name, type, !name.equals("max"))));
+          adaptUnary(
+              DataType.TEXT,
+              (_, type) -> resolveExtreme(name, getExtremeType(type), !name.equals("max"))));
     }
     for (String name : List.of("bool_and", "every", "bool_or")) {
       resolvers.put(
@@ -490,5 +492,13 @@ public final class AggregateRegistry {
 
   private static List<DataType> getTypes(List<Expression> expressions) {
     return expressions.stream().map(Expression::type).toList();
+  }
+
+  /** PostgreSQL has no min or max of VARCHAR or NAME, so it uses that of TEXT. */
+  private static DataType getExtremeType(DataType type) {
+    return type.textVariant() == DataType.TextVariant.VARCHAR
+            || type.textVariant() == DataType.TextVariant.NAME
+        ? DataType.TEXT
+        : type;
   }
 }

@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
@@ -36,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * plan, and its value is a column of that plan.
  */
 final class ExpressionConverter {
-  /** The aggregates whose argument has one scale, which is faster. Their results have their own. */
-  private static final Set<String> SUMMING_AGGREGATES = Set.of("avg", "count");
-
   private final QueryContext context;
   private final Coercions coercions;
   private final PlanBuilder builder;
@@ -90,15 +86,8 @@ final class ExpressionConverter {
     return new ExpressionConverter(context, builder, fields, null);
   }
 
-  /** Returns a converter for the arguments of an aggregate or window function. */
-  ExpressionConverter createArgumentConverter(String functionName) {
-    return context.preservesScales && !SUMMING_AGGREGATES.contains(functionName)
-        ? withPreservedScales()
-        : this;
-  }
-
   /** Returns a converter for operands whose trailing zeros show in the result. */
-  private ExpressionConverter withPreservedScales() {
+  ExpressionConverter withPreservedScales() {
     return new ExpressionConverter(context, builder, fields, multiplier, true, guard);
   }
 

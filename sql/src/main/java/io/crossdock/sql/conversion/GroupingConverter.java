@@ -19,6 +19,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -90,7 +91,7 @@ final class GroupingConverter {
   ConvertedPlan convertGrouping() {
     RowMultiplier multiplier = new RowMultiplier(context, builder);
     List<Expression> keyValues =
-        new ExpressionConverter(context, builder, inputFields, multiplier, context.preservesScales)
+        new ExpressionConverter(context, builder, inputFields, multiplier, true)
             .convertExpressions(
                 grouping.getKeys().asList().stream().map(inputValues::get).toList());
     multiplier.addUnnest();
@@ -117,7 +118,10 @@ final class GroupingConverter {
     } else {
       fields.replaceAll(context::copyColumn);
       node = aggregateGroupingSets(fields);
+      // Of equal keys, a subquery reads the first select item, which is registered last.
       IntStream.range(0, keys.size())
+          .boxed()
+          .sorted(Comparator.comparingInt(this::getSelectOffset).reversed())
           .forEach(i -> context.registerGroupedColumn(keys.get(i), fields.get(i)));
     }
     if (node instanceof PlanNode.Aggregate aggregate
@@ -152,6 +156,13 @@ final class GroupingConverter {
     }
     keyInputs.set(keyIndex, keyInputs.get(keyIndex).set(inputIndex));
     return keyIndex;
+  }
+
+  private int getSelectOffset(int keyIndex) {
+    RexNode key = inputValues.get(keyInputs.get(keyIndex).nth(0));
+    return AlgebraNodes.findConstruct(key) instanceof Construct.SeparateKey(int offset)
+        ? offset
+        : 0;
   }
 
   private boolean isSeparateKey(int inputIndex) {
@@ -208,10 +219,7 @@ final class GroupingConverter {
             .map(index ->
                 values.computeIfAbsent(
                     index,
-                    _ ->
-                        converter
-                            .createArgumentConverter(aggregate.name())
-                            .convertExpression(inputValues.get(index))))
+                    _ -> converter.withPreservedScales().convertExpression(inputValues.get(index))))
             .toList();
     int sortEnd = aggregate.argumentCount() + aggregate.sortOrders().size();
     List<Expression> arguments =

@@ -76,12 +76,6 @@ final class QueryContext {
   /** False if only the types of the plan are used. */
   final boolean evaluatesRows;
 
-  /**
-   * True in a client's query, outside its views. Conditional expressions then keep the scale of
-   * each NUMERIC operand. In a stored result they have one scale.
-   */
-  boolean preservesScales;
-
   QueryContext(
       RelationResolver resolver,
       EvaluationContext evaluationContext,

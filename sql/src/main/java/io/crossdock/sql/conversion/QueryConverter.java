@@ -52,7 +52,6 @@ public final class QueryConverter {
   }
 
   public LogicalPlan convertClientQuery(AnalyzedQuery query) {
-    context.preservesScales = true;
     ConvertedPlan plan = new RelationConverter(context).convertClientResult(query.root());
     return createPlan(plan.node(), query.columnNames(), plan.fields());
   }

@@ -159,8 +159,7 @@ final class RelationConverter {
     PlanBuilder builder = new PlanBuilder(context, input.node());
     RowMultiplier multiplier = new RowMultiplier(context, builder);
     ExpressionConverter converter =
-        new ExpressionConverter(
-            context, builder, input.fields(), multiplier, context.preservesScales);
+        new ExpressionConverter(context, builder, input.fields(), multiplier, true);
     List<Expression> expressions = converter.convertExpressions(project.getProjects());
     multiplier.addUnnest();
 

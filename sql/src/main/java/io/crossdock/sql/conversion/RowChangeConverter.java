@@ -240,7 +240,7 @@ final class RowChangeConverter {
       MatchKind match, PlanBuilder builder, List<Column> fields) {
     List<Column> visibleFields = selectVisibleFields(match, fields);
     context.registerFromItems(change.getFromClause(match), visibleFields);
-    return new ExpressionConverter(context, builder, visibleFields, null);
+    return new ExpressionConverter(context, builder, visibleFields, null, true);
   }
 
   /** {@code fields} are those of the source, then those of the target. */

@@ -106,7 +106,7 @@ final class ValuesConverter {
     List<Expression> values = new ArrayList<>();
     for (Construct item : getItems(list)) {
       ExpressionConverter converter =
-          new ExpressionConverter(context, builders.get(values.size()), List.of(), null);
+          new ExpressionConverter(context, builders.get(values.size()), List.of(), null, true);
       Expression value =
           item == Construct.Form.OPERAND
               ? converter.convertExpression(operands.next())

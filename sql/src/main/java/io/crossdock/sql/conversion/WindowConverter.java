@@ -47,7 +47,7 @@ final class WindowConverter {
   Column convertCall(Construct.WindowFunction function, List<RexNode> operands) {
     List<Expression> arguments =
         converter
-            .createArgumentConverter(function.name())
+            .withPreservedScales()
             .convertExpressions(operands.subList(0, function.argumentCount()));
     Expression filter =
         function.hasFilter()

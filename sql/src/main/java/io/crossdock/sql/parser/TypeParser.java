@@ -182,7 +182,8 @@ final class TypeParser {
       case "oid" -> createType(name, DataType.BIGINT);
       case "float4", "real" -> createType("float4", DataType.REAL);
       case "float8" -> createType(name, DataType.DOUBLE);
-      case "text", "name" -> createType(name, DataType.TEXT);
+      case "text" -> createType(name, DataType.TEXT);
+      case "name" -> createType(name, DataType.NAME);
       case "bytea" -> createType(name, DataType.BYTEA);
       case "uuid" -> createType(name, DataType.UUID);
       case "jsonpath" -> createType(name, DataType.TEXT);

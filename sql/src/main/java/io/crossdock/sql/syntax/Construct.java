@@ -90,8 +90,12 @@ public sealed interface Construct {
   /** Gives its operand a default column name. */
   record Named(String name) implements Construct {}
 
-  /** A select item that is a key of its own in grouping sets, although another has its value. */
-  record SeparateKey(int outputIndex) implements Construct {}
+  /**
+   * One of several equal select items that are separate keys of grouping sets.
+   *
+   * @param offset its index in the select list, minus that of the item that GROUP BY names first
+   */
+  record SeparateKey(int offset) implements Construct {}
 
   record Field(String name) implements Construct {}
 

@@ -3,6 +3,7 @@ package io.crossdock.sql.validation;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -57,13 +58,32 @@ final class KeyMatcher {
             candidates.stream().filter(candidate -> isMatch(candidate, expression)).findFirst());
   }
 
+  /** Returns the key that a select item is. GROUP BY has the one with offset 0 without a marker. */
+  static SqlNode getOwnKey(SqlNode item) {
+    return getOffset(item) == 0 ? unwrapCalls(item, Construct.SeparateKey.class) : item;
+  }
+
+  private static int getOffset(SqlNode key) {
+    return SyntaxNodes.findConstruct(key) instanceof Construct.SeparateKey(int offset) ? offset : 0;
+  }
+
+  /** As in PostgreSQL 15, an expression reads the first select item among equal keys. */
+  private static Optional<SqlNode> findReadKey(SqlNode expression, List<SqlNode> groupKeys) {
+    return groupKeys.stream()
+        .filter(key -> getOffset(key) < 0 && isMatch(key, expression))
+        .min(Comparator.comparingInt(KeyMatcher::getOffset))
+        .or(() -> findMatch(expression, groupKeys));
+  }
+
   /**
    * Replaces each part of {@code expression} that matches a group key by that key, because Calcite
    * recognizes only equal trees.
    */
   static SqlNode substituteKeys(SqlNode expression, List<SqlNode> groupKeys) {
     if (!(expression instanceof ConstructCall call)) {
-      return findMatch(expression, groupKeys).orElse(expression);
+      return findReadKey(expression, groupKeys).orElse(expression);
+    } else if (call.getConstruct() instanceof Construct.SeparateKey) {
+      return findMatch(getOwnKey(call), groupKeys).orElseThrow();
     } else if (call.getConstruct() instanceof Construct.MergedColumn
         || call.getConstruct() == Construct.Form.QUERY) {
       return expression;
@@ -76,7 +96,7 @@ final class KeyMatcher {
                   .toList())
           : call;
     }
-    return findMatch(call, groupKeys)
+    return findReadKey(call, groupKeys)
         .orElseGet(() ->
             SyntaxNodes.createCall(
                 call.getConstruct(),

@@ -15,7 +15,7 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +46,7 @@ final class SelectResolver {
   private final NameResolver nameResolver;
   private final List<VisibleColumn> outputs = new ArrayList<>();
   private final List<SqlNode> groupKeys = new ArrayList<>();
-  private final Set<Integer> keyOutputIndexes = new HashSet<>();
+  private final Set<Integer> keyOutputIndexes = new LinkedHashSet<>();
   private boolean hasGroupingSets;
   private boolean hasSeparateKey;
 
@@ -274,16 +274,28 @@ final class SelectResolver {
         keyOutputIndexes.add(index);
       }
       return key;
-    } else if (!keyOutputIndexes.add(outputIndex)
-        || keyOutputIndexes.stream()
-            .noneMatch(index ->
-                index != outputIndex
-                    && KeyMatcher.isMatchIgnoringCasts(outputs.get(index).expression(), key))) {
+    } else if (!keyOutputIndexes.add(outputIndex)) {
+      return KeyMatcher.getOwnKey(key);
+    }
+    int firstIndex =
+        keyOutputIndexes.stream().filter(
+            index ->
+                index == outputIndex
+                    || KeyMatcher.isMatchIgnoringCasts(
+                        KeyMatcher.getOwnKey(outputs.get(index).expression()), key)).findFirst().orElseThrow();
+    if (firstIndex == outputIndex) {
       return key;
     }
-    SqlNode separate = SyntaxNodes.createCall(new Construct.SeparateKey(outputIndex), key);
-    outputs.set(
-        outputIndex, new VisibleColumn(outputs.get(outputIndex).name(), separate, Set.of()));
+    markSeparateKey(firstIndex, 0);
+    return markSeparateKey(outputIndex, outputIndex - firstIndex);
+  }
+
+  private SqlNode markSeparateKey(int outputIndex, int offset) {
+    VisibleColumn output = outputs.get(outputIndex);
+    SqlNode separate =
+        SyntaxNodes.createCall(
+            new Construct.SeparateKey(offset), KeyMatcher.getOwnKey(output.expression()));
+    outputs.set(outputIndex, new VisibleColumn(output.name(), separate, Set.of()));
     hasSeparateKey = true;
     return separate;
   }
@@ -335,10 +347,11 @@ final class SelectResolver {
     SqlNode match = null;
     for (VisibleColumn output : outputs) {
       if (output.name().equals(name)) {
-        if (match != null && !KeyMatcher.isMatch(match, output.expression())) {
+        if (match == null) {
+          match = output.expression();
+        } else if (!KeyMatcher.isMatch(match, output.expression())) {
           throw RowTypes.createAmbiguityError(name);
         }
-        match = output.expression();
       }
     }
     return match;

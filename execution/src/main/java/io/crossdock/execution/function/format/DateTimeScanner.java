@@ -18,10 +18,17 @@ import java.util.stream.Stream;
 
 /** {@code to_timestamp} and {@code to_date}: reads text according to a template. */
 final class DateTimeScanner {
+  /** PostgreSQL rounds a tie away from 2000-01-01 UTC. */
+  private static final long ROUNDING_ORIGIN_MICROS =
+      Dates.toTimestamp(Dates.toEpochDay(2000, 1, 1), 0);
+
   private final String text;
   private final boolean overwritesFields;
   private final Map<String, Long> fields = new HashMap<>();
   private int position;
+
+  /** The multiple to which the last of the patterns FF1 to FF6 rounds the instant. */
+  private long roundingUnitMicros = 1;
 
   /**
    * With {@code overwritesFields}, the last pattern of a field wins, and MS and US are one field.
@@ -89,8 +96,7 @@ final class DateTimeScanner {
     long micros = getField("MS", 0) + getField("US", 0);
     checkRange(
         seconds < 86_400
-            // FF1 to FF5 can round up to a whole second, but MS and US must not add up to one.
-            && (micros < MICROS_PER_SECOND || getField("MS", 0) == 0)
+            && micros < MICROS_PER_SECOND
             && getField("MI", 0) < 60
             && getField("SS", 0) < 60
             && getField("TZH", 0) < 16
@@ -100,8 +106,10 @@ final class DateTimeScanner {
             ? ZoneOffset.ofTotalSeconds(
                 (int) (getField("sign", 1) * (getField("TZH", 0) * 3600 + getField("TZM", 0) * 60)))
             : sessionZone;
-    return TimeZones.toUtc(
-        zone, Dates.toTimestamp(getEpochDay(), seconds * MICROS_PER_SECOND + micros));
+    long wholeSecond =
+        TimeZones.toUtc(zone, Dates.toTimestamp(getEpochDay(), seconds * MICROS_PER_SECOND));
+    long halfUnit = (roundingUnitMicros - (wholeSecond < ROUNDING_ORIGIN_MICROS ? 1 : 0)) / 2;
+    return wholeSecond + (micros + halfUnit) / roundingUnitMicros * roundingUnitMicros;
   }
 
   private long getField(String name, long defaultValue) {
@@ -165,11 +173,12 @@ final class DateTimeScanner {
         int width = keyword.equals("MS") ? 3 : keyword.equals("US") ? 6 : keyword.charAt(2) - '0';
         long digits = readNumber(keyword, width, isFixedWidth);
         checkRange(position - start <= (keyword.equals("MS") ? 3 : 6));
-        long unit = Decimals.getPowerOfTen(6 - width);
+        if (keyword.startsWith("FF")) {
+          roundingUnitMicros = Decimals.getPowerOfTen(6 - width);
+        }
         setField(
             keyword.equals("MS") && !overwritesFields ? "MS" : "US",
-            Decimals.divideRounding(digits * Decimals.getPowerOfTen(6 - (position - start)), unit)
-                * unit);
+            digits * Decimals.getPowerOfTen(6 - (position - start)));
       }
       case "TZH" -> {
         setField("sign", text.startsWith("-", position) ? -1L : 1L);
