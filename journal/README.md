@@ -72,6 +72,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Expression evaluation](expression-evaluation.md)
 - [The scale of computed NUMERIC values](numeric-scale.md)
 - [The padding of CHAR values](char-padding.md)
+- [Catalog queries on many tables](catalog-scans.md)
 - [Hash tables, aggregation and joins](hash-tables.md)
 - [Dense integer keys](dense-keys.md)
 - [Aggregates that do not depend on order](reproducible-aggregates.md)

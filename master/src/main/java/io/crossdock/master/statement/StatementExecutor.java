@@ -29,6 +29,7 @@ import io.crossdock.master.statement.query.QueryResult;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.statement.stream.StagedStatement;
+import io.crossdock.master.system.CatalogMemory;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relations;
@@ -99,10 +100,11 @@ public final class StatementExecutor {
       ParsedStatement parsed, List<DataType> declaredTypes, StatementScope scope) {
     Statement statement = parsed.statement();
     Optional<PlannedQuery> query =
-        PlannedQuery.planStatement(
-            statement,
-            declaredTypes.stream().map(Expression.Literal::ofNull).toList(),
-            scope.withPlanEvaluator(PlanEvaluator.DESCRIBING));
+        CatalogMemory.runStatement(() ->
+            PlannedQuery.planStatement(
+                statement,
+                declaredTypes.stream().map(Expression.Literal::ofNull).toList(),
+                scope.withPlanEvaluator(PlanEvaluator.DESCRIBING)));
     if (query.isPresent()
         && declaredTypes.isEmpty()
         && query.get().isReusable()
@@ -125,6 +127,15 @@ public final class StatementExecutor {
    * result.
    */
   public StatementResult execute(
+      ParsedStatement parsed,
+      List<Expression.Literal> parameters,
+      StatementScope scope,
+      Cancellation cancellation) {
+    return CatalogMemory.runStatement(
+        () -> startStatement(parsed, parameters, scope, cancellation));
+  }
+
+  private StatementResult startStatement(
       ParsedStatement parsed,
       List<Expression.Literal> parameters,
       StatementScope scope,

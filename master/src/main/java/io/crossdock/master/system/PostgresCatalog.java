@@ -2,6 +2,7 @@ package io.crossdock.master.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
@@ -12,15 +13,19 @@ import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.RoleOptions;
 import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.CatalogRows;
 import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -101,6 +106,8 @@ public final class PostgresCatalog {
   private final SystemCatalog systemCatalog;
   private final SessionView session;
   private final Map<String, Long> oids = new HashMap<>();
+  private final Map<String, Relation> baseRelations = new HashMap<>();
+  private @Nullable List<RelationRow> relationRows;
 
   public PostgresCatalog(MetadataView metadata, SystemCatalog systemCatalog, SessionView session) {
     this.metadata = metadata;
@@ -127,16 +134,17 @@ public final class PostgresCatalog {
                       .map(column -> new DataType.Field(column.name(), column.type()))
                       .toList(),
                   List.of());
-          case null, default -> findBaseRelation(fullName.toString());
+          case null, default ->
+              baseRelations.computeIfAbsent(fullName.toString(), this::findBaseRelation);
         });
   }
 
   private @Nullable Relation findBaseRelation(String name) {
     return switch (name) {
       case "pg_catalog.crossdock_schemas" -> createRows(SchemaRow.class, listSchemas());
-      case "pg_catalog.crossdock_relations" -> createRows(RelationRow.class, listRelations());
-      case "pg_catalog.crossdock_columns" ->
-          createRows(ColumnRow.class, listRelations().flatMap(this::listColumns));
+      case "pg_catalog.crossdock_relations" ->
+          createRows(RelationRow.class, getRelationRows().stream());
+      case "pg_catalog.crossdock_columns" -> createColumnRelation();
       case "pg_catalog.crossdock_types" ->
           createRows(PostgresType.TypeRow.class, PostgresType.listTypes());
       case "pg_catalog.crossdock_roles" ->
@@ -165,6 +173,39 @@ public final class PostgresCatalog {
                   .map(setting -> new SettingRow(setting.getKey(), setting.getValue())));
       default -> null;
     };
+  }
+
+  /** Describing a relation can read a file, so the optimizer first selects among their OIDs. */
+  private Relation createColumnRelation() {
+    Map<List<ScalarValue>, RelationRow> relations =
+        Maps.uniqueIndex(
+            getRelationRows(),
+            relation -> List.of(new ScalarValue.LongValue(relation.relationOid())));
+    return new Relation.Rows(
+        RecordColumns.getColumns(ColumnRow.class, true),
+        new CatalogRows(
+            1,
+            List.copyOf(relations.keySet()),
+            indexRows -> readColumnRows(indexRows.stream().map(relations::get).toList())));
+  }
+
+  private List<List<ScalarValue>> readColumnRows(List<RelationRow> relations) {
+    List<List<ScalarValue>> rows = new ArrayList<>();
+    for (int i = 0; i < relations.size(); i++) {
+      listColumns(relations.get(i)).map(RecordColumns::getValues).forEach(rows::add);
+      if (rows.size() >= CatalogMemory.MIN_QUEUED_ROW_COUNT) {
+        CatalogMemory.reserveColumnRows((long) rows.size() * relations.size() / (i + 1));
+      }
+      PlanningGuard.checkLimitsNow();
+    }
+    return rows;
+  }
+
+  private List<RelationRow> getRelationRows() {
+    if (relationRows == null) {
+      relationRows = listRelations().toList();
+    }
+    return relationRows;
   }
 
   private Stream<GrantRow> listGrants() {
@@ -271,6 +312,7 @@ public final class PostgresCatalog {
    * An OID is the hash of a name, or after a collision the next free number, so it rarely changes.
    */
   private void assignOids() {
+    CatalogMemory.reserveRelationRows(metadata.list(Relations.KEYSPACE).size());
     Set<String> names = new TreeSet<>(BUILT_IN_SCHEMAS);
     names.addAll(metadata.list(Relations.SCHEMAS).keySet());
     names.addAll(metadata.list(Role.KEYSPACE).keySet());
@@ -293,8 +335,11 @@ public final class PostgresCatalog {
   }
 
   private static <T extends Record> Relation createRows(Class<T> rowType, Stream<T> rows) {
+    List<DataType.Field> fields = RecordColumns.getColumns(rowType, true);
+    List<List<ScalarValue>> values = rows.map(RecordColumns::getValues).toList();
+    PlanningGuard.checkLimitsNow();
     return new Relation.Rows(
-        RecordColumns.getColumns(rowType, true), rows.map(RecordColumns::getValues).toList());
+        fields, new CatalogRows(fields.size(), values, indexRows -> indexRows));
   }
 
   private static Map<QualifiedName, Statement> readDefinitions() {

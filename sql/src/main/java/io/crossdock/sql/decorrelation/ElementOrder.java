@@ -8,6 +8,7 @@ import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
+import io.crossdock.sql.CatalogRows;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import java.util.List;
@@ -158,7 +159,8 @@ public final class ElementOrder {
   /** Returns the values of the last column, or one NULL if they are not constants. */
   private static List<ScalarValue> listLastValues(PlanNode node) {
     return switch (node) {
-      case PlanNode.Values values -> Lists.transform(values.rows(), List::getLast);
+      case PlanNode.Values values when !(values.rows() instanceof CatalogRows) ->
+          Lists.transform(values.rows(), List::getLast);
       case PlanNode.Project project
           when project.assignments().getLast().expression() instanceof Expression.Literal literal ->
           List.of(literal.value());

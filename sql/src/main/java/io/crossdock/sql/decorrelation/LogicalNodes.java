@@ -13,6 +13,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
+import io.crossdock.sql.CatalogRows;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -118,7 +119,8 @@ public final class LogicalNodes {
   /** Returns true if {@code node} returns exactly one row for any data. */
   public static boolean hasOneRow(PlanNode node) {
     return switch (node) {
-      case PlanNode.Values values -> values.rows().size() == 1;
+      case PlanNode.Values values ->
+          !(values.rows() instanceof CatalogRows) && values.rows().size() == 1;
       case PlanNode.Aggregate aggregate -> aggregate.groupKeys().isEmpty();
       case PlanNode.Project _, PlanNode.Sort _, PlanNode.Barrier _ ->
           hasOneRow(node.getInputs().getFirst());

@@ -13,6 +13,7 @@ import io.crossdock.sql.optimizer.cost.CostModel;
 import io.crossdock.sql.optimizer.join.JoinPlanner;
 import io.crossdock.sql.optimizer.rule.AggregationPushdown;
 import io.crossdock.sql.optimizer.rule.AliasRemover;
+import io.crossdock.sql.optimizer.rule.CatalogRowPruner;
 import io.crossdock.sql.optimizer.rule.ColumnPruner;
 import io.crossdock.sql.optimizer.rule.DistinctAggregateRewriter;
 import io.crossdock.sql.optimizer.rule.ExpressionSimplifier;
@@ -84,7 +85,7 @@ public final class Optimizer {
 
   private PlanNode rewritePlan(
       PlanNode plan, CardinalityEstimator estimator, StagePlanner stagePlanner) {
-    PlanNode result = pushPredicates(plan);
+    PlanNode result = CatalogRowPruner.prunePlan(pushPredicates(plan), context);
     if (settings.isEnabled(Rewrite.WINDOW_AGGREGATION)) {
       result = new WindowAggregationRewriter(estimator, idAllocator).rewritePlan(result);
     }

@@ -278,11 +278,13 @@ final class SelectResolver {
       return KeyMatcher.getOwnKey(key);
     }
     int firstIndex =
-        keyOutputIndexes.stream().filter(
-            index ->
+        keyOutputIndexes.stream()
+            .filter(index ->
                 index == outputIndex
                     || KeyMatcher.isMatchIgnoringCasts(
-                        KeyMatcher.getOwnKey(outputs.get(index).expression()), key)).findFirst().orElseThrow();
+                        KeyMatcher.getOwnKey(outputs.get(index).expression()), key))
+            .findFirst()
+            .orElseThrow();
     if (firstIndex == outputIndex) {
       return key;
     }

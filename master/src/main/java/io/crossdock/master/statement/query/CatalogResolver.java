@@ -63,6 +63,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
   /** The view whose names this instance resolves, if any. */
   private final @Nullable BoundView boundView;
 
+  private @Nullable PostgresCatalog postgresCatalog;
   private boolean hasUnversionedInput;
   private boolean hasCheckedMissingColumns;
 
@@ -143,8 +144,11 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
       return Optional.of(internalScans.get(name));
     } else if (PostgresCatalog.isCatalogName(name)) {
       addUnversionedInput("the catalog relation " + name.name());
-      return new PostgresCatalog(scope.transaction(), scope.services().systemCatalog(), this)
-          .findRelation(name);
+      if (postgresCatalog == null) {
+        postgresCatalog =
+            new PostgresCatalog(scope.transaction(), scope.services().systemCatalog(), this);
+      }
+      return postgresCatalog.findRelation(name);
     }
     String schemaName = resolveSchema(name);
     if (!schemaName.equals(SystemCatalog.SCHEMA_NAME)) {

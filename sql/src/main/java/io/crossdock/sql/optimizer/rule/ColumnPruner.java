@@ -24,6 +24,7 @@ import io.crossdock.plan.PlanNode.Values;
 import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
+import io.crossdock.sql.CatalogRows;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import java.util.HashSet;
@@ -82,6 +83,8 @@ public final class ColumnPruner {
             retainRequired(scan.outputs(), required),
             scan.isReplicated());
       }
+      case Values values when values.rows() instanceof CatalogRows ->
+          Project.ofColumns(values, retainRequired(values.outputs(), required));
       case Values values -> {
         List<Integer> indexes = findRequiredIndexes(values.outputs(), required);
         yield new Values(
