@@ -46,10 +46,12 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- scripts/test.sh runs the static analysis in another directory, beside the tests. -->
+    <crossdock.buildDirectory>target</crossdock.buildDirectory>
     <kafka.version>4.4.0</kafka.version>
     <!-- Disabled checks: vectors are mutable arrays by design, wire formats use ordinals, and
          asynchronous code attaches its own failure handlers to futures. -->
-    <errorprone.options>-XepExcludedPaths:.*/target/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ReferenceEquality:OFF -Xep:StringSplitter:OFF -Xep:AvoidCommonTypeNames:OFF</errorprone.options>
+    <errorprone.options>-XepExcludedPaths:.*/${crossdock.buildDirectory}/generated-.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ReferenceEquality:OFF -Xep:StringSplitter:OFF -Xep:AvoidCommonTypeNames:OFF</errorprone.options>
   </properties>
 
   <dependencyManagement>
@@ -191,11 +193,12 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${crossdock.buildDirectory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
-          <version>3.5.0</version>
+          <version>3.5.1</version>
         </plugin>
         <!-- bin/crossdock reads runtime.classpath from the modules that are programs. -->
         <plugin>
@@ -308,6 +311,30 @@
                 </configuration>
               </execution>
             </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- scripts/test.sh compiles once, then tests modules in concurrent builds that write no classes. -->
+    <profile>
+      <id>precompiled</id>
+      <properties>
+        <mdep.skip>true</mdep.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
           </plugin>
         </plugins>
       </build>

@@ -9,6 +9,10 @@
   <artifactId>crossdock-connectors</artifactId>
   <description>Parquet, Kafka, JSON and CSV sources and sinks</description>
 
+  <properties>
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.crossdock</groupId>

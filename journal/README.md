@@ -111,3 +111,4 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The black-box fault suite](fault-suite.md)
 - [Checking SQL results](sql-conformance.md)
 - [Random scripts against PostgreSQL](random-scripts.md)
+- [Test tiers](test-tiers.md)

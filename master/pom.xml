@@ -38,6 +38,19 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- Only TestPorts is used, which needs no library. -->
+    <dependency>
+      <groupId>io.crossdock</groupId>
+      <artifactId>crossdock-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <build>
@@ -57,9 +70,6 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>0.1C</forkCount>
-          <systemPropertyVariables>
-            <crossdock.forkNumber>$${surefire.forkNumber}</crossdock.forkNumber>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

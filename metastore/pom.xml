@@ -55,9 +55,6 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>0.1C</forkCount>
-          <systemPropertyVariables>
-            <crossdock.forkNumber>$${surefire.forkNumber}</crossdock.forkNumber>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

@@ -1,15 +1,92 @@
 #!/usr/bin/env bash
-# Runs the format check, static analysis and all tests, then lists the skipped tests. Arguments are passed to Maven.
+# Runs the format check, static analysis and tests, then lists the skipped tests.
+#   scripts/test.sh            All tests.
+#   scripts/test.sh --fast     The unit tests, and the SQL tests on clusters inside the test JVMs.
+#   scripts/test.sh ARGUMENTS  One Maven build with these arguments, such as: -pl sql-tests -am -Dtest=SqlFileTest
 # With CI=true, a skipped test fails the run.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 JAVA_HOME=$(bin/crossdock java-home)
 export JAVA_HOME
+log_directory=target/test-logs
+core_count=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 # Prints "class: reason" lines. Surefire's reports have every kind of skip: assumptions, conditions and @Disabled.
 list_skipped_tests() {
   find . -maxdepth 4 -path './*/target/surefire-reports/TEST-*.xml' -exec grep --text --with-filename '^ *<skipped' {} + |
     sed -E 's/^[^:]*\.([^.:]+)\.xml: *<skipped/  \1:/; s/ type=.*Assumption failed://; s/ message="([^"]*)".*/ \1/' | sort -u
+}
+
+# Runs Maven with the log $log_directory/$1.log. Prints the time of each test class, or the whole log after a failure.
+run_step() {
+  local name=$1 log_file=$log_directory/$1.log start_seconds=$SECONDS
+  shift
+  if ./mvnw --batch-mode --no-transfer-progress "$@" >"$log_file" 2>&1; then
+    grep --text 'Tests run:.* in ' "$log_file" || true
+    echo "PASSED: $name in $((SECONDS - start_seconds)) s"
+  else
+    cat "$log_file"
+    echo "FAILED: $name; see $log_file" | tee -a "$log_directory/failures"
+  fi
+}
+
+# Prints the source files of module $1 that match Surefire's default patterns.
+list_test_files() {
+  find "$1/src/test/java" -name '*Test.java' -o -name 'Test*.java' -o -name '*Tests.java' -o -name '*TestCase.java'
+}
+
+# Runs, as step $1, the classes of module $2 that match $3. Within one reactor, they would wait for all upstream tests.
+run_test_classes() {
+  local name=$1 module=$2 patterns=$3
+  shift 3
+  MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" run_step "$name" -Pprecompiled -pl "$module" -am test \
+    "-Dtest=$patterns" "-DtempDir=surefire-$name" "$@"
+}
+
+# Runs the classes of module $1, except class $2, longest first. Surefire records their durations in the statistics
+# file; before the first run, the size of the source file is the estimate.
+run_module_tests() {
+  local module=$1 statistics_file=$1/.surefire-durations patterns
+  if [[ ! -s $statistics_file ]]; then
+    list_test_files "$module" | xargs wc -c | sed -nE 's|^ *([0-9]+) .*/java/(.*)\.java$|1,\1,\2,all|p' | tr / . >"$statistics_file"
+  fi
+  patterns=$(list_test_files "$module" | sed 's|.*/java/||' | paste -sd, -)
+  run_test_classes "$module" "$module" "$patterns${2:+,!$2}" \
+    -Dsurefire.runOrder=balanced -Dsurefire.runOrder.statisticsFile.checksum=durations "${@:3}"
+}
+
+# Waits until fewer than $1 background jobs run. A limit below 1 counts as 1.
+wait_for_job_slot() {
+  while (($(jobs -pr | wc -l) >= ($1 > 1 ? $1 : 1))); do sleep 0.2; done
+}
+
+# Prints the modules with unit tests. Those that set forkCount take longest and come first.
+list_unit_test_modules() {
+  local pom_file
+  for pom_file in $(grep -l forkCount -- */pom.xml) $(grep -L forkCount -- */pom.xml); do
+    [[ $pom_file =~ ^(sql|fault|compatibility)-tests/ || ! -d ${pom_file%/*}/src/test/java ]] || echo "${pom_file%/*}"
+  done
+}
+
+# The arguments are Maven options for the SQL tests.
+run_unit_and_sql_tests() {
+  local module
+  run_module_tests sql-tests '' "$@" &
+  for module in $(list_unit_test_modules); do
+    wait_for_job_slot $((core_count / 5))
+    run_module_tests "$module" &
+  done
+  wait
+}
+
+# These tests have timeouts and latency limits, so they do not run beside the CPU-bound unit and SQL tests.
+# FaultScenarioTest starts one cluster per five cores by itself.
+run_fault_and_compatibility_tests() {
+  run_module_tests fault-tests FaultScenarioTest &
+  wait_for_job_slot $((core_count / 8))
+  run_test_classes fault-scenarios fault-tests FaultScenarioTest
+  run_module_tests compatibility-tests
+  wait
 }
 
 if command -v ruff >/dev/null || [[ ${CI:-} == true ]]; then
@@ -18,9 +95,32 @@ else
   echo "The Python files are not checked, because ruff is not installed." >&2
 fi
 
-rm -rf ./*/target/surefire-reports
+rm -rf ./*/target/surefire-reports "$log_directory"
+mkdir -p "$log_directory"
 exit_code=0
-./mvnw --batch-mode --no-transfer-progress --threads 0.25C spotless:check verify "$@" || exit_code=$?
+if [[ $# -gt 0 && $* != --fast ]]; then
+  ./mvnw --batch-mode --no-transfer-progress --threads 0.25C spotless:check verify "$@" || exit_code=$?
+else
+  run_step format --threads 0.25C spotless:check &
+  run_step static-analysis --threads 0.25C -Dcrossdock.buildDirectory=target/analysis test-compile &
+  # An incremental build can leave the classes of deleted source files.
+  rm -rf ./*/target/{classes,test-classes}
+  run_step compile --threads 0.25C -Dquick test-compile
+  if [[ -e $log_directory/failures ]]; then
+    echo "No test runs, because the format check or the compilation has failed." >&2
+  elif [[ $* == --fast ]]; then
+    run_unit_and_sql_tests
+  else
+    # On processes, the SQL tests also check that each worker stays within its heap.
+    run_unit_and_sql_tests -Dcrossdock.clusterOptions=--worker-memory=768MB
+    run_fault_and_compatibility_tests
+  fi
+  printf '\nTotal time: %d s\n' $SECONDS
+  if [[ -e $log_directory/failures ]]; then
+    cat "$log_directory/failures"
+    exit_code=1
+  fi
+fi
 
 skipped_tests=$(list_skipped_tests || true)
 if [[ -n $skipped_tests ]]; then

@@ -1,6 +1,9 @@
 package io.crossdock.testing;
 
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -11,37 +14,66 @@ import java.util.List;
  * Gives each test JVM its own ports. A range that is merely free is not enough, because a cluster
  * of a parallel test does not hold its ports while it starts or restarts.
  *
- * <p>The environment variable {@code CROSSDOCK_TEST_BASE_PORT} sets the first port of the first
- * JVM.
+ * <p>File locks assign the ranges, so JVMs of different modules and builds exclude each other. Two
+ * environment variables set the first port of the first JVM: {@code CROSSDOCK_TEST_BASE_PORT} for
+ * clusters of processes, and {@code CROSSDOCK_IN_PROCESS_BASE_PORT} for nodes inside the JVM.
  */
 public final class TestPorts {
   private static final int DEFAULT_FIRST_PORT = 6_100;
   private static final int PORTS_PER_CLUSTER = 100;
   private static final int CLUSTERS_PER_JVM = 3;
-  private static final int MAX_JVM_COUNT = 16;
+  private static final int DEFAULT_FIRST_IN_PROCESS_PORT = 25_200;
+  private static final int IN_PROCESS_PORTS_PER_JVM = 50;
+  private static final int MAX_JVM_COUNT = 60;
 
   /** Holds the lock of this JVM's ports until it exits. */
   private static final List<FileChannel> lockChannels = new ArrayList<>();
 
   private static int firstPort;
   private static int clusterCount;
+  private static int firstInProcessPort;
+  private static int inProcessPortCount;
 
   private TestPorts() {}
 
   /** Returns the first of 100 ports. A range is reused after two other calls. */
   public static synchronized int takeBasePort() throws IOException {
     if (firstPort == 0) {
-      firstPort = lockPorts();
+      firstPort =
+          lockPorts(
+              "CROSSDOCK_TEST_BASE_PORT", DEFAULT_FIRST_PORT, CLUSTERS_PER_JVM * PORTS_PER_CLUSTER);
     }
     return firstPort + clusterCount++ % CLUSTERS_PER_JVM * PORTS_PER_CLUSTER;
   }
 
-  private static int lockPorts() throws IOException {
+  /** Returns a free loopback port for a node inside this JVM. A port is reused after 49 others. */
+  public static synchronized int takeFreePort() throws IOException {
+    if (firstInProcessPort == 0) {
+      firstInProcessPort =
+          lockPorts(
+              "CROSSDOCK_IN_PROCESS_BASE_PORT",
+              DEFAULT_FIRST_IN_PROCESS_PORT,
+              IN_PROCESS_PORTS_PER_JVM);
+    }
+    for (int attempt = 0; attempt < IN_PROCESS_PORTS_PER_JVM; attempt++) {
+      // Ports below the ephemeral range are not taken by outgoing connections during a restart.
+      int port = firstInProcessPort + inProcessPortCount++ % IN_PROCESS_PORTS_PER_JVM;
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return port;
+      } catch (BindException _) {
+        // The port is in use, so the loop tries the next.
+      }
+    }
+    throw new IOException(
+        "all %d ports from %d are in use".formatted(IN_PROCESS_PORTS_PER_JVM, firstInProcessPort));
+  }
+
+  private static int lockPorts(String variableName, int defaultBasePort, int portCount)
+      throws IOException {
     int basePort =
-        Integer.parseInt(
-            System.getenv().getOrDefault("CROSSDOCK_TEST_BASE_PORT", "" + DEFAULT_FIRST_PORT));
+        Integer.parseInt(System.getenv().getOrDefault(variableName, "" + defaultBasePort));
     for (int index = 0; index < MAX_JVM_COUNT; index++) {
-      int port = basePort + index * CLUSTERS_PER_JVM * PORTS_PER_CLUSTER;
+      int port = basePort + index * portCount;
       Path lockFile =
           Path.of(
               System.getProperty("java.io.tmpdir"),
