@@ -99,6 +99,12 @@ final class ClusterOptions {
       description = "Additional option of the masters, such as max-queued-jobs=100; repeatable.")
   private @Nullable Map<String, String> masterSettings;
 
+  @Option(
+      names = "--worker-setting",
+      paramLabel = "NAME=VALUE",
+      description = "Additional option of the workers, such as disk-limit=5GB; repeatable.")
+  private @Nullable Map<String, String> workerSettings;
+
   /** Returns the description of a new cluster on this machine. */
   ClusterSpec createSpec() {
     return buildSpec(Map.of());
@@ -142,6 +148,7 @@ final class ClusterOptions {
                 List.of(),
                 List.of(),
                 List.of(),
+                Map.of(),
                 Map.of(),
                 hosts));
     return basePort != null || hasFreePorts(spec) ? spec : buildSpec(hosts);
@@ -196,6 +203,7 @@ final class ClusterOptions {
         serviceCpus == null ? base.serviceCpus() : CpuListConverter.parseCpuList(serviceCpus),
         requireNonNullElse(nodeJvmOptions, base.nodeJvmOptions()),
         requireNonNullElse(masterSettings, base.masterSettings()),
+        requireNonNullElse(workerSettings, base.workerSettings()),
         base.hosts());
   }
 }

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  * @param serviceCpus the CPUs of the brokers and the blob store; empty for no pinning
  * @param nodeJvmOptions additional JVM options of the masters and workers
  * @param masterSettings additional options of the masters, without dashes in front
+ * @param workerSettings the same for the workers
  * @param hosts the machine of each node, by role; empty if all nodes are on this machine
  */
 record ClusterSpec(
@@ -38,6 +39,7 @@ record ClusterSpec(
     List<Integer> serviceCpus,
     List<String> nodeJvmOptions,
     Map<String, String> masterSettings,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> workerSettings,
     @JsonSetter(nulls = Nulls.AS_EMPTY) Map<NodeRole, List<String>> hosts) {
   static final int FORMAT_VERSION = 1;
   private static final String LOOPBACK_HOST = "127.0.0.1";
@@ -107,6 +109,7 @@ record ClusterSpec(
             serviceCpus,
             nodeJvmOptions,
             masterSettings,
+            workerSettings,
             hosts);
   }
 

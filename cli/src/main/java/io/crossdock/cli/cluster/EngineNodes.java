@@ -98,6 +98,7 @@ final class EngineNodes {
       // The default share of the free space is too much for several workers on one disk.
       config.put("disk-cache", "2GB");
     }
+    config.putAll(spec.workerSettings());
     long heapKilobytes = spec.workerMemoryBytes() / 1024;
     List<String> jvmOptions = new ArrayList<>();
     jvmOptions.add("-Xms" + heapKilobytes + "k");
