@@ -4,6 +4,7 @@ Each LAUNCHER is bin/crossdock in a checkout of the named commit. The script req
 
     create_function_archive.py 1-functions LAUNCHER_6420d16
     create_function_archive.py 2-functions LAUNCHER_39e6f95
+    create_function_archive.py 3-functions LAUNCHER_20858241
     create_function_archive.py 1-to-2-functions LAUNCHER_6420d16 LAUNCHER_39e6f95
 
 The calls come from the release's docs/functions.md, which FunctionReferenceTest generates from the registries. The script
@@ -98,6 +99,7 @@ FIXED_ARGUMENTS = {
     "to_number": [{0: "amount::text", 1: "'9999.999'"}],
     "like ilike similar_to substring": [{2: "'#'"}],
     "check_length check_scale": [{1: "30"}],
+    "check_row_count": [{1: "'LIMIT'"}],
     "width_bucket": [{1: "0", 2: "10"}],
     "check_replacement_row": [{0: "id >= 0"}],
     "iceberg_transform": [{1: "'BUCKET'", 2: "4"}],
@@ -111,6 +113,7 @@ EXCLUDED_FUNCTIONS = {
     "gen_random_uuid",
     "now",
     "clock_timestamp",
+    "statement_timestamp",
     "scheduled_time",
     "localtimestamp",
     "current_date",

@@ -22,6 +22,11 @@ INSERT INTO function_views VALUES ('hopping',
 $$SELECT window_start, approx_count_distinct(raw) AS c0, max(document) FILTER (WHERE flag) AS c1, regr_syy(f8, i4) AS c2
 FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '5' MINUTE, INTERVAL '15' MINUTE)) GROUP BY 1$$,
   E'approx_count_distinct(raw)\nmax\nregr_syy');
+CREATE MATERIALIZED VIEW quoted_flags AS
+SELECT quote_nullable(CASE WHEN id % 5 > 0 THEN flag END) AS quoted, count(*) AS c0, count(DISTINCT quote_literal(id > 3)) AS c1 FROM events GROUP BY 1;
+INSERT INTO function_views VALUES ('quoted_flags',
+  'SELECT quote_nullable(CASE WHEN id % 5 > 0 THEN flag END), count(*), count(DISTINCT quote_literal(id > 3)) FROM events GROUP BY 1',
+  E'count\ncount(DISTINCT)');
 CREATE MATERIALIZED VIEW small_quotients AS SELECT amount / 1000000000000000000 / 3000 AS quotient FROM events WHERE id = 14;
 
 CREATE TABLE parcels AS SELECT md5(i::text)::uuid AS key FROM generate_series(1, 10) t(i);

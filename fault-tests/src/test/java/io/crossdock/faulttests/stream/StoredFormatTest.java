@@ -43,18 +43,48 @@ class StoredFormatTest {
 
   @Test
   void opensTheDataOfTheSecondFormatVersion() throws Throwable {
+    checkArchive("2", StoredFormatTest::checkTableArchive);
+  }
+
+  @Test
+  void opensTheDataOfTheThirdFormatVersion() throws Throwable {
     checkArchive(
-        "2",
+        "3",
         fixture -> {
-          checkTables(fixture);
-          checkRoles(fixture.getCluster());
-          checkJobs(fixture);
-          checkCatalog(fixture);
-          checkTableHistory(fixture);
-          checkUnfinishedRuns(fixture);
-          checkFailedBackfill(fixture);
-          checkStoppedStreams(fixture);
+          checkTableArchive(fixture);
+          checkStateViews(fixture);
+          checkRunWithSavedLayouts(fixture);
         });
+  }
+
+  private static void checkTableArchive(StreamFixture fixture) throws Exception {
+    checkTables(fixture);
+    checkRoles(fixture.getCluster());
+    checkJobs(fixture);
+    checkCatalog(fixture);
+    checkTableHistory(fixture);
+    checkUnfinishedRuns(fixture);
+    checkFailedBackfill(fixture);
+    checkStoppedStreams(fixture);
+  }
+
+  /** Checks the views of {@code state-views.txt}, after new events have updated every group. */
+  private static void checkStateViews(StreamFixture fixture) throws Exception {
+    List<String> views = fixture.queryRows("SELECT view_name, query FROM state_views");
+    assertThat(views).hasSize(10);
+    for (String view : views) {
+      String[] nameAndQuery = view.split("\\|", 2);
+      fixture.waitUntilCommitted(nameAndQuery[0]);
+      checkEqualRows(fixture, "SELECT * FROM " + nameAndQuery[0], nameAndQuery[1]);
+      fixture.assertRows("SELECT payload FROM %s_errors".formatted(nameAndQuery[0]), "not json");
+    }
+  }
+
+  private static void checkRunWithSavedLayouts(StreamFixture fixture) throws SQLException {
+    fixture.executeSql("WAIT FOR JOB unfinished_stages");
+    fixture.assertRows(
+        "SELECT count(*), sum(parcel_count), sum(total) FROM staged_results", "200|7000000|3496500000");
+    checkEqualRows(fixture, "SELECT * FROM staged_results", "SELECT * FROM staged_query");
   }
 
   private static void checkCatalog(StreamFixture fixture) throws SQLException {

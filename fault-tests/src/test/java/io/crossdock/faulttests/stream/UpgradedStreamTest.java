@@ -73,7 +73,7 @@ class UpgradedStreamTest {
           "2-functions",
           fixture -> {
             fixture.assertRows("SELECT name FROM system.streams WHERE state = 'failed'");
-            checkObjects(fixture, query -> query, _ -> true);
+            checkObjects(fixture, UpgradedStreamTest::applyLegacyResults, _ -> true);
             for (List<String> view :
                 readRows(
                     fixture,
@@ -85,6 +85,16 @@ class UpgradedStreamTest {
       secondReleaseDifferences = differences;
     }
     return secondReleaseDifferences;
+  }
+
+  @Test
+  void continuesTheStreamsOfTheThirdRelease() throws Throwable {
+    checkArchive(
+        "3-functions",
+        fixture -> {
+          fixture.assertRows("SELECT name FROM system.streams WHERE state = 'failed'");
+          checkObjects(fixture, query -> query, _ -> true);
+        });
   }
 
   @Test
@@ -102,7 +112,7 @@ class UpgradedStreamTest {
 
   /** The first release planned each any_value as a minimum. */
   private static String replaceAnyValue(String query) {
-    return query.replace("any_value(", "min(");
+    return applyLegacyResults(query).replace("any_value(", "min(");
   }
 
   /** Stored plans ignore a text key into an array, like an empty path. A new query fails. */
@@ -183,7 +193,7 @@ class UpgradedStreamTest {
       findDifferences(
               fixture,
               view.get(0),
-              queryRewriter.apply(applyLegacyResults(removeInvalidPath(view.get(1)))))
+              queryRewriter.apply(removeInvalidPath(view.get(1))))
           .forEach((column, difference) -> {
             if (callFilter.test(calls.get(column))) {
               differences.add(

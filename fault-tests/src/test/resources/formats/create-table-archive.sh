@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Writes version-2.tar.gz, a cluster directory that StoredFormatTest opens.
-# Usage: create-version-2.sh LAUNCHER, where LAUNCHER is bin/crossdock in a checkout of commit 39e6f95.
-# It requires confluent-kafka for python3, and that no test uses the ports from 6000.
+# Writes version-VERSION.tar.gz, a cluster directory that StoredFormatTest opens.
+# Usage: create-table-archive.sh VERSION LAUNCHER, where LAUNCHER is bin/crossdock in a checkout of commit 39e6f95 (version 2) or
+# 20858241 (version 3). It requires confluent-kafka and psycopg for python3, and that no test uses the ports from 6000.
 set -euo pipefail
-launcher=$1
-archive=$(cd "$(dirname "$0")" && pwd)/version-2.tar.gz
-directory=/tmp/crossdock-format-2
+version=$1
+launcher=$2
+archive=$(cd "$(dirname "$0")" && pwd)/version-$version.tar.gz
+directory=/tmp/crossdock-format-$version
 
 # Sends the events $1 to $2, which are those of StoredFormatTest.formatEvent, and waits until the running outputs have
 # committed $3 records.
@@ -20,6 +21,10 @@ send_events() {
 
 wait_until() {
   until [[ $("$launcher" sql --format csv -c "$1" | tail -1) == t* ]]; do sleep 1; done
+}
+
+count_plans() {
+  find $directory/blobs -path '*_plans*' -type f | wc -l
 }
 
 list_worker_pids() {
@@ -111,6 +116,22 @@ GRANT SELECT ON scans, mart.even_hubs TO etl;
 SQL
 PGUSER=etl PGPASSWORD=etl "$launcher" sql -c "CREATE MATERIALIZED VIEW freight.even_totals AS
   SELECT hub_id, count(*) AS scan_count FROM scans JOIN mart.even_hubs USING (hub_id) GROUP BY hub_id"
+if ((version >= 3)); then
+  {
+    echo 'CREATE TABLE state_views (view_name TEXT, query TEXT);'
+    while read -r name query; do
+      echo "CREATE MATERIALIZED VIEW $name AS $query; INSERT INTO state_views VALUES ('$name', \$\$$query\$\$);"
+    done <"$(dirname "$0")/state-views.txt"
+    # The digests take seconds, and follow the exchanges of the join and the aggregation.
+    echo "CREATE TABLE parcels WITH (partitioning = 'hub_id') AS
+      SELECT i % 1000 AS id, i % 7 AS hub_id FROM generate_series(1, 7000) t(i), generate_series(1, 1000);
+      CREATE VIEW staged_query AS SELECT region, bucket, parcel_count, total, deviation, estimate, max(md5(total || ':' || i)) AS digest
+      FROM (SELECT region, id % 100 AS bucket, count(*) AS parcel_count, sum(id) AS total, stddev(id / 3::float8) AS deviation,
+        approx_count_distinct(id) AS estimate FROM parcels JOIN hubs USING (hub_id) GROUP BY 1, 2) buckets,
+        generate_series(1, parcel_count * 2) t(i)
+      GROUP BY 1, 2, 3, 4, 5, 6;"
+  } | "$launcher" sql
+fi
 send_events 0 1999 2001
 "$launcher" sql <<<'PAUSE JOB paused; DROP SINK dropped;'
 "$launcher" cluster stop --directory $directory
@@ -121,7 +142,11 @@ send_events 1500 3999 4501
 "$launcher" sql <<<'CREATE TABLE appended AS SELECT 0 AS id; CREATE TABLE updated AS SELECT i AS id FROM generate_series(1, 3) t(i);
   CREATE TABLE recreated AS SELECT 0 AS id;'
 read -ra worker_pids < <(list_worker_pids)
+if ((version >= 3)); then
+  python3 "$(dirname "$0")/interrupt_staged_run.py" "${worker_pids[@]}"
+fi
 kill -STOP "${worker_pids[@]}"
+initial_plan_count=$(count_plans)
 "$launcher" sql <<SQL &
 CREATE TEMP TABLE scratch (id INTEGER);
 CREATE JOB unfinished_append AS INSERT INTO appended SELECT hub_id FROM hubs;
@@ -129,7 +154,7 @@ CREATE JOB unfinished_update AS UPDATE updated SET id = id * 10 WHERE id > 1;
 CREATE JOB unfinished_replace AS CREATE OR REPLACE TABLE recreated AS SELECT avg(hub_id) AS mean, stddev(hub_id) AS deviation FROM hubs;
 WAIT FOR JOB unfinished_replace;
 SQL
-until (($(find $directory/blobs -path '*_plans*' -type f | wc -l) >= 3)); do sleep 0.1; done
+until (($(count_plans) >= initial_plan_count + 3)); do sleep 0.1; done
 sleep 1
 kill -KILL "${worker_pids[@]}"
 "$launcher" cluster stop --directory $directory
