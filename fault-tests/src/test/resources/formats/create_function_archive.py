@@ -6,6 +6,7 @@ Each LAUNCHER is bin/crossdock in a checkout of the named commit. The script req
     create_function_archive.py 2-functions LAUNCHER_39e6f95
     create_function_archive.py 3-functions LAUNCHER_20858241
     create_function_archive.py 1-to-2-functions LAUNCHER_6420d16 LAUNCHER_39e6f95
+    create_function_archive.py 2-to-3-functions LAUNCHER_39e6f95 LAUNCHER_20858241
 
 The calls come from the release's docs/functions.md, which FunctionReferenceTest generates from the registries. The script
 fails if an overload has no call. A second launcher upgrades the cluster and sends it further events.

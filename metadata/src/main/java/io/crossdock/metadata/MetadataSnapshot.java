@@ -73,6 +73,15 @@ public final class MetadataSnapshot implements MetadataView {
     return values;
   }
 
+  /**
+   * Decodes the value of {@code key} as {@code type}, which can have components of earlier
+   * releases.
+   */
+  public <T> Optional<T> decodeAs(Keyspace<?> keyspace, String key, Class<T> type) {
+    return Optional.ofNullable(getContents(keyspace.name()).entries().get(key))
+        .map(entry -> RecordCodec.decode(entry.bytes, type));
+  }
+
   /** Returns the log index of the last write to {@code key}, or to any key if it is null. */
   public long getVersion(String keyspace, @Nullable String key) {
     Contents contents = getContents(keyspace);

@@ -12,7 +12,6 @@ package io.crossdock.plan;
  *     memory; 0 for none
  * @param isStream whether the job outlives {@code nowMicros}, so that no text can be cast to a time
  *     that is relative to it
- * @param functionVersion the {@link #FUNCTION_VERSION} of the release that planned the job
  */
 public record EvaluationContext(
     long nowMicros,
@@ -21,26 +20,7 @@ public record EvaluationContext(
     String userName,
     boolean isProfiled,
     long operatorMemoryBytes,
-    Boolean isStream,
-    int functionVersion) {
-  /** Increases when a release changes the result of a function, which a stored plan must keep. */
-  public static final int FUNCTION_VERSION = 2;
-
-  /** The function version of 39e6f95 and earlier releases. */
-  public static final int LEGACY_FUNCTION_VERSION = 1;
-
-  /**
-   * Derives a {@code functionVersion} that a stored plan lacks. The decoder passes null for a
-   * missing {@code isStream}, which only code with the results of version 2 stored without a
-   * version.
-   */
-  public EvaluationContext {
-    if (functionVersion == 0) {
-      functionVersion = isStream == null ? LEGACY_FUNCTION_VERSION : 2;
-    }
-    isStream = isStream != null && isStream;
-  }
-
+    boolean isStream) {
   public EvaluationContext(
       long nowMicros,
       long scheduledTimeMicros,
@@ -49,14 +29,7 @@ public record EvaluationContext(
       boolean isProfiled,
       long operatorMemoryBytes) {
     this(
-        nowMicros,
-        scheduledTimeMicros,
-        timeZone,
-        userName,
-        isProfiled,
-        operatorMemoryBytes,
-        false,
-        FUNCTION_VERSION);
+        nowMicros, scheduledTimeMicros, timeZone, userName, isProfiled, operatorMemoryBytes, false);
   }
 
   public EvaluationContext(
@@ -66,37 +39,16 @@ public record EvaluationContext(
 
   public EvaluationContext withUserName(String name) {
     return new EvaluationContext(
-        nowMicros,
-        scheduledTimeMicros,
-        timeZone,
-        name,
-        isProfiled,
-        operatorMemoryBytes,
-        isStream,
-        functionVersion);
+        nowMicros, scheduledTimeMicros, timeZone, name, isProfiled, operatorMemoryBytes, isStream);
   }
 
   EvaluationContext withProfiling() {
     return new EvaluationContext(
-        nowMicros,
-        scheduledTimeMicros,
-        timeZone,
-        userName,
-        true,
-        operatorMemoryBytes,
-        isStream,
-        functionVersion);
+        nowMicros, scheduledTimeMicros, timeZone, userName, true, operatorMemoryBytes, isStream);
   }
 
   public EvaluationContext toStreamContext() {
     return new EvaluationContext(
-        nowMicros,
-        scheduledTimeMicros,
-        timeZone,
-        userName,
-        isProfiled,
-        operatorMemoryBytes,
-        true,
-        functionVersion);
+        nowMicros, scheduledTimeMicros, timeZone, userName, isProfiled, operatorMemoryBytes, true);
   }
 }

@@ -47,7 +47,19 @@ public sealed interface Expression
   }
 
   /** A function of the function registry. An operator is named by its symbol, such as {@code +}. */
-  record Call(String name, List<Expression> arguments, DataType type) implements Expression {}
+  record Call(String name, List<Expression> arguments, DataType type) implements Expression {
+    /** Converts the names in the stored plans of 20858241. */
+    public Call {
+      name =
+          switch (name) {
+            case "checked_jsonb_set" -> "jsonb_set";
+            case "checked_jsonb_delete_path" -> "#-";
+            case "checked_array_position" -> "array_position";
+            case "checked_regexp_instr" -> "regexp_instr";
+            default -> name;
+          };
+    }
+  }
 
   /** A conversion that fails if the value does not fit. */
   record Cast(Expression operand, DataType type) implements Expression {}

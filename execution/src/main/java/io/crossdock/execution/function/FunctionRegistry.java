@@ -109,11 +109,6 @@ public final class FunctionRegistry {
         resolution.match().argumentTypes(), resolution.deriveResultType(arguments));
   }
 
-  /** Returns the name under which a new plan calls the function {@code name}. */
-  public static String getPlannedName(String name) {
-    return TABLE.successorNames.getOrDefault(name, name);
-  }
-
   /** Resolves a call and casts its arguments. */
   public static Expression createCall(String name, List<Expression> arguments) {
     ResolvedFunction function = resolveFunction(name, arguments);
@@ -121,7 +116,7 @@ public final class FunctionRegistry {
     for (int i = 0; i < arguments.size(); i++) {
       coerced.add(TypeCoercion.coerce(arguments.get(i), function.argumentTypes().get(i)));
     }
-    return new Expression.Call(getPlannedName(name), List.copyOf(coerced), function.resultType());
+    return new Expression.Call(name, List.copyOf(coerced), function.resultType());
   }
 
   /**

@@ -83,7 +83,8 @@ class StoredFormatTest {
   private static void checkRunWithSavedLayouts(StreamFixture fixture) throws SQLException {
     fixture.executeSql("WAIT FOR JOB unfinished_stages");
     fixture.assertRows(
-        "SELECT count(*), sum(parcel_count), sum(total) FROM staged_results", "200|7000000|3496500000");
+        "SELECT count(*), sum(parcel_count), sum(total) FROM staged_results",
+        "200|7000000|3496500000");
     checkEqualRows(fixture, "SELECT * FROM staged_results", "SELECT * FROM staged_query");
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.faulttests.statements.IcebergPruning;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.math.BigDecimal;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -33,12 +31,9 @@ class UpgradedStreamTest {
   private static final Path EVENT_FILE =
       Path.of("src/test/resources/formats/function-events.jsonl");
   private static final Pattern NUMBER = Pattern.compile("-?[\\d.]+");
-  private static final Pattern REMAINDER = Pattern.compile("^remainder\\((.*),(.*)\\)$");
 
   /** An array of NUMERIC(38, 20), whose scale the catalog does not show. */
   private static final Pattern FIXED_SCALE_ARRAY = Pattern.compile("\\{(-?\\d+\\.\\d{20}[,}])+");
-
-  private static @Nullable List<String> secondReleaseDifferences;
 
   @Test
   void continuesTheStreamsOfTheFirstRelease() throws Throwable {
@@ -56,45 +51,27 @@ class UpgradedStreamTest {
 
   @Test
   void continuesTheStreamsOfTheSecondRelease() throws Throwable {
-    upgradeSecondReleaseOnce();
-  }
-
-  @Test
-  @ExpectedFailure("has '[tf]' instead of '(true|false)'")
-  void viewsOfTheSecondReleaseHaveTheTextOfTheirQueries() throws Throwable {
-    assertThat(upgradeSecondReleaseOnce()).isEmpty();
-  }
-
-  /** Checks the archive, and returns the differences of its views from their unchanged queries. */
-  private static List<String> upgradeSecondReleaseOnce() throws Throwable {
-    if (secondReleaseDifferences == null) {
-      List<String> differences = new ArrayList<>();
-      checkArchive(
-          "2-functions",
-          fixture -> {
-            fixture.assertRows("SELECT name FROM system.streams WHERE state = 'failed'");
-            checkObjects(fixture, UpgradedStreamTest::applyLegacyResults, _ -> true);
-            for (List<String> view :
-                readRows(
-                    fixture,
-                    "SELECT view_name, query FROM function_views WHERE calls LIKE '%quote_literal%'")) {
-              differences.addAll(
-                  findDifferences(fixture, view.get(0), removeInvalidPath(view.get(1))).values());
-            }
-          });
-      secondReleaseDifferences = differences;
-    }
-    return secondReleaseDifferences;
+    checkArchive("2-functions", UpgradedStreamTest::checkUnchangedQueries);
   }
 
   @Test
   void continuesTheStreamsOfTheThirdRelease() throws Throwable {
-    checkArchive(
-        "3-functions",
-        fixture -> {
-          fixture.assertRows("SELECT name FROM system.streams WHERE state = 'failed'");
-          checkObjects(fixture, query -> query, _ -> true);
-        });
+    checkArchive("3-functions", UpgradedStreamTest::checkUnchangedQueries);
+  }
+
+  @Test
+  void continuesTheStreamsThatTheThirdReleaseUpgraded() throws Throwable {
+    checkArchive("2-to-3-functions", UpgradedStreamTest::checkUnchangedQueries);
+  }
+
+  private static void checkUnchangedQueries(StreamFixture fixture) throws Exception {
+    fixture.assertRows("SELECT name FROM system.streams WHERE state = 'failed'");
+    checkObjects(fixture, UpgradedStreamTest::replaceInternalNames, _ -> true);
+  }
+
+  /** The third release had internal names for four functions, which only stored plans can use. */
+  private static String replaceInternalNames(String query) {
+    return query.replace("checked_jsonb_delete_path", "#-").replace("checked_", "");
   }
 
   @Test
@@ -112,34 +89,12 @@ class UpgradedStreamTest {
 
   /** The first release planned each any_value as a minimum. */
   private static String replaceAnyValue(String query) {
-    return applyLegacyResults(query).replace("any_value(", "min(");
+    return query.replace("any_value(", "min(");
   }
 
   /** Stored plans ignore a text key into an array, like an empty path. A new query fails. */
   private static String removeInvalidPath(String query) {
     return query.replaceAll("\"(#-|jsonb_set)\"\\(\\(raw -> 'ab'\\), labels", "$0[1:0]");
-  }
-
-  /**
-   * Stored plans quote a boolean as 't' or 'f'. {@link #evaluateRemainder} computes their
-   * remainders.
-   */
-  private static String applyLegacyResults(String query) {
-    return query
-        .replaceAll("(\"quote_(literal|nullable)\")\\(flag\\)", "$1(left(flag::text, 1))")
-        .replaceAll("\"%\"\\((.*?)\\) AS c", "'remainder' || ROW($1)::text AS c");
-  }
-
-  /** Stored plans do not pad a remainder to the scale of its operands. Other text is unchanged. */
-  private static String evaluateRemainder(String text) {
-    return REMAINDER
-        .matcher(text)
-        .replaceAll(call ->
-            call.group(1).isEmpty() || call.group(2).isEmpty()
-                ? "null"
-                : new BigDecimal(call.group(1))
-                    .remainder(new BigDecimal(call.group(2)))
-                    .toPlainString());
   }
 
   private static List<String> findPrunedUuids(StreamFixture fixture) throws Exception {
@@ -190,10 +145,7 @@ class UpgradedStreamTest {
     for (List<String> view : views) {
       fixture.assertRows("SELECT reason FROM %s_errors".formatted(view.get(0)));
       List<String> calls = ("key\n" + view.get(2)).lines().toList();
-      findDifferences(
-              fixture,
-              view.get(0),
-              queryRewriter.apply(removeInvalidPath(view.get(1))))
+      findDifferences(fixture, view.get(0), queryRewriter.apply(removeInvalidPath(view.get(1))))
           .forEach((column, difference) -> {
             if (callFilter.test(calls.get(column))) {
               differences.add(
@@ -249,7 +201,7 @@ class UpgradedStreamTest {
     for (int row = 0; row < actualRows.size(); row++) {
       for (int column = 0; column < actualRows.get(row).size(); column++) {
         String actual = actualRows.get(row).get(column);
-        String expected = evaluateRemainder(expectedRows.get(row).get(column));
+        String expected = expectedRows.get(row).get(column);
         if (!scales.get(column).equals("null")) {
           expected = roundNumbers(expected, Integer.parseInt(scales.get(column)));
         } else if (FIXED_SCALE_ARRAY.matcher(actual).matches()) {

@@ -248,10 +248,7 @@ final class Coercions {
     }
     arguments = convertTypes(arguments, function.argumentTypes());
     return modifiers.recordCall(
-        name,
-        arguments,
-        new Expression.Call(
-            FunctionRegistry.getPlannedName(name), arguments, function.resultType()));
+        name, arguments, new Expression.Call(name, arguments, function.resultType()));
   }
 
   List<Expression> convertTypes(List<Expression> expressions, List<DataType> types) {

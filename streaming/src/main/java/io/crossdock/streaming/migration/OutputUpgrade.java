@@ -1,6 +1,7 @@
 package io.crossdock.streaming.migration;
 
 import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -12,6 +13,7 @@ import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.vector.DataType;
 import java.util.HashSet;
@@ -22,7 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the materialized views and sinks of the first release, which have no dependencies. */
+/** Converts the materialized views and sinks of the first two releases. */
 public final class OutputUpgrade {
   /** Resolves the names in the statement that created an output. */
   public interface InputResolver {
@@ -39,20 +41,60 @@ public final class OutputUpgrade {
 
   /** Requires that the plain views have their bindings. */
   public void upgradeOutputs(MetadataLog log) {
-    log.readSnapshot()
+    MetadataSnapshot snapshot = log.readSnapshot();
+    snapshot
         .list(StreamCatalog.OUTPUTS)
         .forEach((outputId, output) -> {
-          if (output.dependencies().isEmpty()) {
+          if (needsUpgrade(snapshot, output)) {
             log.update(transaction ->
                 transaction
                     .get(StreamCatalog.OUTPUTS, outputId)
-                    .filter(current -> current.dependencies().isEmpty())
+                    .filter(current -> needsUpgrade(transaction.getSnapshot(), current))
                     .ifPresent(current -> upgradeOutput(transaction, current)));
           }
         });
   }
 
-  private void upgradeOutput(MetadataTransaction transaction, StreamOutput output) {
+  /**
+   * The first two releases did not store {@code isStream}, and 20858241 gave their plans the {@code
+   * functionVersion} 1. Writing the output again removes both indications.
+   */
+  private static boolean needsUpgrade(MetadataSnapshot snapshot, StreamOutput output) {
+    record Context(@Nullable Boolean isStream, int functionVersion) {}
+    record Plan(Context context) {}
+    record Spec(Plan plan) {}
+    record Output(Spec spec) {}
+    Context context =
+        snapshot
+            .decodeAs(StreamCatalog.OUTPUTS, output.getId(), Output.class)
+            .orElseThrow()
+            .spec()
+            .plan()
+            .context();
+    return context.isStream() == null || context.functionVersion() == 1;
+  }
+
+  private void upgradeOutput(MetadataTransaction transaction, StreamOutput stored) {
+    boolean isOfFirstRelease = stored.dependencies().isEmpty();
+    StreamOutput output = isOfFirstRelease ? convertFirstRelease(transaction, stored) : stored;
+    StreamPlan plan = FunctionCallUpgrade.upgradePlan(output.spec().plan());
+    transaction.put(
+        StreamCatalog.OUTPUTS, output.getId(), output.withSpec(output.spec().withPlan(plan)));
+    // The second release computed wrong rows from the correct states of the first one's plans.
+    if (isOfFirstRelease || FunctionCallUpgrade.hasCallAfterAggregation(plan)) {
+      StreamCatalog.listState(transaction, StreamCatalog.STATE_FILES, output.getId())
+          .forEach((key, file) -> {
+            if (file.segment().storeIndex() == 0) {
+              transaction.put(StreamCatalog.STATE_FILES, key, file.withStaleRows());
+            }
+          });
+    }
+    transaction
+        .get(JobLease.KEYSPACE, output.spec().jobId())
+        .ifPresent(lease -> lease.advanceEpoch(transaction));
+  }
+
+  private StreamOutput convertFirstRelease(MetadataTransaction transaction, StreamOutput output) {
     OutputSpec spec = output.spec();
     if (!StreamCatalog.listState(transaction, StreamCatalog.RANGES, output.getId()).isEmpty()) {
       spec = spec.withPlan(JsonStateUpgrade.upgradePlan(spec.plan()));
@@ -76,17 +118,7 @@ public final class OutputUpgrade {
               StreamOutput.Status.FAILED,
               "an aggregate with DISTINCT of INTERVAL depends on whether 1 day or 24 hours arrives first; replace the view, or accept that with RESUME JOB");
     }
-    transaction.put(StreamCatalog.OUTPUTS, output.getId(), upgraded);
-    // The second release computed wrong rows from the correct states of such a plan.
-    StreamCatalog.listState(transaction, StreamCatalog.STATE_FILES, output.getId())
-        .forEach((key, file) -> {
-          if (file.segment().storeIndex() == 0) {
-            transaction.put(StreamCatalog.STATE_FILES, key, file.withStaleRows());
-          }
-        });
-    transaction
-        .get(JobLease.KEYSPACE, spec.jobId())
-        .ifPresent(lease -> lease.advanceEpoch(transaction));
+    return upgraded;
   }
 
   private static boolean dependsOnArrivalOrder(@Nullable AggregationPlan aggregation) {

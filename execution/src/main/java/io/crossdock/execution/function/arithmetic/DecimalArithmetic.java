@@ -84,11 +84,9 @@ public final class DecimalArithmetic {
             mapRows(row -> {
               BigDecimal dividend = row.getDecimal(0);
               BigDecimal divisor = checkDivisor(row.getDecimal(1));
-              BigDecimal remainder = dividend.remainder(divisor);
-              return row.getSite().usesLegacyResults()
-                  ? remainder
-                  : remainder.setScale(
-                      Math.max(dividend.scale(), divisor.scale()), RoundingMode.UNNECESSARY);
+              return dividend
+                  .remainder(divisor)
+                  .setScale(Math.max(dividend.scale(), divisor.scale()), RoundingMode.UNNECESSARY);
             }));
     table
         .define(

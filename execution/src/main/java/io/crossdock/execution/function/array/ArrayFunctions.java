@@ -187,18 +187,7 @@ public final class ArrayFunctions {
             "Index of the first occurrence, from an optional start index, or NULL.")
         .addRowFunction(
             "anyarray, anyelement, bigint? -> integer",
-            row -> findFirstPosition(row, false),
-            ACCEPTS_NULL);
-    table
-        .define(
-            "checked_array_position",
-            "Internal: `array_position` with an error for a NULL start index.")
-        .supersedeFunction("array_position")
-        .addRowFunction(
-            "anyarray, anyelement -> integer", row -> findFirstPosition(row, false), ACCEPTS_NULL)
-        .addRowFunction(
-            "anyarray, anyelement, bigint -> integer",
-            row -> findFirstPosition(row, true),
+            ArrayFunctions::findFirstPosition,
             ACCEPTS_NULL);
     table
         .define("array_positions", "Indexes of all occurrences.")
@@ -342,10 +331,10 @@ public final class ArrayFunctions {
         == 0;
   }
 
-  private static @Nullable Integer findFirstPosition(Arguments row, boolean requiresStart) {
+  private static @Nullable Integer findFirstPosition(Arguments row) {
     if (row.isNull(0) || row.getLength(0) == 0) {
       return null;
-    } else if (requiresStart && row.isNull(2)) {
+    } else if (row.getCount() == 3 && row.isNull(2)) {
       throw new QueryException(
           SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
     }

@@ -69,12 +69,6 @@ public final class FunctionTable {
           signature, (_, _) -> DataType.NUMERIC, DecimalKernel.createFactory(fastPath, operation));
     }
 
-    /** Makes new calls of {@code name} use this function. Stored plans keep calling that one. */
-    public Definition supersedeFunction(String name) {
-      successorNames.put(name, names.getFirst());
-      return this;
-    }
-
     /** Adds an overload whose kernel calls {@code function} once per row. */
     public Definition addRowFunction(
         String signature, Kernels.RowFunction function, Trait... traits) {
@@ -84,7 +78,6 @@ public final class FunctionTable {
 
   public final List<Definition> definitions = new ArrayList<>();
   public final Map<String, List<Overload>> overloadsByName = new HashMap<>();
-  public final Map<String, String> successorNames = new HashMap<>();
   private String currentCategory = "";
 
   /** Sets the documentation heading of the following definitions. */

@@ -38,7 +38,6 @@ final class DateTimePrinter {
               .split(" "));
 
   private final boolean isInterval;
-  private final boolean printsFractionSign;
   private final long epochDay;
   private final long year;
   private final int month;
@@ -46,8 +45,7 @@ final class DateTimePrinter {
   private final long micros;
   private final @Nullable ZonedDateTime zonedTime;
 
-  DateTimePrinter(Interval interval, boolean printsFractionSign) {
-    this.printsFractionSign = printsFractionSign;
+  DateTimePrinter(Interval interval) {
     isInterval = true;
     epochDay = 0;
     year = interval.months() / 12;
@@ -61,7 +59,6 @@ final class DateTimePrinter {
   DateTimePrinter(long timestamp, @Nullable ZoneId zone) {
     long local = zone == null ? timestamp : TimeZones.toLocal(zone, timestamp);
     isInterval = false;
-    printsFractionSign = false;
     epochDay = Math.floorDiv(local, MICROS_PER_DAY);
     long date = Dates.toCivilDate(epochDay);
     year = Dates.getYear(date);
@@ -170,7 +167,7 @@ final class DateTimePrinter {
 
   private String formatFraction(int digitCount) {
     long fraction = micros % MICROS_PER_SECOND / Decimals.getPowerOfTen(6 - digitCount);
-    String sign = fraction < 0 && printsFractionSign ? "-" : "";
+    String sign = fraction < 0 ? "-" : "";
     return sign + new TextBuffer().appendMagnitude(fraction, digitCount - sign.length());
   }
 

@@ -30,9 +30,7 @@ final class DateTimeScanner {
   /** The multiple to which the last of the patterns FF1 to FF6 rounds the instant. */
   private long roundingUnitMicros = 1;
 
-  /**
-   * With {@code overwritesFields}, the last pattern of a field wins, and MS and US are one field.
-   */
+  /** With {@code overwritesFields}, the last pattern of a field wins instead of raising 22007. */
   DateTimeScanner(String text, DateTimeTemplate template, boolean overwritesFields) {
     this.text = text;
     this.overwritesFields = overwritesFields;
@@ -177,7 +175,7 @@ final class DateTimeScanner {
           roundingUnitMicros = Decimals.getPowerOfTen(6 - width);
         }
         setField(
-            keyword.equals("MS") && !overwritesFields ? "MS" : "US",
+            keyword.equals("MS") ? "MS" : "US",
             digits * Decimals.getPowerOfTen(6 - (position - start)));
       }
       case "TZH" -> {

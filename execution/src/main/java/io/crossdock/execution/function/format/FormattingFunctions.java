@@ -33,11 +33,8 @@ public final class FormattingFunctions {
             formatTimes(row -> new DateTimePrinter(row.getLong(0), null)))
         .add(
             "time, text -> text",
-            formatTimes(row -> new DateTimePrinter(new Interval(0, 0, row.getLong(0)), false)))
-        .add(
-            "interval, text -> text",
-            formatTimes(row ->
-                new DateTimePrinter(row.getInterval(0), !row.getSite().usesLegacyResults())));
+            formatTimes(row -> new DateTimePrinter(new Interval(0, 0, row.getLong(0)))))
+        .add("interval, text -> text", formatTimes(row -> new DateTimePrinter(row.getInterval(0))));
     KernelFactory exact =
         mapTemplate(
             NumberTemplate::new,
@@ -64,6 +61,21 @@ public final class FormattingFunctions {
                 DateTimeTemplate::parseTemplate,
                 (row, template) -> scanDateTime(row, template).getInstant(row.getZone())));
     table
+        .define(
+            "lenient_to_date", "Internal: `to_date` that takes the last value of a repeated field.")
+        .add(
+            "text, text -> date",
+            mapTemplate(
+                DateTimeTemplate::parseTemplate,
+                (row, template) -> scanLastValues(row, template).getEpochDay()));
+    table
+        .define("lenient_to_timestamp", "Internal: the same for `to_timestamp`.")
+        .add(
+            "text, text -> timestamptz",
+            mapTemplate(
+                DateTimeTemplate::parseTemplate,
+                (row, template) -> scanLastValues(row, template).getInstant(row.getZone())));
+    table
         .define("to_number", "Parses a number with the patterns of `to_char`.")
         .add(
             "text, text -> numeric",
@@ -73,7 +85,11 @@ public final class FormattingFunctions {
   }
 
   private static DateTimeScanner scanDateTime(Arguments row, DateTimeTemplate template) {
-    return new DateTimeScanner(row.getString(0), template, row.getSite().usesLegacyResults());
+    return new DateTimeScanner(row.getString(0), template, /* overwritesFields= */ false);
+  }
+
+  private static DateTimeScanner scanLastValues(Arguments row, DateTimeTemplate template) {
+    return new DateTimeScanner(row.getString(0), template, /* overwritesFields= */ true);
   }
 
   private static KernelFactory formatFloatingPoint(MathContext digits) {

@@ -115,22 +115,16 @@ public final class JsonFunctions {
         .define(
             "jsonb_set",
             "Replaces the value at a path. A missing last step is added unless the fourth argument is false.")
-        .addRowFunction(
-            "anyjson, text[], anyjson, boolean? -> jsonb", row -> editDocument(row, false));
+        .addRowFunction("anyjson, text[], anyjson, boolean? -> jsonb", JsonFunctions::editDocument);
     table
         .define("#-", "Removes the value at a path.")
-        .addRowFunction("anyjson, text[] -> jsonb", row -> editDocument(row, false));
+        .addRowFunction("anyjson, text[] -> jsonb", JsonFunctions::editDocument);
     table
         .define(
-            "checked_jsonb_set",
-            "Internal: `jsonb_set` with PostgreSQL's errors for an invalid path, which stored plans of earlier releases lack.")
-        .supersedeFunction("jsonb_set")
+            "lenient_jsonb_edit",
+            "Internal: `#-` or `jsonb_set` that ignores a path into a scalar, or a text key into an array.")
         .addRowFunction(
-            "anyjson, text[], anyjson, boolean? -> jsonb", row -> editDocument(row, true));
-    table
-        .define("checked_jsonb_delete_path", "Internal: the same for `#-`.")
-        .supersedeFunction("#-")
-        .addRowFunction("anyjson, text[] -> jsonb", row -> editDocument(row, true));
+            "anyjson, text[], anyjson?, boolean? -> jsonb", JsonFunctions::editIfPathApplies);
     table
         .define("jsonb_pretty", "Indented text.")
         .addRowFunction(
@@ -423,7 +417,7 @@ public final class JsonFunctions {
           "cannot delete from a JSON %s by index".formatted(array.getTypeName()));
     }
     return replacePath(
-        array, List.of(ScalarValue.ofText(Long.toString(row.getLong(1)))), null, false, false);
+        array, List.of(ScalarValue.ofText(Long.toString(row.getLong(1)))), null, false);
   }
 
   private static String removeKeys(JsonValue value, List<String> keys) {
@@ -443,18 +437,26 @@ public final class JsonFunctions {
   }
 
   /** Applies {@link #replacePath} to the document and the path in the first two arguments. */
-  private static String editDocument(Arguments row, boolean checksPath) {
-    String replacement = row.getCount() == 2 ? null : row.getJson(2).normalize();
-    boolean addsMissing = row.getCount() == 3 || (row.getCount() == 4 && row.getBoolean(3));
+  private static String editIfPathApplies(Arguments row) {
     JsonValue document = readJson(row);
-    if (!checksPath) {
-      return replacePath(
-          document,
-          readKeys(row).<ScalarValue>map(ScalarValue::ofText).toList(),
-          replacement,
-          addsMissing,
-          false);
-    }
+    List<String> path = readKeys(row).toList();
+    JsonValue parent =
+        path.isEmpty() ? null : followPath(document, path.subList(0, path.size() - 1));
+    boolean isApplicable =
+        parent != null
+            && (parent.isObject()
+                || (parent.isArray() && (isIndex(path.getLast()) || addsMissingStep(row))));
+    return isApplicable ? editDocument(row) : document.normalize();
+  }
+
+  private static boolean addsMissingStep(Arguments row) {
+    return row.getCount() == 3 || (row.getCount() == 4 && row.getBoolean(3));
+  }
+
+  private static String editDocument(Arguments row) {
+    String replacement = row.getCount() == 2 ? null : row.getJson(2).normalize();
+    boolean addsMissing = addsMissingStep(row);
+    JsonValue document = readJson(row);
     if (!document.isArray() && !document.isObject()) {
       throw createInvalidArgument(
           "cannot %s path in scalar".formatted(replacement == null ? "delete" : "set"));
@@ -462,23 +464,19 @@ public final class JsonFunctions {
     return !addsMissing
             && (document.isArray() ? document.getElements() : document.getMembers()).isEmpty()
         ? document.normalize()
-        : replacePath(document, row.getElements(1), replacement, addsMissing, true);
+        : replacePath(document, row.getElements(1), replacement, addsMissing);
   }
 
   /** Replaces the value at {@code path}, or removes it if {@code replacement} is null. */
   private static String replacePath(
-      JsonValue value,
-      List<ScalarValue> path,
-      @Nullable String replacement,
-      boolean addsMissing,
-      boolean checksPath) {
+      JsonValue value, List<ScalarValue> path, @Nullable String replacement, boolean addsMissing) {
     if (path.isEmpty()) {
       return value.normalize();
     } else if (path.getFirst().isNull()) {
       throw new QueryException(SqlState.NULL_VALUE_NOT_ALLOWED, "path element is null");
     }
     String step = path.getFirst().toString();
-    if (value.isArray() && !isIndex(step) && (checksPath || (addsMissing && path.size() == 1))) {
+    if (value.isArray() && !isIndex(step)) {
       throw new QueryException(
           SqlState.INVALID_TEXT_REPRESENTATION,
           "path element \"%s\" is not an integer".formatted(step));
@@ -491,8 +489,7 @@ public final class JsonFunctions {
     String newChild =
         child == null || path.size() == 1
             ? replacement
-            : replacePath(
-                child, path.subList(1, path.size()), replacement, addsMissing, checksPath);
+            : replacePath(child, path.subList(1, path.size()), replacement, addsMissing);
     if (value.isObject()) {
       Map<String, String> members = value.normalizeMembers();
       members.compute(step, (_, _) -> newChild);

@@ -21,11 +21,6 @@ public record CallSite(List<Expression> arguments, DataType resultType, Evaluati
     return TimeZones.parseZone(context.timeZone());
   }
 
-  /** Returns true if the plan requires the function results of 39e6f95 and earlier releases. */
-  public boolean usesLegacyResults() {
-    return context.functionVersion() == EvaluationContext.LEGACY_FUNCTION_VERSION;
-  }
-
   /** Returns true if all arguments from {@code firstIndex} are literals. */
   public boolean areConstantFrom(int firstIndex) {
     return arguments.stream().skip(firstIndex).allMatch(Expression.Literal.class::isInstance);

@@ -149,16 +149,7 @@ public final class RegexFunctions {
         .define(
             "regexp_instr",
             "`regexp_instr(string, pattern, start, n, end_option, options, group)`: the position of the nth match, or 0.")
-        .add(
-            "text, text, bigint?, bigint?, bigint?, text?, bigint? -> integer",
-            mapPositions(false));
-    table
-        .define(
-            "checked_regexp_instr",
-            "Internal: `regexp_instr` with an error for an `end_option` above 1.")
-        .supersedeFunction("regexp_instr")
-        .add(
-            "text, text, bigint?, bigint?, bigint?, text?, bigint? -> integer", mapPositions(true));
+        .add("text, text, bigint?, bigint?, bigint?, text?, bigint? -> integer", mapPositions());
     table
         .define("regexp_split_to_array", "Splits at each match.")
         .add(
@@ -190,8 +181,7 @@ public final class RegexFunctions {
     return site -> {
       LastValueCache<List<String>, Function<String, RegexMatcher>> patterns =
           new LastValueCache<>(key ->
-              RegexTranslator.compilePattern(
-                  Arguments.checkPattern(key.get(0)), key.get(1), site.usesLegacyResults()));
+              RegexTranslator.compilePattern(Arguments.checkPattern(key.get(0)), key.get(1)));
       boolean isConstant = site.areConstantFrom(1);
       Arguments row = new Arguments(site);
       return (arguments, rowCount, result) -> {
@@ -207,11 +197,11 @@ public final class RegexFunctions {
     };
   }
 
-  private static KernelFactory mapPositions(boolean checksEndOption) {
+  private static KernelFactory mapPositions() {
     return mapMatches(
         readOptions(5),
         (row, matcher, text) -> {
-          if (checksEndOption && readAtLeast(row, 4, 0, 0) > 1) {
+          if (readAtLeast(row, 4, 0, 0) > 1) {
             throw createInvalidArgument("invalid value for argument 5: " + row.getLong(4));
           }
           int group = findGroup(row, matcher, text, 6);

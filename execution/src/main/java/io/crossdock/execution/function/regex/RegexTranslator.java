@@ -81,12 +81,6 @@ public final class RegexTranslator {
 
   /** Compiles {@code pattern} with PostgreSQL's option letters. The letter g is ignored. */
   public static Function<String, RegexMatcher> compilePattern(String pattern, String options) {
-    return compilePattern(pattern, options, false);
-  }
-
-  /** With {@code usesLegacyGroups}, a pattern with a back reference prefers first alternatives. */
-  static Function<String, RegexMatcher> compilePattern(
-      String pattern, String options, boolean usesLegacyGroups) {
     if (pattern.startsWith("***")) {
       throw QueryException.createUnsupported("the regular expression prefix ***");
     }
@@ -124,7 +118,7 @@ public final class RegexTranslator {
               || (pattern.contains("|") && pattern.contains("("))
               || QUANTIFIED_GROUP.matcher(pattern).find();
       Function<String, RegexMatcher> matchers =
-          translator.compileGeneralMatcher(flags, needsPreferences, usesLegacyGroups);
+          translator.compileGeneralMatcher(flags, needsPreferences);
       RegexProgram program = translator.compileProgram(flags, needsPreferences);
       return program == null ? matchers : BitStateMatcher.createFactory(program, matchers);
     } catch (PatternSyntaxException e) {
@@ -148,7 +142,7 @@ public final class RegexTranslator {
   }
 
   private Function<String, RegexMatcher> compileGeneralMatcher(
-      int flags, boolean needsPreferences, boolean usesLegacyGroups) {
+      int flags, boolean needsPreferences) {
     // Compilation validates the syntax, so it precedes the tree's parser.
     Function<String, RegexMatcher> longestSearch = compileSearch(flags, Preference.LONGEST);
     if (!needsPreferences) {
@@ -161,7 +155,7 @@ public final class RegexTranslator {
       Function<String, RegexMatcher> exactSearch =
           prefersShortest ? compileForJdk(flags, Preference.SHORTEST) : longestSearch;
       // The JDK gives each quantifier its preferred length, but takes the first alternative.
-      return source.contains("|") && !usesLegacyGroups
+      return source.contains("|")
           ? text -> new PreferenceMatcher(exactSearch.apply(text), true, root, text)
           : exactSearch;
     }

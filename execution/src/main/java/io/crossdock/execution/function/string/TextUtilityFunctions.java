@@ -289,7 +289,7 @@ public final class TextUtilityFunctions {
   /** Quotes the argument's cast to text, which for a boolean is not its output form. */
   private static String quoteArgument(Arguments row) {
     return quoteLiteral(
-        row.getVector(0).getType().equals(DataType.BOOLEAN) && !row.getSite().usesLegacyResults()
+        row.getVector(0).getType().equals(DataType.BOOLEAN)
             ? String.valueOf(row.getBoolean(0))
             : row.formatValue(0));
   }
