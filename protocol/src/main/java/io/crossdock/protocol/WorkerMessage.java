@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface WorkerMessage {
   /** Raised for any change but the addition of a record component that a receiver may ignore. */
-  int PROTOCOL_VERSION = 3;
+  int PROTOCOL_VERSION = 4;
 
   /** The first message of a connection. A master closes the connection to refuse it. */
   record Register(int protocolVersion, WorkerInfo worker) implements WorkerMessage {}
@@ -56,13 +56,11 @@ public sealed interface WorkerMessage {
    * @param output lists the planned replica holder after this worker, so that readers can fail over
    *     without a new commit list; only {@link SegmentReplicated} confirms the replica. Null if the
    *     attempt output no rows
-   * @param partitionBytes the encoded size of each partition
    */
   record TaskFinished(
       AttemptId attempt,
       @Nullable SegmentRef output,
-      long[] partitionBytes,
-      long[] partitionRowCounts,
+      PartitionSizes sizes,
       WriteResult writeResult,
       TaskMetrics metrics)
       implements WorkerMessage {}

@@ -9,6 +9,7 @@ import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.execution.shuffle.SegmentSpillFile;
 import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.PartitionSizes;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
@@ -115,8 +116,7 @@ final class TaskAttempt implements CooperativeTask {
     return new TaskFinished(
         getId(),
         segment,
-        output.partitionBytes(),
-        output.partitionRowCounts(),
+        PartitionSizes.summarizeSizes(output.partitionBytes(), output.partitionRowCounts()),
         operators.getWriteResult(),
         createMetrics(
             output.getRowCount(),

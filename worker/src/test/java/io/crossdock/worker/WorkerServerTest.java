@@ -180,7 +180,7 @@ class WorkerServerTest {
     TestWorker producer = startWorker();
     TestWorker consumer = startWorker();
     TaskFinished produced = runProducer(producer, 0, Replication.BACKGROUND);
-    assertThat(produced.partitionRowCounts()).hasSize(PARTITION_COUNT).doesNotContain(0);
+    assertThat(produced.sizes().rangeBytes()).hasSize(PARTITION_COUNT).doesNotContain(0);
     producer.server().drain();
     assertThat(master.takeReport(SegmentReplicated.class))
         .isEqualTo(

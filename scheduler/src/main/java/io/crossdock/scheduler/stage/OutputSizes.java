@@ -1,82 +1,121 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.protocol.PartitionSizes;
+import io.crossdock.protocol.PartitionSizes.PartitionSize;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
- * The sizes of a stage's output. It keeps sums per partition, and of each task only its total and
- * its largest partition, so that memory does not grow with tasks times partitions.
+ * The sizes of a stage's output. It keeps sums per range of partitions, and of each task only its
+ * total and its largest partitions, so that neither time nor memory grows with tasks times
+ * partitions.
  */
 final class OutputSizes {
-  private record TaskSize(long rowCount, int largestPartition, long largestRowCount) {}
+  /** {@code otherRowCount} counts the rows outside {@code largestPartitions}. */
+  private record TaskSize(long otherRowCount, List<PartitionSize> largestPartitions) {
+    long getExactRowCount(int partition) {
+      return largestPartitions.stream()
+          .filter(size -> size.partition() == partition)
+          .mapToLong(PartitionSize::rowCount)
+          .sum();
+    }
+  }
 
-  private final long[] partitionBytes;
-  private final long[] partitionRowCounts;
+  private final int partitionCount;
+  private final int rangeWidth;
+
+  /** By range, the bytes outside the tasks' largest partitions. */
+  private final long[] otherBytes;
+
   private final Map<Integer, TaskSize> taskSizes = new HashMap<>();
+  private long otherRowCount;
+  private long totalBytes;
+  private long totalRowCount;
 
   OutputSizes(int partitionCount) {
-    partitionBytes = new long[partitionCount];
-    partitionRowCounts = new long[partitionCount];
+    this.partitionCount = partitionCount;
+    rangeWidth = PartitionSizes.getRangeWidth(partitionCount);
+    otherBytes = new long[Math.ceilDiv(partitionCount, rangeWidth)];
   }
 
   /** Adds a task's output. A rerun of the task is ignored. */
-  void addTask(int taskIndex, long[] bytes, long[] rowCounts) {
+  void addTask(int taskIndex, PartitionSizes sizes) {
     if (taskSizes.containsKey(taskIndex)) {
       return;
     }
-    int largest = 0;
-    for (int i = 0; i < bytes.length; i++) {
-      partitionBytes[i] += bytes[i];
-      partitionRowCounts[i] += rowCounts[i];
-      largest = rowCounts[i] > rowCounts[largest] ? i : largest;
+    for (int range = 0; range < sizes.rangeBytes().length; range++) {
+      otherBytes[range] += sizes.rangeBytes()[range];
+      totalBytes += sizes.rangeBytes()[range];
     }
-    taskSizes.put(
-        taskIndex,
-        new TaskSize(
-            Arrays.stream(rowCounts).sum(), largest, bytes.length == 0 ? 0 : rowCounts[largest]));
+    long remainingRowCount = sizes.rowCount();
+    for (PartitionSize size : sizes.largestPartitions()) {
+      otherBytes[size.partition() / rangeWidth] -= size.bytes();
+      remainingRowCount -= size.rowCount();
+    }
+    totalRowCount += sizes.rowCount();
+    otherRowCount += remainingRowCount;
+    taskSizes.put(taskIndex, new TaskSize(remainingRowCount, sizes.largestPartitions()));
   }
 
   /** Returns 0 until a task has been added. */
   long getMeanTaskBytes() {
-    return Arrays.stream(partitionBytes).sum() / Math.max(1, taskSizes.size());
+    return totalBytes / Math.max(1, taskSizes.size());
   }
 
-  long getBytes(int partition) {
-    return partitionBytes[partition];
+  /** Returns each partition's bytes, which are exact if a range is one partition. */
+  long[] estimateBytes() {
+    long[] bytes = new long[partitionCount];
+    Arrays.setAll(bytes, this::estimateOtherBytes);
+    for (TaskSize task : taskSizes.values()) {
+      task.largestPartitions().forEach(size -> bytes[size.partition()] += size.bytes());
+    }
+    return bytes;
   }
 
   /** Returns each partition's rows times the mean row size, because a hot key compresses well. */
   long[] estimateWeights() {
-    double rowBytes =
-        (double) Arrays.stream(partitionBytes).sum()
-            / Math.max(1, Arrays.stream(partitionRowCounts).sum());
-    return Arrays.stream(partitionRowCounts)
-        .map(rowCount -> (long) (rowCount * rowBytes))
-        .toArray();
+    double rowBytes = (double) totalBytes / Math.max(1, totalRowCount);
+    double otherScale = getOtherRowsPerByte() * rowBytes;
+    long[] weights = new long[partitionCount];
+    Arrays.setAll(weights, partition -> Math.round(estimateOtherBytes(partition) * otherScale));
+    for (TaskSize task : taskSizes.values()) {
+      task.largestPartitions()
+          .forEach(size -> weights[size.partition()] += Math.round(size.rowCount() * rowBytes));
+    }
+    return weights;
   }
 
   /**
-   * Returns each task's rows in {@code partition}: exact if it is the task's largest. Requires all
-   * tasks.
+   * Returns the rows in {@code partition} of each of {@code taskCount} tasks: exact if it is among
+   * the task's largest, and the mean of the others for a task that has not been added.
    */
-  long[] estimateTaskRowCounts(int partition) {
-    long unassignedCount = partitionRowCounts[partition];
-    long otherCount = 0;
-    for (TaskSize size : taskSizes.values()) {
-      if (size.largestPartition() == partition) {
-        unassignedCount -= size.largestRowCount();
-      } else {
-        otherCount += size.rowCount() - size.largestRowCount();
-      }
-    }
-    double fraction = (double) unassignedCount / Math.max(1, otherCount);
-    long[] rowCounts = new long[taskSizes.size()];
-    taskSizes.forEach((taskIndex, size) ->
-        rowCounts[taskIndex] =
-            size.largestPartition() == partition
-                ? size.largestRowCount()
-                : (long) (fraction * (size.rowCount() - size.largestRowCount())));
+  long[] estimateTaskRowCounts(int partition, int taskCount) {
+    long inexactRowCount =
+        taskSizes.values().stream()
+            .filter(size -> size.getExactRowCount(partition) == 0)
+            .mapToLong(TaskSize::otherRowCount)
+            .sum();
+    double fraction =
+        estimateOtherBytes(partition) * getOtherRowsPerByte() / Math.max(1, inexactRowCount);
+    long[] rowCounts = new long[taskCount];
+    taskSizes.forEach((taskIndex, size) -> {
+      long exactCount = size.getExactRowCount(partition);
+      rowCounts[taskIndex] = exactCount > 0 ? exactCount : (long) (fraction * size.otherRowCount());
+    });
+    long meanCount = Arrays.stream(rowCounts).sum() / Math.max(1, taskSizes.size());
+    Arrays.setAll(rowCounts, i -> taskSizes.containsKey(i) ? rowCounts[i] : meanCount);
     return rowCounts;
+  }
+
+  private long estimateOtherBytes(int partition) {
+    int range = partition / rangeWidth;
+    return Math.ceilDiv(
+        otherBytes[range], Math.min(rangeWidth, partitionCount - range * rangeWidth));
+  }
+
+  private double getOtherRowsPerByte() {
+    return (double) otherRowCount / Math.max(1, Arrays.stream(otherBytes).sum());
   }
 }

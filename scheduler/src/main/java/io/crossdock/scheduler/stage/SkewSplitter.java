@@ -95,10 +95,15 @@ final class SkewSplitter {
    * @param taskCount the number of tasks for an input of this size without skew
    */
   static Optional<StageLayout> splitHotPartitions(
-      int probeStageId, OutputSizes probe, long[] partitionBytes, long taskCount) {
+      int probeStageId,
+      OutputSizes probe,
+      int producerCount,
+      long[] partitionBytes,
+      long taskCount) {
     long[] probeWeights = probe.estimateWeights();
+    long[] probeBytes = probe.estimateBytes();
     long[] weights = new long[partitionBytes.length];
-    Arrays.setAll(weights, i -> partitionBytes[i] - probe.getBytes(i) + probeWeights[i]);
+    Arrays.setAll(weights, i -> partitionBytes[i] - probeBytes[i] + probeWeights[i]);
     double totalWeight = Arrays.stream(weights).sum();
     double targetWeight = Math.max(1, totalWeight / Math.max(1, taskCount));
     List<TaskInput> pieces = new ArrayList<>();
@@ -115,7 +120,8 @@ final class SkewSplitter {
           Math.min(
               Math.round(weights[partition] / targetWeight),
               probeWeights[partition] / repeatedWeight);
-      int[] ends = TaskSizer.cutEvenly(probe.estimateTaskRowCounts(partition), pieceCount);
+      int[] ends =
+          TaskSizer.cutEvenly(probe.estimateTaskRowCounts(partition, producerCount), pieceCount);
       if (ends.length > 1) {
         for (int i = 0; i < ends.length; i++) {
           pieces.add(

@@ -252,7 +252,8 @@ final class StageRun {
         new long[divided.isEmpty() ? 0 : divided.getFirst().stage.partitionCount()];
     Map<String, Long> bytesByWorker = new TreeMap<>();
     for (StageRun input : divided) {
-      Arrays.setAll(partitionBytes, i -> partitionBytes[i] + input.outputSizes.getBytes(i));
+      long[] bytes = input.outputSizes.estimateBytes();
+      Arrays.setAll(partitionBytes, i -> partitionBytes[i] + bytes[i]);
       for (Task task : input.tasks) {
         WorkerSlots holder = task.holders.isEmpty() ? null : workers.get(task.holders.getFirst());
         if (holder != null) {
@@ -275,6 +276,7 @@ final class StageRun {
                 SkewSplitter.splitHotPartitions(
                     stageId,
                     getInput(stageId).outputSizes,
+                    getInput(stageId).tasks.size(),
                     partitionBytes,
                     SkewSplitter.limitTaskCount(stage, taskCount, inputBytes)));
     if (cachedInputs != null) {
@@ -394,7 +396,8 @@ final class StageRun {
             task.input.startPartition(),
             task.input.endPartition(),
             getProducerRanges(task.input.producerSlice()),
-            isolatedTasks.contains(task)));
+            isolatedTasks.contains(task),
+            1));
   }
 
   /** Ends an attempt without a result. The task is pending unless it has another attempt. */
@@ -415,7 +418,7 @@ final class StageRun {
 
   /** Commits {@code report} as the task's only result. */
   void commitTask(Task task, TaskFinished report, List<NodeAddress> holders) {
-    outputSizes.addTask(task.index, report.partitionBytes(), report.partitionRowCounts());
+    outputSizes.addTask(task.index, report.sizes());
     recordCommit(
         task,
         new Task.Commit(report.attempt(), report.metrics().outputBytes(), report.writeResult()));

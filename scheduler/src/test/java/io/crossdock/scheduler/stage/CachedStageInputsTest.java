@@ -22,6 +22,7 @@ import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.MasterMessage.StartTasks;
 import io.crossdock.protocol.PartitionCacheKey;
+import io.crossdock.protocol.PartitionSizes;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
@@ -221,12 +222,7 @@ final class CachedStageInputsTest {
     scheduler.handleReport(
         task.worker().identity,
         new TaskFinished(
-            attempt,
-            output,
-            new long[0],
-            new long[0],
-            WriteResult.combineResults(List.of()),
-            METRICS));
+            attempt, output, PartitionSizes.EMPTY, WriteResult.combineResults(List.of()), METRICS));
   }
 
   private StartedTask takeOnlyTask(int expectedStageId) {

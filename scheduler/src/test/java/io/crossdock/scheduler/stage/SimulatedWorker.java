@@ -15,6 +15,7 @@ import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.MasterMessage.StartStage;
+import io.crossdock.protocol.PartitionSizes;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.protocol.TaskMetrics;
@@ -260,8 +261,7 @@ final class SimulatedWorker implements Connection {
         new TaskFinished(
             attempt,
             isWrite ? null : output,
-            partitionBytes,
-            partitionBytes,
+            PartitionSizes.summarizeSizes(partitionBytes, partitionBytes),
             new WriteResult(isWrite ? List.of(file) : List.of(), List.of(), 0),
             METRICS);
     finished.put(attempt, report);
