@@ -43,6 +43,9 @@ final class SegmentDisk {
   /** The free space of the file system that each I/O class leaves to the one before it. */
   private static final long RESERVED_FREE_BYTES = 128 << 20;
 
+  /** Replicas are evicted this early, because other writers reserve space concurrently. */
+  private static final long MAX_EVICTION_MARGIN_BYTES = 32 << 20;
+
   private final Path directory;
   private final FileStore fileStore;
   private final long limitBytes;
@@ -167,10 +170,18 @@ final class SegmentDisk {
   }
 
   /**
-   * Reserves space before the bytes are written, so that a full disk fails the writer and does not
-   * lose a sealed segment. Never blocks.
+   * Returns how many bytes of background replicas must be deleted before {@link #reserveSpace} can
+   * succeed; 0 if that is unnecessary or would not suffice.
    */
-  void reserveSpace(String jobId, long length, IoClass ioClass) {
+  long getEvictionBytes(String jobId, long length, IoClass ioClass) {
+    long headroomBytes = ioClass == IoClass.QUERY ? queryBytesByJob.getOrDefault(jobId, 0L) + length : 0;
+    long missingBytes = usedBytes.get() + length + headroomBytes - getClassLimitBytes(ioClass);
+    return ioClass == IoClass.REPLICATION || missingBytes > getUsedBytes(IoClass.REPLICATION)
+        ? 0
+        : Math.clamp(missingBytes + Math.min(MAX_EVICTION_MARGIN_BYTES, limitBytes / 20), 0, getUsedBytes(IoClass.REPLICATION));
+  }
+
+  private long getClassLimitBytes(IoClass ioClass) {
     int limitPercent =
         switch (ioClass) {
           case CHECKPOINT -> 100;
@@ -178,10 +189,15 @@ final class SegmentDisk {
           case BATCH -> 85;
           case REPLICATION -> 70;
         };
-    long classLimitBytes =
-        Math.min(
-            limitBytes / 100 * limitPercent,
-            fileSystemLimitBytes - RESERVED_FREE_BYTES * ioClass.ordinal());
+    return Math.min(limitBytes / 100 * limitPercent, fileSystemLimitBytes - RESERVED_FREE_BYTES * ioClass.ordinal());
+  }
+
+  /**
+   * Reserves space before the bytes are written, so that a full disk fails the writer and does not
+   * lose a sealed segment. Never blocks.
+   */
+  void reserveSpace(String jobId, long length, IoClass ioClass) {
+ long classLimitBytes = getClassLimitBytes(ioClass);
     if (usedBytes.addAndGet(length) > classLimitBytes) {
       throw new QueryException(
           SqlState.DISK_FULL,

@@ -1,5 +1,8 @@
 package io.crossdock.exchange;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import io.crossdock.exchange.SegmentMessage.Acknowledgement;
 import io.crossdock.exchange.SegmentMessage.AppendReplica;
 import io.crossdock.exchange.SegmentMessage.DeleteReplicas;
@@ -46,14 +49,20 @@ final class SegmentReplicator {
 
   private static final Counter SENT_BYTES = Counter.forName("replica_sent_bytes");
 
+  /** A segment ranks as if it had arrived this much later per byte, so small ones go first. */
+  private static final long RANK_NANOS_PER_BYTE = 250;
+
+  private record QueuedSegment(StoredSegment segment, long rankNanos) {}
+
   private final Transport transport;
   private final IoScheduler ioScheduler;
   private final PeerSelector peers;
   private final BiConsumer<StoredSegment, NodeAddress> replicaListener;
   private final Map<StoredSegment, CompletableFuture<Void>> unfinished = new HashMap<>();
-  private final Deque<StoredSegment> backgroundQueue = new ArrayDeque<>();
+  private final Queue<QueuedSegment> backgroundQueue = new PriorityQueue<>(Comparator.comparingLong(QueuedSegment::rankNanos));
+  private final ReplicaBudget budget = new ReplicaBudget(Runtime.getRuntime().availableProcessors(), System::nanoTime);
   private int backgroundTransferCount;
-  private volatile boolean isPaced = FeatureFlag.REPLICA_PACING.isEnabled();
+  private volatile boolean isPaced = true;
 
   SegmentReplicator(
       Transport transport,
@@ -73,6 +82,7 @@ final class SegmentReplicator {
   CompletableFuture<Void> replicate(StoredSegment segment) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     boolean isAwaited = segment.getOptions().replication() == Replication.AWAITED;
+    long rankNanos = System.nanoTime() + segment.getSizeBytes() * RANK_NANOS_PER_BYTE;
     synchronized (this) {
       if (segment.isReplicaComplete()) {
         return CompletableFuture.completedFuture(null);
@@ -82,7 +92,7 @@ final class SegmentReplicator {
         return running;
       }
       if (!isAwaited) {
-        backgroundQueue.add(segment);
+        backgroundQueue.add(new QueuedSegment(segment, rankNanos));
       }
     }
     if (isAwaited) {
@@ -100,7 +110,7 @@ final class SegmentReplicator {
         return;
       }
       backgroundTransferCount++;
-      segment = backgroundQueue.remove();
+      segment = backgroundQueue.remove().segment();
     }
     // On an I/O thread, so that a long queue of deleted segments does not recurse.
     ioScheduler.run(IoClass.REPLICATION, () -> startTransfer(segment, IoClass.REPLICATION, 1));
@@ -164,7 +174,7 @@ final class SegmentReplicator {
                   Lanes.getLane(ioClass), message, Acknowledgement.class, PIECE_TIMEOUT, payload)
               .thenCompose(reply ->
                   CompletableFuture.supplyAsync(
-                      () -> end, getPacingExecutor(ioClass, reply.message().writeNanos())));
+                      () -> end, getPacingExecutor(ioClass, end - position, reply.message().writeNanos())));
         })
         .whenComplete((end, failure) -> {
           if (failure != null) {
@@ -178,14 +188,17 @@ final class SegmentReplicator {
   }
 
   /**
-   * Delays a background transfer while the peer's disk is congested. Priority among I/O threads
+   * Delays a background transfer while the budget is spent or the peer's disk is congested. Priority among I/O threads
    * does not reach the device queue, and replicas would otherwise double the writes of a saturated
    * disk.
    */
-  private Executor getPacingExecutor(IoClass ioClass, long writeNanos) {
-    long pauseNanos =
-        Math.min(MAX_PAUSE.toNanos(), (writeNanos - UNCONGESTED_WRITE.toNanos()) * PAUSE_FACTOR);
-    return ioClass == IoClass.REPLICATION && isPaced && pauseNanos > 0
+  private Executor getPacingExecutor(IoClass ioClass, long sentBytes, long writeNanos) {
+    if (ioClass != IoClass.REPLICATION || !isPaced) {
+      return Runnable::run;
+    }
+    long congestionNanos = Math.min(MAX_PAUSE.toNanos(), (writeNanos - UNCONGESTED_WRITE.toNanos()) * PAUSE_FACTOR);
+    long pauseNanos = Math.max(FeatureFlag.REPLICA_PACING.isEnabled() ? congestionNanos : 0, FeatureFlag.REPLICA_BUDGET.isEnabled() ? budget.chargeBytes(sentBytes) : 0);
+    return pauseNanos > 0
         ? CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS, Runnable::run)
         : Runnable::run;
   }

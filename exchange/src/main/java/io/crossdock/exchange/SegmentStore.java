@@ -1,5 +1,6 @@
 package io.crossdock.exchange;
 
+import java.util.stream.Stream;
 import io.crossdock.exchange.SegmentMessage.Acknowledgement;
 import io.crossdock.exchange.SegmentMessage.AppendReplica;
 import io.crossdock.exchange.SegmentMessage.DeleteReplicas;
@@ -77,7 +78,7 @@ public final class SegmentStore implements AutoCloseable {
     timer.setRemoveOnCancelPolicy(true);
     timer.scheduleWithFixedDelay(disk::measureFreeSpace, 500, 500, TimeUnit.MILLISECONDS);
     resources =
-        new StoredSegment.Resources(new SegmentMemory(memoryPool), disk, ioScheduler, timer);
+        new StoredSegment.Resources(new SegmentMemory(memoryPool), disk, ioScheduler, timer, this::evictReplicas);
     peers = new PeerSelector(transport.getLocalAddress());
     replicator =
         new SegmentReplicator(
@@ -136,8 +137,7 @@ public final class SegmentStore implements AutoCloseable {
   public synchronized void replicateOrphans(
       NodeAddress lostWorker, Predicate<SegmentId> isSelected, Duration delay) {
     List<StoredSegment> orphans =
-        segments.values().stream()
-            .flatMap(job -> job.values().stream())
+        streamSegments()
             .filter(
                 segment -> segment.isReplicaFrom(lostWorker) && isSelected.test(segment.getId()))
             .toList();
@@ -197,15 +197,13 @@ public final class SegmentStore implements AutoCloseable {
 
   /** Ends the delay of {@link #replicateOrphans}, because this worker may have the last copy. */
   private synchronized void adoptOrphans() {
-    segments.values().stream()
-        .flatMap(job -> job.values().stream())
+    streamSegments()
         .filter(StoredSegment::isSenderLost)
         .forEach(StoredSegment::markOrphaned);
   }
 
   private synchronized List<StoredSegment> listReplicatedSegments() {
-    return segments.values().stream()
-        .flatMap(job -> job.values().stream())
+    return streamSegments()
         .filter(segment -> segment.needsReplica() && segment.isReadable())
         .toList();
   }
@@ -371,6 +369,26 @@ public final class SegmentStore implements AutoCloseable {
     return segments.getOrDefault(jobId, Map.of()).values().stream()
         .filter(segment -> segment.getId().name().startsWith(namePrefix))
         .toList();
+  }
+
+  /** Deletes about {@code byteCount} bytes of background replicas whose writer has a copy. */
+  private void evictReplicas(long byteCount) {
+    long remainingBytes = byteCount;
+    for (StoredSegment replica : listRedundantReplicas()) {
+      if (remainingBytes > 0) {
+        remainingBytes -= replica.getSizeBytes();
+        deleteLocalCopy(replica);
+      }
+    }
+  }
+
+  private synchronized List<StoredSegment> listRedundantReplicas() {
+    return streamSegments().filter(segment -> segment.isReplica() && !segment.isSenderLost() && segment.getOptions().ioClass() == IoClass.REPLICATION).toList();
+  }
+
+  /** The caller holds this store's lock. */
+  private Stream<StoredSegment> streamSegments() {
+    return segments.values().stream().flatMap(job -> job.values().stream());
   }
 
   private void deleteLocalCopy(StoredSegment segment) {

@@ -1,5 +1,6 @@
 package io.crossdock.exchange;
 
+import java.util.function.LongConsumer;
 import io.crossdock.exchange.SegmentMemory.Chunk;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.NodeAddress;
@@ -36,7 +37,7 @@ final class StoredSegment extends SegmentContents {
       SegmentMemory memory,
       SegmentDisk disk,
       IoScheduler ioScheduler,
-      ScheduledExecutorService timer) {}
+      ScheduledExecutorService timer, LongConsumer replicaEvictor) {}
 
   private static final int MAX_WRITE_BYTES = 4 << 20;
 
@@ -158,6 +159,10 @@ final class StoredSegment extends SegmentContents {
 
   /** Takes ownership of {@code bytes}, whose length is aligned for direct I/O. */
   void appendChunk(byte[] bytes) {
+    long evictionBytes = resources.disk().getEvictionBytes(id.jobId(), bytes.length, options.ioClass());
+    if (evictionBytes > 0) {
+      resources.replicaEvictor().accept(evictionBytes);
+    }
     synchronized (this) {
       throwIfDiscarded();
       resources.disk().reserveSpace(id.jobId(), bytes.length, options.ioClass());

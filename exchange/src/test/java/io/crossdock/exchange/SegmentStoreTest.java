@@ -381,6 +381,20 @@ class SegmentStoreTest {
   }
 
   @Test
+  void evictsBackgroundReplicaForOutputOfQuery() throws IOException {
+    TestNode writer = startNode();
+    TestNode peer = startNode(4_000_000);
+    writer.store.setPeers(List.of(peer.getAddress()));
+    SegmentRef replicated = writeSegment(writer, "a", 100, SegmentOptions.forShuffle(IoClass.BATCH, Replication.BACKGROUND, 0));
+    writer.store.flushReplicas().join();
+    assertThat(peer.store.hasSegment(replicated.id())).isTrue();
+
+    assertThat(readAll(peer, writeSegment(peer, "b", 60, AWAITED))).hasSize(60 * BLOCK_ROW_COUNT);
+    assertThat(peer.store.hasSegment(replicated.id())).isFalse();
+    assertThat(readAll(peer, replicated)).isEqualTo(getExpectedValues(100, 0, PARTITION_COUNT));
+  }
+
+  @Test
   void fullDiskFailsWriterAndLeavesRoomForSnapshot() throws Exception {
     TestNode node = startNode(2_000_000);
     assertThatThrownBy(() ->

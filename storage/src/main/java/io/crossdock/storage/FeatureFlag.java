@@ -29,6 +29,8 @@ public enum FeatureFlag {
 
   /** A background replica pauses while the peer's disk is slow. */
   REPLICA_PACING,
+  /** Background replicas send at most 8 MiB per second and core, the cheapest segments first. */
+  REPLICA_BUDGET,
   /** A running statement delays the deletion of only the table versions that it reads. */
   NARROW_PINS,
 
