@@ -4,8 +4,8 @@ import java.util.function.LongSupplier;
 
 /**
  * A token bucket for the bytes of background replicas. Copying a byte costs about half as much CPU
- * time as computing it again, and most segments are deleted before a worker is lost, so replicas get
- * only a few percent of the cores. Thread-safe.
+ * time as computing it again, and most segments are deleted before a worker is lost, so replicas
+ * get only a few percent of the cores. Thread-safe.
  */
 final class ReplicaBudget {
   private static final long BYTES_PER_CORE_SECOND = 8 << 20;
@@ -23,7 +23,9 @@ final class ReplicaBudget {
     earnedNanos = clock.getAsLong() - BURST_NANOS;
   }
 
-  /** Charges {@code byteCount} sent bytes, and returns the nanoseconds until the next may follow. */
+  /**
+   * Charges {@code byteCount} sent bytes, and returns the nanoseconds until the next may follow.
+   */
   synchronized long chargeBytes(long byteCount) {
     long nowNanos = clock.getAsLong();
     long debtNanos =

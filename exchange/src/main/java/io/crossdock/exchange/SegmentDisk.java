@@ -174,11 +174,15 @@ final class SegmentDisk {
    * succeed; 0 if that is unnecessary or would not suffice.
    */
   long getEvictionBytes(String jobId, long length, IoClass ioClass) {
-    long headroomBytes = ioClass == IoClass.QUERY ? queryBytesByJob.getOrDefault(jobId, 0L) + length : 0;
+    long headroomBytes =
+        ioClass == IoClass.QUERY ? queryBytesByJob.getOrDefault(jobId, 0L) + length : 0;
     long missingBytes = usedBytes.get() + length + headroomBytes - getClassLimitBytes(ioClass);
     return ioClass == IoClass.REPLICATION || missingBytes > getUsedBytes(IoClass.REPLICATION)
         ? 0
-        : Math.clamp(missingBytes + Math.min(MAX_EVICTION_MARGIN_BYTES, limitBytes / 20), 0, getUsedBytes(IoClass.REPLICATION));
+        : Math.clamp(
+            missingBytes + Math.min(MAX_EVICTION_MARGIN_BYTES, limitBytes / 20),
+            0,
+            getUsedBytes(IoClass.REPLICATION));
   }
 
   private long getClassLimitBytes(IoClass ioClass) {
@@ -189,7 +193,9 @@ final class SegmentDisk {
           case BATCH -> 85;
           case REPLICATION -> 70;
         };
-    return Math.min(limitBytes / 100 * limitPercent, fileSystemLimitBytes - RESERVED_FREE_BYTES * ioClass.ordinal());
+    return Math.min(
+        limitBytes / 100 * limitPercent,
+        fileSystemLimitBytes - RESERVED_FREE_BYTES * ioClass.ordinal());
   }
 
   /**
@@ -197,7 +203,7 @@ final class SegmentDisk {
    * lose a sealed segment. Never blocks.
    */
   void reserveSpace(String jobId, long length, IoClass ioClass) {
- long classLimitBytes = getClassLimitBytes(ioClass);
+    long classLimitBytes = getClassLimitBytes(ioClass);
     if (usedBytes.addAndGet(length) > classLimitBytes) {
       throw new QueryException(
           SqlState.DISK_FULL,

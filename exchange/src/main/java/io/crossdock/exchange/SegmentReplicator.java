@@ -1,8 +1,5 @@
 package io.crossdock.exchange;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import io.crossdock.exchange.SegmentMessage.Acknowledgement;
 import io.crossdock.exchange.SegmentMessage.AppendReplica;
 import io.crossdock.exchange.SegmentMessage.DeleteReplicas;
@@ -18,12 +15,13 @@ import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -59,8 +57,10 @@ final class SegmentReplicator {
   private final PeerSelector peers;
   private final BiConsumer<StoredSegment, NodeAddress> replicaListener;
   private final Map<StoredSegment, CompletableFuture<Void>> unfinished = new HashMap<>();
-  private final Queue<QueuedSegment> backgroundQueue = new PriorityQueue<>(Comparator.comparingLong(QueuedSegment::rankNanos));
-  private final ReplicaBudget budget = new ReplicaBudget(Runtime.getRuntime().availableProcessors(), System::nanoTime);
+  private final Queue<QueuedSegment> backgroundQueue =
+      new PriorityQueue<>(Comparator.comparingLong(QueuedSegment::rankNanos));
+  private final ReplicaBudget budget =
+      new ReplicaBudget(Runtime.getRuntime().availableProcessors(), System::nanoTime);
   private int backgroundTransferCount;
   private volatile boolean isPaced = true;
 
@@ -174,7 +174,8 @@ final class SegmentReplicator {
                   Lanes.getLane(ioClass), message, Acknowledgement.class, PIECE_TIMEOUT, payload)
               .thenCompose(reply ->
                   CompletableFuture.supplyAsync(
-                      () -> end, getPacingExecutor(ioClass, end - position, reply.message().writeNanos())));
+                      () -> end,
+                      getPacingExecutor(ioClass, end - position, reply.message().writeNanos())));
         })
         .whenComplete((end, failure) -> {
           if (failure != null) {
@@ -188,16 +189,20 @@ final class SegmentReplicator {
   }
 
   /**
-   * Delays a background transfer while the budget is spent or the peer's disk is congested. Priority among I/O threads
-   * does not reach the device queue, and replicas would otherwise double the writes of a saturated
-   * disk.
+   * Delays a background transfer while the budget is spent or the peer's disk is congested.
+   * Priority among I/O threads does not reach the device queue, and replicas would otherwise double
+   * the writes of a saturated disk.
    */
   private Executor getPacingExecutor(IoClass ioClass, long sentBytes, long writeNanos) {
     if (ioClass != IoClass.REPLICATION || !isPaced) {
       return Runnable::run;
     }
-    long congestionNanos = Math.min(MAX_PAUSE.toNanos(), (writeNanos - UNCONGESTED_WRITE.toNanos()) * PAUSE_FACTOR);
-    long pauseNanos = Math.max(FeatureFlag.REPLICA_PACING.isEnabled() ? congestionNanos : 0, FeatureFlag.REPLICA_BUDGET.isEnabled() ? budget.chargeBytes(sentBytes) : 0);
+    long congestionNanos =
+        Math.min(MAX_PAUSE.toNanos(), (writeNanos - UNCONGESTED_WRITE.toNanos()) * PAUSE_FACTOR);
+    long pauseNanos =
+        Math.max(
+            FeatureFlag.REPLICA_PACING.isEnabled() ? congestionNanos : 0,
+            FeatureFlag.REPLICA_BUDGET.isEnabled() ? budget.chargeBytes(sentBytes) : 0);
     return pauseNanos > 0
         ? CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS, Runnable::run)
         : Runnable::run;

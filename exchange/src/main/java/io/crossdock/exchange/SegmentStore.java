@@ -1,6 +1,5 @@
 package io.crossdock.exchange;
 
-import java.util.stream.Stream;
 import io.crossdock.exchange.SegmentMessage.Acknowledgement;
 import io.crossdock.exchange.SegmentMessage.AppendReplica;
 import io.crossdock.exchange.SegmentMessage.DeleteReplicas;
@@ -34,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +78,8 @@ public final class SegmentStore implements AutoCloseable {
     timer.setRemoveOnCancelPolicy(true);
     timer.scheduleWithFixedDelay(disk::measureFreeSpace, 500, 500, TimeUnit.MILLISECONDS);
     resources =
-        new StoredSegment.Resources(new SegmentMemory(memoryPool), disk, ioScheduler, timer, this::evictReplicas);
+        new StoredSegment.Resources(
+            new SegmentMemory(memoryPool), disk, ioScheduler, timer, this::evictReplicas);
     peers = new PeerSelector(transport.getLocalAddress());
     replicator =
         new SegmentReplicator(
@@ -197,9 +198,7 @@ public final class SegmentStore implements AutoCloseable {
 
   /** Ends the delay of {@link #replicateOrphans}, because this worker may have the last copy. */
   private synchronized void adoptOrphans() {
-    streamSegments()
-        .filter(StoredSegment::isSenderLost)
-        .forEach(StoredSegment::markOrphaned);
+    streamSegments().filter(StoredSegment::isSenderLost).forEach(StoredSegment::markOrphaned);
   }
 
   private synchronized List<StoredSegment> listReplicatedSegments() {
@@ -383,7 +382,12 @@ public final class SegmentStore implements AutoCloseable {
   }
 
   private synchronized List<StoredSegment> listRedundantReplicas() {
-    return streamSegments().filter(segment -> segment.isReplica() && !segment.isSenderLost() && segment.getOptions().ioClass() == IoClass.REPLICATION).toList();
+    return streamSegments()
+        .filter(segment ->
+            segment.isReplica()
+                && !segment.isSenderLost()
+                && segment.getOptions().ioClass() == IoClass.REPLICATION)
+        .toList();
   }
 
   /** The caller holds this store's lock. */

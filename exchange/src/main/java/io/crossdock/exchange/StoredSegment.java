@@ -1,6 +1,5 @@
 package io.crossdock.exchange;
 
-import java.util.function.LongConsumer;
 import io.crossdock.exchange.SegmentMemory.Chunk;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.NodeAddress;
@@ -22,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,8 @@ final class StoredSegment extends SegmentContents {
       SegmentMemory memory,
       SegmentDisk disk,
       IoScheduler ioScheduler,
-      ScheduledExecutorService timer, LongConsumer replicaEvictor) {}
+      ScheduledExecutorService timer,
+      LongConsumer replicaEvictor) {}
 
   private static final int MAX_WRITE_BYTES = 4 << 20;
 
@@ -159,7 +160,8 @@ final class StoredSegment extends SegmentContents {
 
   /** Takes ownership of {@code bytes}, whose length is aligned for direct I/O. */
   void appendChunk(byte[] bytes) {
-    long evictionBytes = resources.disk().getEvictionBytes(id.jobId(), bytes.length, options.ioClass());
+    long evictionBytes =
+        resources.disk().getEvictionBytes(id.jobId(), bytes.length, options.ioClass());
     if (evictionBytes > 0) {
       resources.replicaEvictor().accept(evictionBytes);
     }

@@ -385,7 +385,9 @@ class SegmentStoreTest {
     TestNode writer = startNode();
     TestNode peer = startNode(4_000_000);
     writer.store.setPeers(List.of(peer.getAddress()));
-    SegmentRef replicated = writeSegment(writer, "a", 100, SegmentOptions.forShuffle(IoClass.BATCH, Replication.BACKGROUND, 0));
+    SegmentRef replicated =
+        writeSegment(
+            writer, "a", 100, SegmentOptions.forShuffle(IoClass.BATCH, Replication.BACKGROUND, 0));
     writer.store.flushReplicas().join();
     assertThat(peer.store.hasSegment(replicated.id())).isTrue();
 

@@ -40,6 +40,7 @@ import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.TransportConfig;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.admission.AdmissionController;
+import io.crossdock.scheduler.admission.DemandQueue;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.scheduler.job.JobSummary;
 import io.crossdock.scheduler.membership.LiveWorker;
@@ -121,6 +122,7 @@ public final class MasterServer implements AutoCloseable {
     AdmissionController admission =
         new AdmissionController(
             config.admissionLimits(), () -> !workers.getLiveWorkers().isEmpty());
+    DemandQueue demandQueue = new DemandQueue(System::nanoTime);
     MasterGroup masters =
         new MasterGroup(
             config,
@@ -128,6 +130,7 @@ public final class MasterServer implements AutoCloseable {
             log,
             pins,
             admission::getLoads,
+            demandQueue::listDemands,
             () ->
                 new MasterGroup.MonitoringStatus(
                     httpPort, getLiveWorkerCount(), workers.getLostWorkers()));
@@ -175,7 +178,7 @@ public final class MasterServer implements AutoCloseable {
         new StatementServices(
             context,
             masters,
-            new JobRegistry(admission, workers, scheduler, recentQueries, transport),
+            new JobRegistry(admission, demandQueue, scheduler, recentQueries, transport),
             systemCatalog,
             streams,
             segments);
@@ -197,7 +200,8 @@ public final class MasterServer implements AutoCloseable {
             "finished_stages", StageSummary.class, true, scheduler.getStageHistory()::listStages));
     streams.getSystemTables().forEach(systemCatalog::addTable);
 
-    OverloadController overload = new OverloadController(masters, streams, admission, scheduler);
+    OverloadController overload =
+        new OverloadController(masters, workers, streams, admission, demandQueue, scheduler);
     UuidFileUpgrade uuidUpgrade = new UuidFileUpgrade(services);
     PeriodicTask warehouseClaim = new PeriodicTask();
     PeriodicTask supervisor = new PeriodicTask();

@@ -10,11 +10,22 @@ import java.util.List;
  *     of a relation that the user may not select
  * @param hasHiddenScans whether a view reads a relation or file that the user may not, so that the
  *     job's counters include hidden rows
+ * @param exchangeBytes the estimated size of the rows of all shuffles, before encoding
+ * @param stateBytes the estimated size of the hash tables of the largest stage of key ranges
  */
 public record DistributedPlan(
-    List<Stage> stages, EvaluationContext context, boolean hasHiddenRows, boolean hasHiddenScans) {
+    List<Stage> stages,
+    EvaluationContext context,
+    boolean hasHiddenRows,
+    boolean hasHiddenScans,
+    long exchangeBytes,
+    long stateBytes) {
   public DistributedPlan(List<Stage> stages, EvaluationContext context) {
-    this(stages, context, false, false);
+    this(stages, context, false, false, 0, 0);
+  }
+
+  public DistributedPlan withHiddenInputs(boolean hidesRows, boolean hidesScans) {
+    return new DistributedPlan(stages, context, hidesRows, hidesScans, exchangeBytes, stateBytes);
   }
 
   /** Returns whether the counters of the job depend on rows that the user may not select. */
@@ -38,6 +49,7 @@ public record DistributedPlan(
 
   /** Returns this plan with the measurement of each operator enabled. */
   public DistributedPlan withProfiling() {
-    return new DistributedPlan(stages, context.withProfiling(), hasHiddenRows, hasHiddenScans);
+    return new DistributedPlan(
+        stages, context.withProfiling(), hasHiddenRows, hasHiddenScans, exchangeBytes, stateBytes);
   }
 }

@@ -2,8 +2,11 @@ package io.crossdock.streaming;
 
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.scheduler.admission.AdmissionController;
+import io.crossdock.scheduler.admission.ClusterBudget;
+import io.crossdock.scheduler.admission.DemandQueue;
 import io.crossdock.scheduler.admission.ThrottleLevel;
 import io.crossdock.scheduler.membership.MasterGroup;
+import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import io.crossdock.storage.FeatureFlag;
 import java.time.Duration;
@@ -11,14 +14,19 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Passes the other masters' loads and the streams' lag to admission and to the scheduler. */
+/**
+ * Passes the workers' resources, the other masters' loads and the streams' lag to admission and to
+ * the scheduler.
+ */
 public final class OverloadController implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(OverloadController.class);
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
   private static final Duration LAG_SAMPLE_INTERVAL = Duration.ofSeconds(2);
 
   private final MasterGroup masters;
+  private final WorkerRegistry workers;
   private final StreamService streams;
+  private final DemandQueue demandQueue;
   private final AdmissionController admission;
   private final QueryScheduler scheduler;
   private final StreamLagMonitor lagMonitor = new StreamLagMonitor();
@@ -27,10 +35,14 @@ public final class OverloadController implements AutoCloseable {
 
   public OverloadController(
       MasterGroup masters,
+      WorkerRegistry workers,
       StreamService streams,
       AdmissionController admission,
+      DemandQueue demandQueue,
       QueryScheduler scheduler) {
     this.masters = masters;
+    this.workers = workers;
+    this.demandQueue = demandQueue;
     this.streams = streams;
     this.admission = admission;
     this.scheduler = scheduler;
@@ -46,6 +58,8 @@ public final class OverloadController implements AutoCloseable {
   private void updateLimits() {
     ThrottleLevel level = lagMonitor.getLevel();
     admission.updateClusterState(masters.listPeerJobLoads(), level);
+    demandQueue.updateClusterState(
+        ClusterBudget.ofWorkers(workers.listStatuses()), masters.listPeerJobDemands());
     scheduler.setBatchThrottled(level != ThrottleLevel.NONE);
   }
 

@@ -33,6 +33,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.Response;
 import io.crossdock.scheduler.admission.AdmissionController;
+import io.crossdock.scheduler.admission.DemandQueue;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.JobSpec;
@@ -94,6 +95,7 @@ final class RunExecution {
   private final Cancellation cancellation = new Cancellation();
   private final JobRegistry.RunQueries queries;
   private volatile @Nullable RunningJob running;
+  private volatile DemandQueue.@Nullable Permit demandPermit;
   private volatile @Nullable String retryReason;
 
   RunExecution(
@@ -122,7 +124,10 @@ final class RunExecution {
 
   @Nullable String getQueueReason() {
     String reason = retryReason != null ? retryReason : queries.getQueueReason();
-    return reason != null ? reason : permit.getQueueReason();
+    DemandQueue.Permit requested = demandPermit;
+    return reason != null
+        ? reason
+        : requested != null ? requested.getQueueReason() : permit.getQueueReason();
   }
 
   /** Stops the execution if {@code snapshot} shows that its lease or its run has ended. */
@@ -189,6 +194,7 @@ final class RunExecution {
       }
     } finally {
       permit.close();
+      Optional.ofNullable(demandPermit).ifPresent(DemandQueue.Permit::close);
       RunningJob current = running;
       if (current != null && isUnfinished(log.getLocalSnapshot())) {
         current.abandon();
@@ -299,6 +305,10 @@ final class RunExecution {
           .get(DurableJob.LAYOUTS, DurableJob.buildLayoutKey(runId, stage.id()))
           .ifPresent(layout -> layouts.put(stage.id(), layout));
     }
+    DemandQueue.Permit requested =
+        services.jobs().requestResources(plan.job(), workloadClass, job.userName());
+    demandPermit = requested;
+    cancellation.waitFor(requested.getAdmission());
     RunningJob started =
         scheduler.submitJob(
             new JobSpec(

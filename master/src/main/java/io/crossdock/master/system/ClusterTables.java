@@ -159,6 +159,7 @@ public record ClusterTables(
                           0,
                           0,
                           Map.of(),
+                          List.of(),
                           new MasterGroup.MonitoringStatus(0, 0, List.of())));
           for (WorkerInfo worker : status.monitoring().lostWorkers()) {
             workersByName.put(worker.name(), new WorkerRegistry.WorkerStatus(worker, false, null));

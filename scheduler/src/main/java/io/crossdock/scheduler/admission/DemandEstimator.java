@@ -6,15 +6,17 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.storage.BlobStores;
+import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Estimates the demand of queries. A column of a remote file counts as cached if a query of this
+ * Estimates the demand of jobs. A column of a remote file counts as cached if a query of this
  * master has read it recently. Thread-safe.
  */
 public final class DemandEstimator {
@@ -22,6 +24,7 @@ public final class DemandEstimator {
   private static final Duration CACHE_RESIDENCE = Duration.ofHours(1);
   private static final int MEMORY_BYTES_PER_VALUE = 8;
   private static final int STORED_BYTES_PER_VALUE = 2;
+  private static final int ENCODING_DIVISOR = 2;
 
   /** By the hash of a file's path, the bit {@code fieldId % 64} of each column that was read. */
   private final Cache<Integer, Long> columnMasks =
@@ -31,7 +34,7 @@ public final class DemandEstimator {
           .expireAfterWrite(CACHE_RESIDENCE)
           .build();
 
-  public QueryDemand estimateDemand(JobPlan plan) {
+  public JobDemand estimateDemand(JobPlan plan, WorkloadClass workloadClass) {
     long memoryBytes = 0;
     long uncachedBytes = 0;
     for (Stage stage : plan.plan().stages()) {
@@ -48,7 +51,14 @@ public final class DemandEstimator {
         }
       }
     }
-    return new QueryDemand(memoryBytes, uncachedBytes);
+    // Unlike the scanned values, the optimizer's estimates allow for filters and joins.
+    long exchangeBytes = plan.plan().exchangeBytes() / plan.sizeFactor();
+    long retainedBytes = Math.max(exchangeBytes, plan.plan().stateBytes() / plan.sizeFactor());
+    return new JobDemand(
+        workloadClass,
+        Math.min(memoryBytes, retainedBytes),
+        uncachedBytes,
+        exchangeBytes / ENCODING_DIVISOR);
   }
 
   /** Records that {@code plan} has run to its end. */

@@ -1,47 +1,37 @@
 package io.crossdock.scheduler.admission;
 
-import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.storage.FeatureFlag;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the large queries of this master while together they need more memory or uncached bytes
- * than the cluster's budget, so that they finish in turn instead of all spilling or all waiting for
- * the blob store. Thread-safe.
- *
- * <p>Towards a waiting query, a running one counts with at most the waiting one's demand. Large
- * queries therefore never delay a small one. A query also runs if no query of at least half its
- * demand does, so small queries never starve a large one.
+ * Delays the large jobs of this master while they and the running jobs of all masters exceed the
+ * {@link ClusterBudget}, so that they finish in turn instead of filling the disks, all spilling or
+ * all waiting for the blob store. Thread-safe.
  */
 public final class DemandQueue {
-  /** A query counts for this long at most, so that long queries do not block others for hours. */
-  public static final Duration MAX_PERMIT_DURATION = Duration.ofSeconds(30);
+  /**
+   * After this time only a query's disk space counts. A shortage of the other resources costs only
+   * time, and two long queries must not block all others of their size for hours.
+   */
+  private static final Duration MAX_EXCLUSIVE_DURATION = Duration.ofMinutes(2);
 
-  private static final int MEMORY_BUDGET_DIVISOR = 2;
-
-  /** About a second of a worker's network bandwidth, which keeps the blob store busy. */
-  private static final long UNCACHED_BYTES_PER_CORE = 32 << 20;
-
-  /** The estimates are rough, and a single query leaves resources idle between its stages. */
-  private static final int MIN_RUNNING_COUNT = 2;
-
-  /** A position in the queue, and then a running query's share of the budget. */
+  /** A position in the queue, and then a running job's share of the budget. */
   public final class Permit implements AutoCloseable {
     private final String userName;
-    private final QueryDemand demand;
+    private final JobDemand demand;
     private final CompletableFuture<Boolean> admission = new CompletableFuture<>();
+    private long admissionNanos;
 
-    private Permit(String userName, QueryDemand demand) {
+    private Permit(String userName, JobDemand demand) {
       this.userName = userName;
       this.demand = demand;
     }
@@ -50,76 +40,101 @@ public final class DemandQueue {
       return admission;
     }
 
-    public String describeWait() {
-      return "the query needs about %d MB of memory and %d MB of uncached data, and other large queries are running"
-          .formatted(demand.memoryBytes() >> 20, demand.uncachedBytes() >> 20);
+    /** Returns why the job is queued, or null once it is admitted. */
+    public @Nullable String getQueueReason() {
+      return admission.isDone()
+          ? null
+          : "the job needs about %d MB of memory, %d MB of uncached data and %d MB of disk space, and other large jobs are running"
+              .formatted(
+                  demand.memoryBytes() >> 20,
+                  demand.uncachedBytes() >> 20,
+                  demand.diskBytes() >> 20);
     }
 
     /** Leaves the queue or returns the share. Idempotent. */
     @Override
     public void close() {
       synchronized (DemandQueue.this) {
-        queued.remove(this);
-        if (running.remove(this)) {
-          admitQueries();
+        if (queued.remove(this) || running.remove(this)) {
+          admitJobs();
         }
       }
     }
   }
 
-  private final Supplier<QueryDemand> budget;
+  private final LongSupplier clock;
   private final Set<Permit> running = new HashSet<>();
   private final Set<Permit> queued = new LinkedHashSet<>();
+  private ClusterBudget budget = new ClusterBudget(0, 0, 0, 0);
+  private List<JobDemand> peerDemands = List.of();
 
-  public DemandQueue(Supplier<QueryDemand> budget) {
-    this.budget = budget;
+  /** Admits every job until the first {@link #updateClusterState}. */
+  public DemandQueue(LongSupplier clock) {
+    this.clock = clock;
   }
 
-  public static QueryDemand computeBudget(List<LiveWorker> workers) {
-    return new QueryDemand(
-        workers.stream().mapToLong(LiveWorker::memoryBytes).sum() / MEMORY_BUDGET_DIVISOR,
-        workers.stream().mapToLong(LiveWorker::coreCount).sum() * UNCACHED_BYTES_PER_CORE);
-  }
-
-  public synchronized Permit requestPermit(String userName, QueryDemand demand) {
-    Permit permit = new Permit(userName, demand);
+  /**
+   * Enqueues a job. A batch job waits only for disk space, because it yields the other resources.
+   */
+  public synchronized Permit requestPermit(String userName, JobDemand demand) {
+    Permit permit = new Permit(userName, demand.isBatch() ? demand.withOnlyDisk() : demand);
     queued.add(permit);
-    admitQueries();
+    admitJobs();
     return permit;
   }
 
-  /** Of the queries that fit, the oldest one of the user with the fewest running goes first. */
-  private void admitQueries() {
-    while (!queued.isEmpty()) {
-      QueryDemand limit = budget.get();
-      Optional<Permit> next =
-          queued.stream()
-              .filter(permit ->
-                  !FeatureFlag.DEMAND_ADMISSION.isEnabled()
-                      || (fitsBudget(permit.demand, limit, QueryDemand::memoryBytes)
-                          && fitsBudget(permit.demand, limit, QueryDemand::uncachedBytes)))
-              .min(Comparator.comparingLong(permit -> countRunning(permit.userName)));
-      if (next.isEmpty()) {
-        return;
-      }
-      queued.remove(next.get());
-      running.add(next.get());
-      next.get().admission.complete(true);
+  /** {@code peerDemands} are the results of {@link #listDemands} on the other live masters. */
+  public synchronized void updateClusterState(ClusterBudget budget, List<JobDemand> peerDemands) {
+    this.budget = budget;
+    this.peerDemands = peerDemands;
+    admitJobs();
+  }
+
+  /** Returns what the running jobs of this master count with. */
+  public synchronized List<JobDemand> listDemands() {
+    long nowNanos = clock.getAsLong();
+    List<JobDemand> demands = new ArrayList<>();
+    for (Permit permit : running) {
+      boolean isExpired = nowNanos - permit.admissionNanos > MAX_EXCLUSIVE_DURATION.toNanos();
+      demands.add(isExpired ? permit.demand.withOnlyDisk() : permit.demand);
+    }
+    return demands;
+  }
+
+  private void admitJobs() {
+    for (Permit next; !queued.isEmpty() && (next = selectPermit()) != null; ) {
+      queued.remove(next);
+      running.add(next);
+      next.admissionNanos = clock.getAsLong();
+      next.admission.complete(true);
     }
   }
 
-  private long countRunning(String userName) {
-    return running.stream().filter(permit -> permit.userName.equals(userName)).count();
+  /**
+   * Of the jobs that fit, selects the oldest one of the user with the fewest running. No job takes
+   * disk space that an earlier one will get when the running queries end.
+   */
+  private @Nullable Permit selectPermit() {
+    List<JobDemand> demands = listDemands();
+    demands.addAll(peerDemands);
+    Permit selected = null;
+    boolean isDiskAwaited = false;
+    for (Permit permit : queued) {
+      JobDemand demand = permit.demand;
+      boolean fitsDisk =
+          isDiskAwaited ? budget.countDiskBytes(demand) == 0 : budget.fitsDisk(demand, demands);
+      isDiskAwaited |= !fitsDisk && budget.fitsDiskAfterQueries(demand, demands);
+      boolean fits =
+          !FeatureFlag.DEMAND_ADMISSION.isEnabled()
+              || (fitsDisk && budget.fitsMemoryAndBandwidth(demand, demands));
+      if (fits && (selected == null || countRunning(permit) < countRunning(selected))) {
+        selected = permit;
+      }
+    }
+    return selected;
   }
 
-  private boolean fitsBudget(
-      QueryDemand demand, QueryDemand limit, ToLongFunction<QueryDemand> resource) {
-    long limitBytes = resource.applyAsLong(limit);
-    long neededBytes = Math.min(resource.applyAsLong(demand), limitBytes / MIN_RUNNING_COUNT);
-    LongSummaryStatistics usedBytes =
-        running.stream()
-            .mapToLong(permit -> Math.min(resource.applyAsLong(permit.demand), neededBytes))
-            .summaryStatistics();
-    return usedBytes.getSum() + neededBytes <= limitBytes || usedBytes.getMax() < neededBytes / 2;
+  private long countRunning(Permit waiting) {
+    return running.stream().filter(permit -> permit.userName.equals(waiting.userName)).count();
   }
 }

@@ -12,7 +12,6 @@ import io.crossdock.rpc.Transport;
 import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandEstimator;
 import io.crossdock.scheduler.admission.DemandQueue;
-import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.scheduler.stage.BoundedHistory;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.JobSpec;
@@ -30,9 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,9 +126,10 @@ public final class JobRegistry {
     /** Blocks until the job is admitted, then starts its tasks. */
     public RunningJob start(JobPlan plan) {
       cancellation.waitFor(permit.getAdmission());
-      if (workloadClass == WorkloadClass.INTERACTIVE) {
-        waitForPermit(plan);
-      }
+      DemandQueue.Permit requested = requestResources(plan, workloadClass, userName);
+      demandPermit = requested;
+      closeIfFinished(requested);
+      cancellation.waitFor(requested.getAdmission());
       startedAt = Instant.now();
       RunningJob job =
           scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null, userName, roleId));
@@ -163,14 +161,12 @@ public final class JobRegistry {
       return true;
     }
 
-    private void waitForPermit(JobPlan plan) {
-      DemandQueue.Permit requested =
-          demandQueue.requestPermit(userName, demandEstimator.estimateDemand(plan));
-      demandPermit = requested;
-      cancellation.waitFor(requested.getAdmission());
-      CompletableFuture.delayedExecutor(
-              DemandQueue.MAX_PERMIT_DURATION.toSeconds(), TimeUnit.SECONDS)
-          .execute(requested::close);
+    private synchronized void closeIfFinished(DemandQueue.Permit requested) {
+      if (activeJobs.get(jobId) != this) {
+        requested.close();
+        throw new QueryException(
+            SqlState.QUERY_CANCELED, "job %s ended before its admission".formatted(jobId));
+      }
     }
 
     private void releasePermits() {
@@ -180,7 +176,7 @@ public final class JobRegistry {
 
     private @Nullable String getQueueReason() {
       DemandQueue.Permit requested = demandPermit;
-      return requested == null ? permit.getQueueReason() : requested.describeWait();
+      return requested == null ? permit.getQueueReason() : requested.getQueueReason();
     }
 
     /** Releases the job and records its outcome: success if {@code error} is null. Idempotent. */
@@ -249,13 +245,13 @@ public final class JobRegistry {
 
   public JobRegistry(
       AdmissionController admission,
-      Membership membership,
+      DemandQueue demandQueue,
       QueryScheduler scheduler,
       RecentQueries recentQueries,
       Transport transport) {
     this.recentQueries = recentQueries;
     this.admission = admission;
-    demandQueue = new DemandQueue(() -> DemandQueue.computeBudget(membership.getLiveWorkers()));
+    this.demandQueue = demandQueue;
     this.scheduler = scheduler;
     transport.registerHandler(
         CancelSessionJob.class,
@@ -283,6 +279,12 @@ public final class JobRegistry {
     }
     return job.tryCancel(
         new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to CANCEL JOB"));
+  }
+
+  /** Enqueues an admitted job for memory and disk space. The caller must close the permit. */
+  public DemandQueue.Permit requestResources(
+      JobPlan plan, WorkloadClass workloadClass, String userName) {
+    return demandQueue.requestPermit(userName, demandEstimator.estimateDemand(plan, workloadClass));
   }
 
   /** Enqueues a job, which the caller must finish. Throws 53000 if the queue is full. */

@@ -57,6 +57,7 @@ public final class MasterGroup implements AutoCloseable {
       long memoryUsedBytes,
       long memoryLimitBytes,
       Map<WorkloadClass, JobLoad> jobLoads,
+      @Nullable List<JobDemand> jobDemands,
       MonitoringStatus monitoring) {}
 
   /**
@@ -89,6 +90,7 @@ public final class MasterGroup implements AutoCloseable {
   private final MetadataLog log;
   private final SnapshotPins pins;
   private final Supplier<Map<WorkloadClass, JobLoad>> localJobLoads;
+  private final Supplier<List<JobDemand>> localJobDemands;
   private final Supplier<MonitoringStatus> localMonitoring;
   private final Map<String, Peer> peers = new TreeMap<>();
   private final PeriodicTask prober = new PeriodicTask();
@@ -102,7 +104,9 @@ public final class MasterGroup implements AutoCloseable {
       MetadataLog log,
       SnapshotPins pins,
       Supplier<Map<WorkloadClass, JobLoad>> localJobLoads,
+      Supplier<List<JobDemand>> localJobDemands,
       Supplier<MonitoringStatus> localMonitoring) {
+    this.localJobDemands = localJobDemands;
     this.localMonitoring = localMonitoring;
     this.localJobLoads = localJobLoads;
     this.config = config;
@@ -190,11 +194,23 @@ public final class MasterGroup implements AutoCloseable {
    * Returns the last reported job loads of each other live master; empty before its first reply.
    */
   public List<Map<WorkloadClass, JobLoad>> listPeerJobLoads() {
+    return streamLivePeerStatuses()
+        .map(status -> status.map(MasterStatus::jobLoads).orElse(Map.of()))
+        .toList();
+  }
+
+  /** Returns the last reported demands of the running jobs of the other live masters. */
+  public List<JobDemand> listPeerJobDemands() {
+    return streamLivePeerStatuses()
+        .flatMap(status -> status.map(MasterStatus::jobDemands).orElse(List.of()).stream())
+        .toList();
+  }
+
+  private Stream<Optional<MasterStatus>> streamLivePeerStatuses() {
     return MasterRegistration.listLive(log.getLocalSnapshot()).stream()
         .map(MasterRegistration::name)
         .filter(peers::containsKey)
-        .map(name -> findStatus(name).map(MasterStatus::jobLoads).orElse(Map.of()))
-        .toList();
+        .map(this::findStatus);
   }
 
   /** Returns the connections to the other masters that are live and not suspected. */
@@ -231,6 +247,7 @@ public final class MasterGroup implements AutoCloseable {
         runtime.totalMemory() - runtime.freeMemory(),
         runtime.maxMemory(),
         localJobLoads.get(),
+        localJobDemands.get(),
         localMonitoring.get());
   }
 

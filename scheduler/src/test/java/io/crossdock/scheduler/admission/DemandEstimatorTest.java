@@ -11,8 +11,10 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.WorkloadClass;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -25,17 +27,18 @@ class DemandEstimatorTest {
 
   @Test
   void countsTheRemoteColumnsThatNoQueryHasRead() {
-    assertThat(estimator.estimateDemand(createPlan(REMOTE_PATH, 3, 1)))
-        .isEqualTo(new QueryDemand(0, 6000));
+    assertThat(estimator.estimateDemand(createPlan(REMOTE_PATH, 3, 1), WorkloadClass.INTERACTIVE))
+        .isEqualTo(new JobDemand(WorkloadClass.INTERACTIVE, 0, 6000, 10_000));
     estimator.recordScans(createPlan(REMOTE_PATH, 2, 1));
-    assertThat(estimator.estimateDemand(createPlan(REMOTE_PATH, 3, 1)))
-        .isEqualTo(new QueryDemand(0, 2000));
+    assertThat(estimator.estimateDemand(createPlan(REMOTE_PATH, 3, 1), WorkloadClass.INTERACTIVE))
+        .isEqualTo(new JobDemand(WorkloadClass.INTERACTIVE, 0, 2000, 10_000));
   }
 
   @Test
-  void countsTheShuffledValuesOfALocalFileAsMemoryOnly() {
-    assertThat(estimator.estimateDemand(createPlan("/tables/file", 3, 16)))
-        .isEqualTo(new QueryDemand(24_000, 0));
+  void boundsTheMemoryOfShuffledValuesByTheOptimizersEstimate() {
+    assertThat(
+            estimator.estimateDemand(createPlan("/tables/file", 3, 16), WorkloadClass.INTERACTIVE))
+        .isEqualTo(new JobDemand(WorkloadClass.INTERACTIVE, 20_000, 0, 10_000));
   }
 
   /** Returns a scan of the first columns of a file with 1,000 rows. */
@@ -54,7 +57,7 @@ class DemandEstimatorTest {
     Stage stage =
         new Stage(0, scan, partitionCount > 1 ? outputs : List.of(), partitionCount, false);
     return new JobPlan(
-        new DistributedPlan(List.of(stage), null),
+        new DistributedPlan(List.of(stage), null, false, false, 20_000, 0),
         Map.of(0, List.of(new Split.File(FileSplit.ofFile(path, 1, 1000, null)))),
         Map.of(),
         1);

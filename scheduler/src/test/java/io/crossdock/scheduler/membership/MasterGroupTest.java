@@ -106,6 +106,7 @@ class MasterGroupTest {
             masterLog,
             new SnapshotPins(masterLog),
             Map::of,
+            List::of,
             () -> new MasterGroup.MonitoringStatus(0, 0, List.of()));
     resources.addAll(List.of(group, transport));
     transport.startAccepting();

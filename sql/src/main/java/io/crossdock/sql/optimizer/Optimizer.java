@@ -17,6 +17,7 @@ import io.crossdock.sql.optimizer.rule.CatalogRowPruner;
 import io.crossdock.sql.optimizer.rule.ColumnPruner;
 import io.crossdock.sql.optimizer.rule.DistinctAggregateRewriter;
 import io.crossdock.sql.optimizer.rule.ExpressionSimplifier;
+import io.crossdock.sql.optimizer.rule.JoinRangeInference;
 import io.crossdock.sql.optimizer.rule.LimitPushdown;
 import io.crossdock.sql.optimizer.rule.PercentileRewriter;
 import io.crossdock.sql.optimizer.rule.PredicatePushdown;
@@ -80,7 +81,7 @@ public final class Optimizer {
       result =
           new TopNAggregationRewriter(estimator, idAllocator, stagePlanner).rewritePlan(result);
     }
-    return new DistributedPlan(stagePlanner.planStages(result), context);
+    return stagePlanner.planStages(result, context);
   }
 
   private PlanNode rewritePlan(
@@ -101,8 +102,12 @@ public final class Optimizer {
 
   private PlanNode planOperators(PlanNode plan, CardinalityEstimator estimator) {
     PlanNode result =
+        settings.isEnabled(Rewrite.JOIN_KEY_RANGES)
+            ? new JoinRangeInference(scanPlanner, estimator).rewritePlan(plan)
+            : plan;
+    result =
         new PercentileRewriter(estimator, settings, idAllocator)
-            .rewritePlan(planJoins(plan, estimator));
+            .rewritePlan(planJoins(result, estimator));
     result = new DistinctAggregateRewriter(idAllocator).rewritePlan(result);
     result = ColumnPruner.prunePlan(Plans.selectColumns(result, plan.getOutputColumns()));
     return settings.isEnabled(Rewrite.AGGREGATION_PUSHDOWN)

@@ -1,8 +1,11 @@
 package io.crossdock.sql.optimizer;
 
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
 import io.crossdock.plan.FileBuckets;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.KeyBounds;
@@ -239,7 +242,7 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
     boolean isClustered =
         ((ScanSource.IcebergTable) scan.source()).name().equals("shipment_events")
             && key.name().equals("shipment_id");
-    return LongStream.range(0, isClustered ? 90 : 0)
+    return LongStream.range(findFirstDay(scan), isClustered ? 90 : 0)
         .mapToObj(day ->
             new KeyBounds(
                 "day-" + day,
@@ -247,6 +250,23 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
                 day * 70_000 * historyFactor,
                 (day + 4) * 70_000 * historyFactor))
         .toList();
+  }
+
+  private static long findFirstDay(PlanNode.TableScan scan) {
+    for (Expression conjunct : Expressions.splitConjuncts(scan.filter())) {
+      if (conjunct
+              instanceof
+              Expression.Comparison(
+                  ComparisonOperator operator,
+                  Column column,
+                  Expression.Literal bound)
+          && operator == ComparisonOperator.GREATER
+          && column.name().equals("event_time")
+          && bound.value() instanceof LongValue(long micros)) {
+        return (micros - FIRST_MICROS) / Intervals.MICROS_PER_DAY;
+      }
+    }
+    return 0;
   }
 
   private static TestColumn createRange(String name, DataType type, long count) {

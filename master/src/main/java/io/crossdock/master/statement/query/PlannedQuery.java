@@ -16,11 +16,14 @@ import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
+import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -110,19 +113,23 @@ public record PlannedQuery(
 
   /** {@code isExecuted} is false for a plan that is only displayed. */
   public DistributedPlan distribute(PlanNode root, StatementScope scope, boolean isExecuted) {
-    DistributedPlan plan = optimizePlan(root, scope, isExecuted);
-    return new DistributedPlan(plan.stages(), plan.context(), hasHiddenRows, hasHiddenScans);
+    return optimizePlan(root, scope, isExecuted).withHiddenInputs(hasHiddenRows, hasHiddenScans);
   }
 
   private DistributedPlan optimizePlan(PlanNode root, StatementScope scope, boolean isExecuted) {
     List<LiveWorker> workers = scope.services().context().membership().getLiveWorkers();
+    Set<Rewrite> disabledRewrites = new HashSet<>(scope.settings().getDisabledRewrites());
+    if (hasHiddenScans) {
+      // EXPLAIN would show the key bounds of a hidden table.
+      disabledRewrites.add(Rewrite.JOIN_KEY_RANGES);
+    }
     OptimizerSettings settings =
         new OptimizerSettings(
             Math.max(1, workers.size()),
             Math.max(1, workers.stream().mapToInt(LiveWorker::coreCount).sum()),
             workers.stream().mapToLong(LiveWorker::memoryBytes).min().orElse(1L << 30),
             (int) workers.stream().map(worker -> worker.address().host()).distinct().count(),
-            scope.settings().getDisabledRewrites());
+            disabledRewrites);
     ScanPlanner scanPlanner = scope.getScanPlanner();
     Optimizer optimizer = new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
     // Another master can adopt a write, and would not know which partitions its tasks have output.

@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer.cost;
 
+import com.google.common.collect.Range;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
@@ -50,6 +51,7 @@ public final class CardinalityEstimator {
   private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
   private final Map<Column, ColumnEstimate> scanEstimates = new HashMap<>();
   private final Map<ScanSource, TableStatistics> statistics = new HashMap<>();
+  private final Map<Column, Range<Long>> knownRanges = new HashMap<>();
 
   public CardinalityEstimator(ScanPlanner scanPlanner, boolean isStream) {
     this.scanPlanner = scanPlanner;
@@ -71,6 +73,14 @@ public final class CardinalityEstimator {
   /** Records the estimate of a node from which it cannot be derived, such as an exchange read. */
   public void putEstimate(PlanNode node, Estimate estimate) {
     estimates.put(node, estimate);
+  }
+
+  /** Records bounds that hold for all rows that the scan of {@code column} returns. */
+  public void putKnownRange(Column column, long minimum, long maximum) {
+    knownRanges.put(column, Range.closed(minimum, maximum));
+    estimates
+        .keySet()
+        .removeIf(node -> node instanceof TableScan scan && scan.outputs().contains(column));
   }
 
   public static double getRowBytes(PlanNode node) {
@@ -235,8 +245,18 @@ public final class CardinalityEstimator {
         FilterEstimator.applyConjuncts(
             new Estimate(rowCount, columns), Expressions.splitConjuncts(scan.filter()));
     ColumnEstimate.Origin origin = new ColumnEstimate.Origin(scan.scanId(), filtered.rowCount());
-    filtered.columns().replaceAll((_, column) -> column.withOrigin(origin));
+    filtered
+        .columns()
+        .replaceAll((column, estimate) -> narrowDomain(column, estimate).withOrigin(origin));
     return filtered;
+  }
+
+  private ColumnEstimate narrowDomain(Column column, ColumnEstimate estimate) {
+    Range<Long> range = knownRanges.get(column);
+    return range != null && estimate.maximum() > estimate.minimum()
+        ? estimate.narrowRange(
+            range.lowerEndpoint().doubleValue(), range.upperEndpoint().doubleValue())
+        : estimate;
   }
 
   private static ColumnEstimate convertStatistics(

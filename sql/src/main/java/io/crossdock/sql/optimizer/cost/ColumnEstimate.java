@@ -36,6 +36,15 @@ public record ColumnEstimate(
         domainSize, sourceRowCount, nullFraction, minimum, maximum, newOrigin);
   }
 
+  /** Returns the estimate of the values within the bounds. Requires a known, non-empty range. */
+  ColumnEstimate narrowRange(double lowerBound, double upperBound) {
+    double newMinimum = Math.max(minimum, lowerBound);
+    double newMaximum = Math.min(maximum, upperBound);
+    double fraction = Math.min(1, (newMaximum - newMinimum) / (maximum - minimum));
+    return new ColumnEstimate(
+        Math.max(1, domainSize * fraction), sourceRowCount, 0, newMinimum, newMaximum, origin);
+  }
+
   /** Returns the position of a value on the number line, or NaN if it has none. */
   static double toNumber(ScalarValue value) {
     return switch (value) {

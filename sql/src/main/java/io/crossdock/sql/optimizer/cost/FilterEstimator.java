@@ -102,20 +102,11 @@ public final class FilterEstimator {
     if (!Double.isFinite(width + bound) || width <= 0) {
       return 0.4;
     }
-    double minimum = isUpperBound ? old.minimum() : Math.max(old.minimum(), bound);
-    double maximum = isUpperBound ? Math.min(old.maximum(), bound) : old.maximum();
-    double fraction = Math.clamp((maximum - minimum) / width, 1 / old.domainSize(), 1);
-    estimate
-        .columns()
-        .put(
-            column,
-            new ColumnEstimate(
-                Math.max(1, old.domainSize() * fraction),
-                old.sourceRowCount(),
-                0,
-                minimum,
-                maximum,
-                old.origin()));
-    return (1 - old.nullFraction()) * fraction;
+    ColumnEstimate narrowed =
+        isUpperBound
+            ? old.narrowRange(old.minimum(), bound)
+            : old.narrowRange(bound, old.maximum());
+    estimate.columns().put(column, narrowed);
+    return (1 - old.nullFraction()) * narrowed.domainSize() / old.domainSize();
   }
 }

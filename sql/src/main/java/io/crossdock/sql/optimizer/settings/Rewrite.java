@@ -4,6 +4,7 @@ package io.crossdock.sql.optimizer.settings;
 public enum Rewrite {
   AGGREGATION_PUSHDOWN,
   BUCKET_PARTITIONING,
+  JOIN_KEY_RANGES,
   PAGE_PARTITIONING,
   PARTITION_CACHE,
   PERCENTILE_SELECTION,

@@ -27,6 +27,7 @@ final class RangeAligner {
   private final CostModel costModel;
   private final BucketPlanner bucketPlanner;
   private final OptimizerSettings settings;
+  private long maxStateBytes;
 
   RangeAligner(
       ScanPlanner scanPlanner,
@@ -115,9 +116,19 @@ final class RangeAligner {
         settings.isEnabled(Rewrite.BUCKET_PARTITIONING)
             ? bucketPlanner.planRanges(scanKeys, shuffleCost, stateBytes)
             : null;
-    return buckets == null && settings.isEnabled(Rewrite.RANGE_PARTITIONING)
-        ? rangePlanner.planRanges(scanKeys, shuffleCost, stateBytes)
-        : buckets;
+    RangePartitioning ranges =
+        buckets == null && settings.isEnabled(Rewrite.RANGE_PARTITIONING)
+            ? rangePlanner.planRanges(scanKeys, shuffleCost, stateBytes)
+            : buckets;
+    if (ranges != null) {
+      maxStateBytes = Math.max(maxStateBytes, (long) stateBytes);
+    }
+    return ranges;
+  }
+
+  /** Returns the largest estimated size of the hash tables of an operator that got ranges. */
+  long getMaxStateBytes() {
+    return maxStateBytes;
   }
 
   private static Fragment withRanges(Fragment input, Column key, RangePartitioning ranges) {

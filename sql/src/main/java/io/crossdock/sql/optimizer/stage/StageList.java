@@ -82,6 +82,10 @@ final class StageList {
     return entries.size() - 1;
   }
 
+  long estimateExchangeBytes() {
+    return (long) entries.stream().mapToDouble(Entry::byteCount).sum();
+  }
+
   /** Gives the stages that one stage reads by partition the same partition count. */
   List<Stage> buildStages() {
     int[] groupIds = new int[entries.size()];

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.JoinType;
@@ -28,7 +30,6 @@ import io.crossdock.plan.PlanNode.Values;
 import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.optimizer.analysis.Determinism;
@@ -99,12 +100,18 @@ public final class StagePlanner {
             stages);
   }
 
-  public List<Stage> planStages(PlanNode plan) {
+  public DistributedPlan planStages(PlanNode plan, EvaluationContext context) {
     if (plan instanceof TableWrite write && write.changes() != null) {
       rowChangeUnion = write.findNodes(UnionAll.class).stream().findFirst().orElse(null);
     }
     stages.addStage(planNode(plan), List.of(), 0);
-    return stages.buildStages();
+    return new DistributedPlan(
+        stages.buildStages(),
+        context,
+        false,
+        false,
+        stages.estimateExchangeBytes(),
+        rangeAligner.getMaxStateBytes());
   }
 
   /** Makes {@code plan} a stage that later plans can read any number of times. */

@@ -1,0 +1,119 @@
+package io.crossdock.scheduler.admission;
+
+import io.crossdock.protocol.WorkerMessage.Heartbeat;
+import io.crossdock.scheduler.membership.JobDemand;
+import io.crossdock.scheduler.membership.WorkerRegistry.WorkerStatus;
+import io.crossdock.storage.IoClass;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * The resources that large jobs share, and the rules for whether one more fits.
+ *
+ * @param diskBytes the space of the exchange stores that jobs may fill
+ * @param usedDiskBytes the part of it that they have filled, by the workers' last heartbeats
+ */
+public record ClusterBudget(
+    long memoryBytes, long uncachedBytes, long diskBytes, long usedDiskBytes) {
+  private static final int MEMORY_DIVISOR = 2;
+
+  /** About a second of a worker's network bandwidth, which keeps the blob store busy. */
+  private static final long UNCACHED_BYTES_PER_CORE = 32 << 20;
+
+  /** The estimates are rough, and a single query leaves resources idle between its stages. */
+  private static final int MIN_RUNNING_COUNT = 2;
+
+  /** A job below this fraction of the disk space fits in what the workers keep for queries. */
+  private static final int SMALL_DISK_DIVISOR = 100;
+
+  private static final double USABLE_DISK_FRACTION = 0.9;
+
+  public static ClusterBudget ofWorkers(List<WorkerStatus> workers) {
+    long memoryBytes = 0;
+    long coreCount = 0;
+    double diskBytes = 0;
+    long usedDiskBytes = 0;
+    for (WorkerStatus status : workers.stream().filter(WorkerStatus::isLive).toList()) {
+      memoryBytes += status.worker().memoryBytes();
+      coreCount += status.worker().coreCount();
+      Heartbeat heartbeat = status.heartbeat();
+      if (heartbeat != null) {
+        // Background replicas do not count, because a worker evicts them for a job's output.
+        Map<IoClass, Long> usage = heartbeat.usage().diskBytes();
+        diskBytes +=
+            (double) (heartbeat.diskLimitBytes() - usage.getOrDefault(IoClass.CHECKPOINT, 0L));
+        usedDiskBytes +=
+            usage.getOrDefault(IoClass.QUERY, 0L) + usage.getOrDefault(IoClass.BATCH, 0L);
+      }
+    }
+    return new ClusterBudget(
+        memoryBytes / MEMORY_DIVISOR,
+        coreCount * UNCACHED_BYTES_PER_CORE,
+        (long) (diskBytes * USABLE_DISK_FRACTION),
+        usedDiskBytes);
+  }
+
+  boolean fitsMemoryAndBandwidth(JobDemand demand, List<JobDemand> running) {
+    return fitsLimit(demand, running, JobDemand::memoryBytes, memoryBytes)
+        && fitsLimit(demand, running, JobDemand::uncachedBytes, uncachedBytes);
+  }
+
+  /**
+   * A running query counts with at most the waiting one's demand, so large queries never delay a
+   * small one. A query also fits if no query of at least half its demand runs, so small queries
+   * never starve a large one.
+   */
+  private static boolean fitsLimit(
+      JobDemand demand,
+      List<JobDemand> running,
+      ToLongFunction<JobDemand> resource,
+      long limitBytes) {
+    long neededBytes = Math.min(resource.applyAsLong(demand), limitBytes / MIN_RUNNING_COUNT);
+    long usedBytes = 0;
+    long largestBytes = 0;
+    for (JobDemand other : running) {
+      long byteCount = Math.min(resource.applyAsLong(other), neededBytes);
+      usedBytes += byteCount;
+      largestBytes = Math.max(largestBytes, byteCount);
+    }
+    return usedBytes + neededBytes <= limitBytes || largestBytes < neededBytes / 2;
+  }
+
+  /** An estimate can be far too high, so no job counts with more than half of the space. */
+  long countDiskBytes(JobDemand demand) {
+    return demand.diskBytes() < diskBytes / SMALL_DISK_DIVISOR
+        ? 0
+        : Math.min(demand.diskBytes(), diskBytes / 2);
+  }
+
+  /**
+   * Batch jobs together get half of the space. The largest query counts twice, because a worker
+   * makes a query leave as much space as it holds. A job that is small or alone always fits.
+   */
+  boolean fitsDisk(JobDemand demand, List<JobDemand> running) {
+    long neededBytes = countDiskBytes(demand);
+    long reservedBytes = 0;
+    long batchBytes = 0;
+    long largestQueryBytes = demand.isBatch() ? 0 : neededBytes;
+    for (JobDemand other : running) {
+      long byteCount = countDiskBytes(other);
+      reservedBytes += byteCount;
+      if (other.isBatch()) {
+        batchBytes += byteCount;
+      } else {
+        largestQueryBytes = Math.max(largestQueryBytes, byteCount);
+      }
+    }
+    return neededBytes == 0
+        || reservedBytes == 0
+        || (neededBytes + largestQueryBytes <= diskBytes - Math.max(reservedBytes, usedDiskBytes)
+            && (!demand.isBatch() || batchBytes + neededBytes <= diskBytes / 2));
+  }
+
+  /** Returns whether {@code demand} will fit on disk when the running queries have ended. */
+  boolean fitsDiskAfterQueries(JobDemand demand, List<JobDemand> running) {
+    return new ClusterBudget(memoryBytes, uncachedBytes, diskBytes, 0)
+        .fitsDisk(demand, running.stream().filter(JobDemand::isBatch).toList());
+  }
+}
