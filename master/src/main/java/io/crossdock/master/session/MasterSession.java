@@ -307,11 +307,11 @@ final class MasterSession implements Session {
   }
 
   private void discardTemporaryTables() {
+    if (getTransaction().changes.isExplicit() || getTransaction().changes.hasChanges()) {
+      throw new QueryException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+    }
     if (temporaryTables.hasSchema()) {
-      if (getTransaction().changes.isExplicit() || getTransaction().changes.hasChanges()) {
-        throw new QueryException(
-            SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
-      }
       temporaryTables.dropTables();
     }
   }

@@ -369,6 +369,8 @@ class SessionTest {
     assertSqlState(session, "SELECT 1; SET TRANSACTION READ WRITE", "25001");
     assertSqlState(session, "SELECT 1; SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "25001");
     assertSqlState(session, "SET default_transaction_isolation = 'serializable'", "0A000");
+    assertSqlState(session, "BEGIN; DISCARD ALL", "25001");
+    runSql(session, "ROLLBACK");
     runSql(session, "BEGIN READ WRITE; " + write + "; COMMIT; DISCARD ALL");
     runSql(session, "SET client_min_messages = warning; " + write);
     assertThat(session.drainNotices()).isEmpty();
