@@ -1,5 +1,7 @@
 package io.crossdock.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.CharMatcher;
@@ -16,7 +18,10 @@ import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -65,8 +70,8 @@ final class ParquetFileFinder {
   }
 
   /**
-   * Returns at least one file. If {@code pattern} is a directory, {@code directoryFilter} selects
-   * among its files.
+   * Returns at least one file. {@code directoryFilter} selects among the files of each directory
+   * that {@code pattern} names or matches.
    */
   List<BlobInfo> findFiles(String pattern, Predicate<BlobInfo> directoryFilter) {
     List<BlobInfo> files;
@@ -128,17 +133,59 @@ final class ParquetFileFinder {
                         .replaceAll("(?<!\\\\)\\[\\^", "[!"));
     List<String> hiddenPrefixes =
         HIDDEN_PREFIX.matcher(glob).results().map(prefix -> prefix.group(1)).toList();
-    return blobStore.list(directory).stream()
-        .filter(file -> !DIRECTORY_MARKER.matcher(file.location()).find())
-        .filter(file -> {
-          String name = file.location().substring(directory.length());
-          return (glob.isEmpty() ? directoryFilter.test(file) : matcher.matches(Path.of(name)))
-              && HIDDEN_NAME
-                  .matcher(name)
-                  .results()
-                  .allMatch(hidden -> hiddenPrefixes.stream().anyMatch(hidden.group()::startsWith));
+    Function<BlobInfo, String> getName = file -> file.location().substring(directory.length());
+    List<BlobInfo> visibleFiles =
+        removeDirectoryMarkers(blobStore.list(directory)).stream()
+            .filter(file -> !isHidden(getName.apply(file), hiddenPrefixes))
+            .toList();
+    if (glob.isEmpty()) {
+      return visibleFiles.stream().filter(directoryFilter).toList();
+    }
+    Predicate<BlobInfo> isMatch = file -> matcher.matches(Path.of(getName.apply(file)));
+    List<BlobInfo> files =
+        visibleFiles.stream()
+            .filter(
+                isMatch.or(
+                    directoryFilter.and(file -> hasMatchingParent(getName.apply(file), matcher))))
+            .toList();
+    if (glob.endsWith("*")
+        && files.stream().anyMatch(isMatch)
+        && !files.stream().allMatch(isMatch)) {
+      // Such a directory can hold further rows, or copies of the files beside it.
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the file pattern '%s' matches both files and directories; end it with a file suffix, or with ** to include the directories"
+              .formatted(pattern));
+    }
+    return files;
+  }
+
+  private static List<BlobInfo> removeDirectoryMarkers(List<BlobInfo> objects) {
+    NavigableSet<String> locations =
+        new TreeSet<>(objects.stream().map(BlobInfo::location).toList());
+    return objects.stream()
+        .filter(object -> !DIRECTORY_MARKER.matcher(object.location()).find())
+        .filter(object -> {
+          String prefix = object.location() + "/";
+          return object.sizeBytes() > 0
+              || !requireNonNullElse(locations.ceiling(prefix), "").startsWith(prefix);
         })
         .toList();
+  }
+
+  private static boolean isHidden(String relativePath, List<String> visiblePrefixes) {
+    return HIDDEN_NAME
+        .matcher(relativePath)
+        .results()
+        .anyMatch(hidden -> visiblePrefixes.stream().noneMatch(hidden.group()::startsWith));
+  }
+
+  private static boolean hasMatchingParent(String relativePath, PathMatcher matcher) {
+    Path parent = Path.of(relativePath).getParent();
+    while (parent != null && !matcher.matches(parent)) {
+      parent = parent.getParent();
+    }
+    return parent != null;
   }
 
   /** Some programs omit the slash from the name of a directory's empty object. */

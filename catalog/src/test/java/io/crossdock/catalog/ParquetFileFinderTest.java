@@ -1,12 +1,14 @@
 package io.crossdock.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,8 +17,23 @@ class ParquetFileFinderTest {
 
   /** As in S3, an empty object can have the name of a directory. */
   private static final List<BlobInfo> OBJECTS =
-      Stream.of("empty", "routes", "routes/", "routes/a.csv", "routes/b.csv", "routesa.csv")
-          .map(key -> new BlobInfo(BUCKET + key, key.endsWith(".csv") ? 1 : 0, 1))
+      Stream.of(
+              "empty",
+              "routes",
+              "routes/",
+              "routes/a.csv",
+              "routes/b.csv",
+              "routesa.csv",
+              "mixed/a.csv",
+              "mixed/b.csv",
+              "mixed/b.csv/_SUCCESS",
+              "mixed/b.csv/_temporary/0.csv",
+              "mixed/b.csv/notes.md",
+              "mixed/b.csv/day=1/0.csv",
+              "mixed/old/a.csv")
+          .map(key ->
+              new BlobInfo(
+                  BUCKET + key, key.endsWith(".csv") && !key.equals("mixed/b.csv") ? 1 : 0, 1))
           .toList();
 
   @ParameterizedTest
@@ -26,9 +43,24 @@ class ParquetFileFinderTest {
     "empty, empty",
     "routes**/a.csv, routes/a.csv",
     "routes/**/a.csv, routes/a.csv",
-    "routes/[^a].csv, routes/b.csv"
+    "routes/[^a].csv, routes/b.csv",
+    "mixed/*.csv, mixed/a.csv mixed/b.csv/day=1/0.csv",
+    "mixed/**/*.csv, mixed/a.csv mixed/b.csv/day=1/0.csv mixed/old/a.csv",
+    "mixed/b.csv/day=*, mixed/b.csv/day=1/0.csv"
   })
   void findsTheFilesOfPattern(String pattern, String expectedKeys) {
+    assertThat(findFiles(pattern))
+        .extracting(file -> file.location().substring(BUCKET.length()))
+        .containsExactly(expectedKeys.split(" "));
+  }
+
+  @Test
+  void refusesTrailingWildcardThatMatchesFilesAndDirectories() {
+    assertThatThrownBy(() -> findFiles("mixed/*"))
+        .hasMessageContaining("both files and directories");
+  }
+
+  private static List<BlobInfo> findFiles(String pattern) {
     BlobStore store =
         Reflection.newProxy(
             BlobStore.class,
@@ -46,8 +78,7 @@ class ParquetFileFinderTest {
                           .toList();
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
-    assertThat(new ParquetFileFinder(store).findFiles(BUCKET + pattern, _ -> true))
-        .extracting(file -> file.location().substring(BUCKET.length()))
-        .containsExactly(expectedKeys.split(" "));
+    return new ParquetFileFinder(store)
+        .findFiles(BUCKET + pattern, InputFormat.DELIMITED::acceptsFile);
   }
 }
