@@ -16,7 +16,10 @@ which costs one more pass over the manifests.
 
 That still missed manifests without bounds, tables without a name mapping, and other transforms. `register_table` now reads every footer of a partitioned
 table, and compares identity, time and bucket partitions. A table property records that. A table with a name mapping and without the property is compared at each
-master's first filtered scan. Never pruning foreign files was rejected, because every query would pay for it. Data pages are not read, so the manifest is
-trusted where a footer has no statistics, and for the buckets of values between the bounds.
+master's first filtered scan. Never pruning foreign files was rejected, because every query would pay for it.
+
+Footers still missed text that differs after 12 bytes, buckets of text, and files without statistics. The master now reads the partition column of each file
+whose footer does not confirm its partition. The exception is a bucket of a file with field ids: an Iceberg writer derived it from the rows, and checking it would
+read the key column of a whole table on one master. An earlier registration is also recognized by a manifest outside the table's directory.
 
 **Test.** `ExistingDataTest.refusesAFileThatContradictsItsPartition` and `ImportedFileTest.doesNotPruneAnUnverifiedFileThatContradictsItsPartition`.

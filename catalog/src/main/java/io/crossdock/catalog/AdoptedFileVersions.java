@@ -111,7 +111,7 @@ final class AdoptedFileVersions {
    * added to the wrong partition.
    */
   void verifyPartitions(IcebergTable table) {
-    if (mayHaveAddedFiles(table.getMetadata())
+    if ((mayHaveAddedFiles(table.getMetadata()) || hasForeignManifest(table))
         && !table.getMetadata().properties().containsKey(PARTITIONS_VERIFIED_PROPERTY)
         && !verifiedTableDirectories.contains(table.getRootDirectory())) {
       // A missing file fails only the scans that select it.
@@ -122,6 +122,11 @@ final class AdoptedFileVersions {
                   && findInfo(file.location()).isPresent());
       verifiedTableDirectories.add(table.getRootDirectory());
     }
+  }
+
+  private static boolean hasForeignManifest(IcebergTable table) {
+    return table.getDataManifests().stream()
+        .anyMatch(manifest -> !manifest.getFile().path().startsWith(table.getRootDirectory()));
   }
 
   /** A copy or a restore changes the store's version too, so the size and the footer decide. */

@@ -29,6 +29,7 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Types.NestedField;
 import org.apache.parquet.format.ColumnMetaData;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects an overwritten file whose manifest entry has no checksum, if the entry's metrics would
@@ -84,46 +85,99 @@ final class FooterComparison {
   }
 
   /**
-   * Throws XX001 if the footer of a file that {@code isSelected} accepts contradicts its partition.
-   * A filter would prune such a file, so no scan would compare it.
+   * Throws XX001 if a file that {@code isSelected} accepts contradicts its partition. A filter
+   * would prune such a file, so no scan would compare it.
    */
   void checkPartitions(Predicate<DataFile> isSelected) {
     if (table.getMetadata().specs().stream().noneMatch(PartitionSpec::isPartitioned)) {
       return;
     }
-    // A scan reports the differences that hasChanged returns.
-    var _ =
+    // The footers are read concurrently, but the chunks one at a time, which bounds the memory.
+    List<DataFile> files =
+        table.streamDataFiles().filter(file -> file.partition().size() > 0).toList();
+    List<Boolean> needsRowCheck =
         ConcurrentCalls.mapAll(
-            table.streamDataFiles().filter(file -> file.partition().size() > 0).toList(),
-            file ->
-                isSelected.test(file)
-                    && hasChanged(
-                        file,
-                        ParquetFooter.readFooter(
-                            blobStore, file.location(), file.fileSizeInBytes())));
+            files,
+            file -> {
+              if (!isSelected.test(file)) {
+                return false;
+              }
+              ParquetFooter footer = readFooter(file);
+              // A scan reports the differences that hasChanged returns.
+              var _ = hasChanged(file, footer);
+              return !listUnconfirmedColumns(file, footer).isEmpty();
+            });
+    for (int i = 0; i < files.size(); i++) {
+      if (needsRowCheck.get(i)) {
+        DataFile file = files.get(i);
+        ParquetFooter footer = readFooter(file);
+        for (PartitionColumn column : listUnconfirmedColumns(file, footer)) {
+          if (!column.matchesRows(blobStore, file.location(), footer)) {
+            throw createPartitionError(column.source(), file);
+          }
+        }
+      }
+    }
+  }
+
+  private ParquetFooter readFooter(DataFile file) {
+    return ParquetFooter.readFooter(blobStore, file.location(), file.fileSizeInBytes());
+  }
+
+  private List<PartitionColumn> listUnconfirmedColumns(DataFile file, ParquetFooter footer) {
+    List<PartitionColumn> columns = new ArrayList<>();
+    List<PartitionField> partitionFields = table.getMetadata().spec(file.specId()).fields();
+    for (NestedField source : fields) {
+      for (int i = 0; i < partitionFields.size(); i++) {
+        if (partitionFields.get(i).sourceId() != source.fieldId()) {
+          continue;
+        }
+        ParquetField stored = findStoredField(applyNameMapping(footer), source);
+        if (stored != null) {
+          columns.add(
+              new PartitionColumn(
+                  partitionFields.get(i), source, stored, file.partition().get(i, Object.class)));
+        }
+      }
+    }
+    columns.removeIf(column -> !column.needsRowCheck(footer));
+    return columns;
+  }
+
+  private List<ParquetField> applyNameMapping(ParquetFooter footer) {
+    return nameMapping.isEmpty()
+        ? footer.fields()
+        : ParquetField.applyMapping(footer.fields(), nameMapping);
+  }
+
+  /** A scan reports a column to which several fields map, if it reads that column. */
+  private @Nullable ParquetField findStoredField(
+      List<ParquetField> storedFields, NestedField field) {
+    TableColumn column = table.findColumn(field.name()).orElseThrow();
+    List<ParquetField> matches =
+        storedFields.stream()
+            .filter(stored -> ParquetFooter.findField(List.of(stored), column) != null)
+            .toList();
+    return matches.size() == 1 ? matches.getFirst() : null;
+  }
+
+  private static QueryException createPartitionError(NestedField source, DataFile file) {
+    return new QueryException(
+        SqlState.DATA_CORRUPTED,
+        "column \"%s\" of file %s has values other than that of the file's partition; copy the rows with read_parquet"
+            .formatted(source.name(), file.location()));
   }
 
   private boolean hasChanged(DataFile file, ParquetFooter footer) {
-    List<ParquetField> storedFields =
-        nameMapping.isEmpty()
-            ? footer.fields()
-            : ParquetField.applyMapping(footer.fields(), nameMapping);
+    List<ParquetField> storedFields = applyNameMapping(footer);
     for (NestedField field : fields) {
       TableColumn column = table.findColumn(field.name()).orElseThrow();
-      // A scan reports a column to which several fields map, if it reads that column.
-      List<ParquetField> matches =
-          storedFields.stream()
-              .filter(stored -> ParquetFooter.findField(List.of(stored), column) != null)
-              .toList();
-      if (matches.size() != 1 || !hasComparableBounds(matches.getFirst(), column)) {
+      ParquetField stored = findStoredField(storedFields, field);
+      if (stored == null || !hasComparableBounds(stored, column)) {
         continue;
       }
-      ParquetField stored = matches.getFirst();
       if (contradictsPartition(file, field, footer, stored, column.type())) {
-        throw new QueryException(
-            SqlState.DATA_CORRUPTED,
-            "column \"%s\" of file %s has values other than that of the file's partition; copy the rows with read_parquet"
-                .formatted(column.name(), file.location()));
+        throw createPartitionError(field, file);
       } else if (exceedsBounds(
           footer, stored, column.type(), ColumnSummary.decodeMetrics(file, field).bounds())) {
         return true;

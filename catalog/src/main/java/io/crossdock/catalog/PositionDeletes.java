@@ -1,13 +1,10 @@
 package io.crossdock.catalog;
 
-import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.parquet.format.ParquetFormatException;
-import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.parquet.read.FieldReader;
-import io.crossdock.parquet.read.PageRun;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
@@ -137,11 +134,6 @@ final class PositionDeletes {
       throw new ParquetFormatException(
           "a position delete file requires the column " + column.name());
     }
-    FieldReader reader = FieldReader.create(field, column);
-    ByteRange range = ByteRange.ofChunk(rowGroup.getChunk(field.requireLeaf()));
-    byte[] bytes = new byte[range.length() + LittleEndian.PADDING_BYTES];
-    blob.readFully(range.offset(), bytes, 0, range.length());
-    reader.openRowGroup(rowGroup, _ -> List.of(new PageRun(bytes, 0, range.length(), 0)));
-    return reader;
+    return ColumnChunks.openChunk(blob, rowGroup, field, column);
   }
 }

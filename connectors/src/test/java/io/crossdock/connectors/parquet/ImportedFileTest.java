@@ -23,6 +23,7 @@ import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.TableMetadata;
@@ -383,6 +384,29 @@ class ImportedFileTest {
         .hasMessageContainingAll(file.toString(), "\"day\"", "partition");
   }
 
+  @Test
+  void readsTheRowsIfTheFooterCannotConfirmAPartition() throws Exception {
+    Path file =
+        writeFile("a.parquet", "SELECT 'distribution-centre-' || i AS hub FROM range(9) t(i)");
+    assertThat(readTable(registerHubs(file, "bucket(hub, 1)", new LongValue(0)))).hasSize(9);
+    assertThatThrownBy(() -> registerHubs(file, "bucket(hub, 16)", new LongValue(0)))
+        .hasMessageContainingAll(file.toString(), "partition");
+    assertThatThrownBy(() -> registerHubs(file, "hub", ScalarValue.ofText("distribution-centre-0")))
+        .hasMessageContainingAll(file.toString(), "partition");
+  }
+
+  private String registerHubs(Path file, String partitioning, ScalarValue partitionValue)
+      throws Exception {
+    return registerFile(
+        store.createTable(
+            createRootDirectory(),
+            List.of(TableColumn.of("hub", DataType.TEXT)),
+            Map.of("partitioning", partitioning)),
+        new WrittenFile(
+            file.toString(), Files.size(file), 9, List.of(partitionValue), List.of(), List.of()),
+        "[{'field-id': 1, 'names': ['hub']}]");
+  }
+
   /** Earlier releases registered such a table without reading its footers. */
   @Test
   void doesNotPruneAnUnverifiedFileThatContradictsItsPartition() throws Exception {
@@ -402,7 +426,26 @@ class ImportedFileTest {
                         List.of(new LongValue(1)),
                         List.of(),
                         List.of()))));
-    location = addFiles(location, writeFile("b.parquet", "SELECT 2 AS day"));
+    assertFilterReportsPartition(
+        addFiles(location, writeFile("b.parquet", "SELECT 2 AS day")), file);
+  }
+
+  @Test
+  void verifiesEarlierRegistrationWithoutNameMapping() throws Exception {
+    String location = registerInPartition(writeFile("a.parquet", "SELECT 1 AS day"), 1);
+    Path file = writeFile("a.parquet", "SELECT 7 AS day");
+    TableMetadata metadata =
+        TableMetadata.buildFrom(TableMetadataParser.fromJson(Files.readString(Path.of(location))))
+            .removeProperties(
+                Set.of(TableProperties.DEFAULT_NAME_MAPPING, "crossdock.partitions-verified"))
+            .build();
+    Path metadataFile =
+        Files.writeString(
+            directory.resolve("v2.metadata.json"), TableMetadataParser.toJson(metadata));
+    assertFilterReportsPartition(metadataFile.toString(), file);
+  }
+
+  private void assertFilterReportsPartition(String location, Path file) {
     PlanNode.TableScan scan =
         ParquetFixture.createScan(
             new ScanSource.IcebergTable("t", location), store.loadTable(location).getColumns());

@@ -1,0 +1,107 @@
+package io.crossdock.catalog;
+
+import io.crossdock.parquet.format.ColumnBounds;
+import io.crossdock.parquet.format.ParquetField;
+import io.crossdock.parquet.format.ParquetFooter;
+import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
+import io.crossdock.parquet.format.ParquetFormatException;
+import io.crossdock.parquet.read.FieldReader;
+import io.crossdock.parquet.read.StatisticsDecoder;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobReader;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ValueOrder;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/** The column of a registered file from which {@code field} derives {@code partitionValue}. */
+record PartitionColumn(
+    PartitionField field,
+    NestedField source,
+    ParquetField stored,
+    @Nullable Object partitionValue) {
+
+  /** Returns true if filters prune by this partition, and {@code footer} does not confirm it. */
+  boolean needsRowCheck(ParquetFooter footer) {
+    if (!ParquetTypes.isImportableAs(stored, createColumn())) {
+      return false;
+    } else if (!PartitionBounds.isOrdered(field, source.type())) {
+      // A writer that stores field ids has derived the bucket from the rows.
+      return FileSelector.getBucketCount(field, source) > 0
+          && footer.fields().stream().noneMatch(other -> other.fieldId() == source.fieldId());
+    }
+    ColumnBounds partition = PartitionBounds.convertValue(field, source.type(), partitionValue);
+    StatisticsDecoder decoder =
+        new StatisticsDecoder(
+            stored.requireLeaf(), createColumn().type(), footer.hasColumnOrders());
+    return !footer.rowGroups().stream()
+        .map(rowGroup -> decoder.decodeChunkBounds(rowGroup.getChunk(stored.requireLeaf())))
+        .allMatch(bounds -> containsBounds(partition, bounds));
+  }
+
+  /** Reads the column, and returns whether each value belongs to the partition. */
+  boolean matchesRows(BlobStore blobStore, String location, ParquetFooter footer) {
+    Predicate<ScalarValue> isInPartition = createValuePredicate();
+    try (BlobReader blob = blobStore.openReader(location)) {
+      for (RowGroupMetadata rowGroup : footer.rowGroups()) {
+        FieldReader reader = ColumnChunks.openChunk(blob, rowGroup, stored, createColumn());
+        for (int firstRow = 0; firstRow < rowGroup.rowCount(); firstRow += RowBatch.MAX_ROW_COUNT) {
+          int rowCount = Math.min(RowBatch.MAX_ROW_COUNT, rowGroup.rowCount() - firstRow);
+          ColumnVector values = reader.readRows(firstRow, null, rowCount);
+          for (int row = 0; row < rowCount; row++) {
+            if (!isInPartition.test(ScalarValue.readRow(values, row))) {
+              return false;
+            }
+          }
+        }
+      }
+      return true;
+    } catch (IOException | RuntimeException failure) {
+      throw ParquetFormatException.describeFailure(location, failure);
+    }
+  }
+
+  private Predicate<ScalarValue> createValuePredicate() {
+    if (PartitionBounds.isOrdered(field, source.type())) {
+      ColumnBounds partition = PartitionBounds.convertValue(field, source.type(), partitionValue);
+      return value -> containsBounds(partition, ColumnBounds.ofConstant(value));
+    }
+    return value ->
+        Objects.equals(
+            partitionValue,
+            value.isNull()
+                ? null
+                : IcebergTypes.applyTransform(
+                    field.transform(),
+                    source.type(),
+                    IcebergTypes.toIcebergValue(source.type(), value)));
+  }
+
+  /** A partition with unknown bounds is never pruned, so it contains all values. */
+  private boolean containsBounds(ColumnBounds partition, ColumnBounds values) {
+    if (values.mayHaveNulls() && !partition.mayHaveNulls()) {
+      return false;
+    }
+    return !values.mayHaveValues()
+        || (partition.mayHaveValues()
+            && (partition.min().isNull() || isAtMost(partition.min(), values.min()))
+            && (partition.max().isNull() || isAtMost(values.max(), partition.max())));
+  }
+
+  private boolean isAtMost(ScalarValue first, ScalarValue second) {
+    return !first.isNull()
+        && !second.isNull()
+        && ValueOrder.compareValues(IcebergTypes.toSqlType(source.type()), first, second) <= 0;
+  }
+
+  private TableColumn createColumn() {
+    return TableColumn.of(source.name(), IcebergTypes.toSqlType(source.type()));
+  }
+}
