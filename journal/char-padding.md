@@ -35,5 +35,13 @@ PostgreSQL returns the right one of two equal values and Crossdock the left one.
 - A job that replaces a table with `max(c)` now changes that column to `BPCHAR`, which would fail an older view that joins the table. Such
   a view reads the column as `CHAR`, which the Parquet reader trims.
 
-**Limit.** Columns of earlier releases keep their types. Their files do not show which padding a value was written with. PostgreSQL
-derives `char(3)[]` from `ARRAY[c]` and pads later writes to it; here that column is `bpchar[]`.
+**Limit.** Columns of earlier releases keep their types. Their files do not show which padding a value was written with.
+
+**Later corrections.**
+
+- An inner join with `USING` now takes the `bpchar` operand. Types are unknown when columns are merged, and a second operand would
+  be ungrouped under `GROUP BY left.c`. So the merged column lists its equal sources, and conversion chooses among them.
+- A column derived from `ARRAY[c]` stores the length as its modifier, which pads and limits later writes.
+- The JSON decoder was changed to trim the `bpchar` columns of stored sources, whose type promises trimmed values. An independent model-run
+  upgrade showed that this split groups: 20858241 had stored the key `'ab   '`, and the same event now had the key `'ab'`. Converting the keys
+  would move groups between key groups. The decoder is as it was, and only new plans trim (`StoredSourceTest`).

@@ -9,6 +9,7 @@
 **Fix.** In a comparison with an exact number, `OversizedLiterals` replaces the literal by the infinity on its side. Refusing the literal
 would also refuse `x < 1e300` for a `double precision`.
 
-**Still open.** Arithmetic on such a literal, and an array of them, are `DOUBLE PRECISION`, as the manual says.
+**Second fix.** Arithmetic and arrays still used `DOUBLE PRECISION`: `1e38 + 1` was `1e38`. The literal now is a `NUMERIC` expression
+that overflows (22003), unless it is compared or converted to a floating-point type. So a use that nobody listed fails instead of rounding.
 
-**Test.** `function_results.slt`.
+**Test.** `function_results.slt` and `extensions.slt`.

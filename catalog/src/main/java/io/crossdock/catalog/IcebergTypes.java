@@ -220,7 +220,9 @@ final class IcebergTypes {
     return new TableColumn(
         field.fieldId(),
         field.name(),
-        modifier != null && modifier.isCharLength() ? DataType.ofChar(modifier.value()) : type,
+        modifier != null && modifier.isCharLength() && !type.isNested()
+            ? DataType.ofChar(modifier.value())
+            : type,
         field.isOptional(),
         children,
         modifier);

@@ -71,8 +71,12 @@ public final class StubKafkaBroker implements AutoCloseable {
   /** Appends one event for each of {@code ids}, as its field {@code id}. */
   public void appendEvents(int... ids) {
     for (int id : ids) {
-      records.add(new SimpleRecord(0, "{\"id\": %d}".formatted(id).getBytes(UTF_8)));
+      appendEvent("{\"id\": %d}".formatted(id));
     }
+  }
+
+  public void appendEvent(String json) {
+    records.add(new SimpleRecord(0, json.getBytes(UTF_8)));
   }
 
   public void deleteRecordsBefore(long offset) {

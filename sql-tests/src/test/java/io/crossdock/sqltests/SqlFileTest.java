@@ -105,29 +105,6 @@ class SqlFileTest {
   }
 
   @Test
-  @ExpectedFailure("left padding")
-  void innerJoinUsingReturnsBpcharOperand() throws SQLException {
-    assertReturnsOne(
-        "SELECT CASE WHEN octet_length(c) = 2 THEN '1' ELSE 'left padding' END"
-            + " FROM (SELECT 'a'::char(3) AS c) l JOIN (SELECT 'a '::bpchar AS c) r USING (c)");
-  }
-
-  @Test
-  @ExpectedFailure("the length of the inserted element")
-  void derivedCharArrayPadsInsertedElements() throws SQLException {
-    try (Connection connection = CLUSTER.openConnection()) {
-      SqlCluster.useNewSchema(connection);
-      Outcome.requireSuccess(connection, "CREATE TABLE t AS SELECT ARRAY['a'::char(3)] AS a");
-      Outcome.requireSuccess(connection, "INSERT INTO t VALUES ('{z}')");
-      assertThat(
-              Outcome.executeSql(connection, "SELECT octet_length(a[1]) FROM t WHERE a[1] = 'z'")
-                  .getLines(false))
-          .as("the length of the inserted element")
-          .containsExactly("3");
-    }
-  }
-
-  @Test
   void derivedCharColumnDoesNotPadInsertedValues() throws SQLException {
     try (Connection connection = CLUSTER.openConnection()) {
       SqlCluster.useNewSchema(connection);

@@ -71,7 +71,8 @@ final class FieldDecoder {
                   ? FastPath.DECIMAL
                   : FastPath.NONE;
           case DOUBLE -> FastPath.DOUBLE;
-          case TEXT -> type.isChar() ? FastPath.NONE : FastPath.TEXT;
+          // A CHAR keeps its trailing spaces, as in the keys of stored views. New plans trim it.
+          case TEXT -> FastPath.TEXT;
           case TIMESTAMP, TIMESTAMPTZ -> FastPath.TIMESTAMP;
           default -> FastPath.NONE;
         };

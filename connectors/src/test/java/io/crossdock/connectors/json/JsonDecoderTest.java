@@ -94,6 +94,13 @@ class JsonDecoderTest {
         : ValueText.format(batch.getColumn(0), 0, ZoneOffset.UTC);
   }
 
+  /** The views of earlier releases have such values as keys. */
+  @Test
+  void keepsTrailingSpacesOfStoredCharColumn() {
+    assertThat(decodeEvent(DataType.CHAR, Map.of(), "{'v':'a  ','other':123456789}"))
+        .isEqualTo("a  ");
+  }
+
   @Test
   void neverGuessesTheOrderOfDayAndMonth() {
     DataType type = DataType.ofArray(DataType.DATE);

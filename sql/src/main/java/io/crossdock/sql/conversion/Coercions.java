@@ -128,7 +128,7 @@ final class Coercions {
   }
 
   Expression convertConstant(Construct.Constant constant) {
-    Literal literal =
+    Expression literal =
         switch (constant.kind()) {
           case NULL -> Literal.ofNull(DataType.UNKNOWN);
           case BOOLEAN -> Literal.ofBoolean(constant.text().equals("true"));
@@ -140,6 +140,7 @@ final class Coercions {
 
   /** Converts by any cast that exists. An untyped literal is parsed now, as in PostgreSQL. */
   Expression convertType(Expression expression, DataType type) {
+    expression = oversizedLiterals.adjustForConversion(expression, type);
     // A parameter has no length, and keeps its trailing spaces.
     parameterTypes.recordConversion(expression, type.isChar() ? DataType.BPCHAR : type);
     if (type.isBpchar() && expression.type().hasCharLength()) {
@@ -212,7 +213,10 @@ final class Coercions {
             expressions.size(), TypeCoercion.deriveScalePreservingType(expressions)));
   }
 
-  Expression createComparison(ComparisonOperator operator, Expression left, Expression right) {
+  Expression createComparison(
+      ComparisonOperator operator, Expression leftOperand, Expression rightOperand) {
+    Expression left = oversizedLiterals.adjustForComparison(leftOperand, rightOperand);
+    Expression right = oversizedLiterals.adjustForComparison(rightOperand, leftOperand);
     DataType type = TypeCoercion.findComparisonType(left.type(), right.type());
     if (type == null) {
       throw new QueryException(
@@ -222,10 +226,7 @@ final class Coercions {
     } else if (type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.UNKNOWN) {
       type = TypeCoercion.deriveCommonType(List.of(left, right));
     }
-    return new Expression.Comparison(
-        operator,
-        convertType(oversizedLiterals.adjustOperand(left, right), type),
-        convertType(oversizedLiterals.adjustOperand(right, left), type));
+    return new Expression.Comparison(operator, convertType(left, type), convertType(right, type));
   }
 
   Expression createCall(String name, List<Expression> arguments) {
@@ -322,6 +323,9 @@ final class Coercions {
   Expression applyModifier(Expression value, @Nullable TypeModifier modifier) {
     if (modifier == null) {
       return value;
+    } else if (value.type().kind() == TypeKind.ARRAY) {
+      return createCall(
+          "fit_chars", List.of(value, Literal.ofLong(DataType.BIGINT, modifier.value())));
     }
     Expression checked =
         value.type().equals(DataType.TEXT)
@@ -374,8 +378,7 @@ final class Coercions {
         && (long) number.precision() - number.scale() <= DataType.MAX_PRECISION;
   }
 
-  /** A number that NUMERIC cannot hold is an error, unless an exponent makes it DOUBLE. */
-  private Literal parseNumber(String text) {
+  private Expression parseNumber(String text) {
     Long integer = Longs.tryParse(text);
     if (integer != null) {
       return Literal.ofLong(
@@ -384,14 +387,13 @@ final class Coercions {
     BigDecimal number = NumberText.parseNumeric(text);
     DataType type = TypeCoercion.getLiteralType(number);
     if (!fitsNumeric(number)) {
-      boolean hasExponent = text.contains("e") || text.contains("E");
-      type = hasExponent && type.scale() == 0 ? DataType.DOUBLE : DataType.NUMERIC;
+      if ((long) number.precision() - number.scale() > DataType.MAX_PRECISION
+          && number.signum() != 0) {
+        return oversizedLiterals.createLiteral(number);
+      }
+      type = DataType.NUMERIC;
     }
-    Literal literal = new Literal(type, ValueText.parse(type, text, timeZone));
-    if (type.equals(DataType.DOUBLE)) {
-      oversizedLiterals.recordLiteral(literal, number);
-    }
-    return literal;
+    return new Literal(type, ValueText.parse(type, text, timeZone));
   }
 
   static boolean isExactNumber(DataType type) {

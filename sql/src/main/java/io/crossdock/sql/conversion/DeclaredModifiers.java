@@ -77,6 +77,17 @@ final class DeclaredModifiers {
     return result;
   }
 
+  /** Gives {@code array} the CHAR length that all its {@code elements} declare. */
+  Expression recordArray(List<Expression> elements, Expression array) {
+    TypeModifier modifier = findModifier(elements.getFirst());
+    if (modifier != null
+        && modifier.isCharLength()
+        && elements.stream().allMatch(element -> modifier.equals(findModifier(element)))) {
+      setModifier(array, modifier);
+    }
+    return array;
+  }
+
   /** Records the result of a scalar, aggregate or window function. */
   <T extends Expression> T recordCall(String name, List<Expression> arguments, T result) {
     if (name.equals("nullif") || name.equals("check_single_row")) {

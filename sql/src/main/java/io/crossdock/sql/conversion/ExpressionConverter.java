@@ -7,6 +7,7 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.decorrelation.PlanSize;
 import io.crossdock.sql.syntax.Construct;
@@ -262,8 +263,9 @@ final class ExpressionConverter {
           throw new QueryException(
               SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
         }
-        yield coercions.createCall(
-            "array", coercions.convertPreservingScales(convertExpressions(operands)));
+        List<Expression> elements = convertExpressions(operands);
+        yield coercions.modifiers.recordArray(
+            elements, coercions.createCall("array", coercions.convertPreservingScales(elements)));
       }
       case SUBSCRIPT ->
           operands.size() == 2
@@ -340,7 +342,8 @@ final class ExpressionConverter {
     }
     Expression call =
         coercions.createCall(
-            "nullif", List.of(value, coercions.oversizedLiterals.adjustOperand(other, value)));
+            "nullif",
+            List.of(value, coercions.oversizedLiterals.adjustForComparison(other, value)));
     if (Coercions.isUntyped(value)) {
       return call;
     } else if (call.type().kind() == TypeKind.NUMERIC) {
@@ -366,6 +369,21 @@ final class ExpressionConverter {
         coercions.convertType(operand, type));
   }
 
+  /** As in PostgreSQL, an inner join of CHAR(n) and BPCHAR has the padding of the BPCHAR. */
+  private Expression chooseMergedChar(Construct.MergedColumn merged, Expression value) {
+    TypeModifier modifier = coercions.modifiers.findModifier(value);
+    if (modifier == null) {
+      return value;
+    }
+    return merged.equalSources().stream()
+        .<Expression>map(context::getOuterColumn)
+        .filter(source -> !modifier.equals(coercions.modifiers.findModifier(source)))
+        .findFirst()
+        .filter(source ->
+            source.type().isBlankPadded() && coercions.modifiers.findModifier(source) == null)
+        .orElse(value);
+  }
+
   /** A NUMERIC result keeps the scale of {@code value}. */
   private Expression convertMergedColumn(Construct.MergedColumn merged, Expression value) {
     DataType type =
@@ -374,7 +392,7 @@ final class ExpressionConverter {
                 .map(source -> context.getOuterColumn(source).type())
                 .toList());
     if (type.isBlankPadded() || value.type().isBlankPadded()) {
-      return coercions.convertToVariant(value, type);
+      return coercions.convertToVariant(chooseMergedChar(merged, value), type);
     }
     return type.kind() == value.type().kind()
         ? value

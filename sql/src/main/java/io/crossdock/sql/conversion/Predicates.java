@@ -265,7 +265,6 @@ final class Predicates {
 
   private Expression testConstants(Expression value, List<Expression> constants) {
     List<Expression> operands = new ArrayList<>(constants);
-    operands.replaceAll(constant -> coercions.oversizedLiterals.adjustOperand(constant, value));
     operands.add(value);
     for (Expression constant : constants) {
       if (TypeCoercion.findComparisonType(value.type(), constant.type()) == null) {

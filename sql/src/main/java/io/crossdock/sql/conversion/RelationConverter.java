@@ -7,6 +7,7 @@ import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Assignment;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.decorrelation.Decorrelator;
@@ -132,12 +133,17 @@ final class RelationConverter {
 
         return plan.withNode(new PlanNode.Barrier(plan.node()));
       }
-      case Relation.Scan scan ->
-          node =
-              PlanNode.TableScan.of(
-                  context.ids.createScanId(),
-                  scan.source(),
-                  scan.columns().stream().map(this::createScanColumn).toList());
+      case Relation.Scan scan -> {
+        node =
+            PlanNode.TableScan.of(
+                context.ids.createScanId(),
+                scan.source(),
+                scan.columns().stream().map(this::createScanColumn).toList());
+        if (scan.source() instanceof ScanSource.Kafka
+            && scan.columns().stream().anyMatch(column -> column.type().isChar())) {
+          return trimCharColumns(node);
+        }
+      }
       case Relation.Rows rows ->
           node =
               new PlanNode.Values(
@@ -147,6 +153,20 @@ final class RelationConverter {
                   rows.rows());
     }
     return new ConvertedPlan(node, node.getOutputColumns());
+  }
+
+  /** A bpchar column of an earlier release's source is a CHAR, but can have trailing spaces. */
+  private ConvertedPlan trimCharColumns(PlanNode scan) {
+    PlanBuilder builder = new PlanBuilder(context, scan);
+    List<Column> fields =
+        scan.getOutputColumns().stream()
+            .map(column ->
+                column.type().isChar()
+                    ? builder.computeColumn(
+                        new Expression.Call("rtrim", List.of(column), column.type()))
+                    : column)
+            .toList();
+    return new ConvertedPlan(builder.getNode(), fields);
   }
 
   private PlanNode.ScanColumn createScanColumn(TableColumn source) {

@@ -156,8 +156,13 @@ public sealed interface Construct {
   /** Operands: an aggregate, and the result, which reads it as {@link OuterAggregate}. */
   record AggregateBinding(int id) implements Construct {}
 
-  /** The column that USING merges from {@code sources}: its operand, in their common type. */
-  record MergedColumn(List<OuterColumn> sources) implements Construct {}
+  /**
+   * The column that USING merges from {@code sources}: its operand, in their common type.
+   *
+   * @param equalSources those that inner joins make equal to the operand in every row
+   */
+  record MergedColumn(List<OuterColumn> sources, List<OuterColumn> equalSources)
+      implements Construct {}
 
   /** Returns true for a function such as {@code random}, whose calls have independent values. */
   default boolean isVolatile() {

@@ -101,8 +101,9 @@ final class FromColumns {
             case FULL ->
                 SyntaxNodes.createCall(
                     Construct.Form.COALESCE, left.expression(), right.expression());
-            case RIGHT -> convertToCommonType(right, sources);
-            default -> convertToCommonType(left, sources);
+            case RIGHT -> convertToCommonType(List.of(right), sources);
+            case LEFT -> convertToCommonType(List.of(left), sources);
+            default -> convertToCommonType(List.of(left, right), sources);
           };
       columns.add(new VisibleColumn(name, merged, sources));
       mergedColumns.put(new MergedColumnKey(name, sources), merged);
@@ -116,15 +117,30 @@ final class FromColumns {
   }
 
   private static SqlNode convertToCommonType(
-      VisibleColumn column, Set<SqlValidatorNamespace> sources) {
+      List<VisibleColumn> equalColumns, Set<SqlValidatorNamespace> sources) {
+    VisibleColumn column = equalColumns.getFirst();
     return SyntaxNodes.createCall(
         new Construct.MergedColumn(
-            sources.stream()
-                .map(source ->
-                    new Construct.OuterColumn(
-                        source, RowTypes.findColumn(source.getRowType(), column.name())))
-                .toList()),
+            listSourceColumns(column.name(), sources),
+            equalColumns.stream().flatMap(equal -> listEqualSources(equal).stream()).toList()),
         KeyMatcher.removeConversion(column.expression()));
+  }
+
+  private static List<Construct.OuterColumn> listEqualSources(VisibleColumn column) {
+    if (SyntaxNodes.findConstruct(column.expression()) instanceof Construct.MergedColumn merged) {
+      return merged.equalSources();
+    }
+    return column.sources().size() == 1
+        ? listSourceColumns(column.name(), column.sources())
+        : List.of();
+  }
+
+  private static List<Construct.OuterColumn> listSourceColumns(
+      String columnName, Set<SqlValidatorNamespace> sources) {
+    return sources.stream()
+        .map(source ->
+            new Construct.OuterColumn(source, RowTypes.findColumn(source.getRowType(), columnName)))
+        .toList();
   }
 
   private static VisibleColumn removeColumn(

@@ -216,12 +216,16 @@ public final class StringFunctions {
   private static long checkLength(Arguments row) {
     for (int i = skipCharacters(row, row.getStart(0), row.getLong(1)); i < row.getEnd(0); i++) {
       if (row.getData(0)[i] != ' ') {
-        throw new QueryException(
-            SqlState.STRING_DATA_RIGHT_TRUNCATION,
-            "value too long for a character type of length " + row.getLong(1));
+        throw createLengthError(row.getLong(1));
       }
     }
     return packRange(row.getStart(0), row.getEnd(0));
+  }
+
+  static QueryException createLengthError(long maxLength) {
+    return new QueryException(
+        SqlState.STRING_DATA_RIGHT_TRUNCATION,
+        "value too long for a character type of length " + maxLength);
   }
 
   private static int countCharacters(Arguments row) {

@@ -5,6 +5,7 @@ import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
 import static io.crossdock.execution.function.kernel.Trait.ACCEPTS_NULL;
 import static io.crossdock.execution.function.kernel.Trait.INFALLIBLE;
 
+import com.google.common.base.CharMatcher;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.Kernels;
@@ -85,6 +86,13 @@ public final class TextUtilityFunctions {
         .addRowFunction(
             "anyelement, bigint... -> anyelement",
             row -> padChars(row.getValue(0), row.getVector(0).getType(), row, 1));
+    table
+        .define(
+            "fit_chars",
+            "Internal: converts each element to `char(n)`; 22001 if that would remove more than spaces.")
+        .addRowFunction(
+            "anyelement, bigint -> anyelement",
+            row -> fitChars(row.getValue(0), row.getVector(0).getType(), row.getLong(1)));
     table
         .define("reverse", "Reverses the characters.")
         .addRowFunction(
@@ -210,6 +218,22 @@ public final class TextUtilityFunctions {
     }
     String text = value.toString();
     long length = Math.max(row.getLong(lengthIndex), text.codePointCount(0, text.length()));
+    return ScalarValue.ofText(padText(text, length, " ", false));
+  }
+
+  private static ScalarValue fitChars(ScalarValue value, DataType type, long length) {
+    if (type.kind() == TypeKind.ARRAY
+        && value instanceof ScalarValue.ListValue(List<ScalarValue> elements)) {
+      DataType elementType = type.fields().getFirst().type();
+      return new ScalarValue.ListValue(
+          elements.stream().map(element -> fitChars(element, elementType, length)).toList());
+    } else if (value.isNull() || type.kind() != TypeKind.TEXT) {
+      return value;
+    }
+    String text = CharMatcher.is(' ').trimTrailingFrom(value.toString());
+    if (text.codePointCount(0, text.length()) > length) {
+      throw StringFunctions.createLengthError(length);
+    }
     return ScalarValue.ofText(padText(text, length, " ", false));
   }
 
