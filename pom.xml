@@ -22,6 +22,7 @@
     <module>storage</module>
     <module>parquet</module>
     <module>formats</module>
+    <module>kafka</module>
     <module>exchange</module>
     <module>execution</module>
     <module>connectors</module>

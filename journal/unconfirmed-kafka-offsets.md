@@ -32,10 +32,9 @@ source's startup offsets would keep the zero id, and match a topic that is creat
 every 2 s, and stores it in all offsets of the source. A dropped sink's record names no source and keeps the zero id. It counts as
 an overlap with any topic, and only a sink of the same name can resume it.
 
-**What remains.** An existing output cannot detect a topic that is created again before its id is stored. Leader epochs restart at 0, and
-retention or compaction can delete any record that would serve as a fingerprint.
-
-A source that names a PostgreSQL port ends the master with an `OutOfMemoryError`, probably because the Kafka client takes the reply's first four
-bytes for its size. In `20858241` the source and its first view did that; with the probe, `CREATE SOURCE` alone does.
+**Existing outputs stop after all.** The table's last option was rejected wrongly: retention causes an explicit error, whereas a topic that is
+created again lost events silently. The reader now refuses the zero id, and `TopicIdRecorder` gives paused outputs the same error.
+They do not resume by themselves, because the upgrade cannot show that the topic is the same. Stored offsets identify no record, leader epochs
+restart at 0, and retention or compaction can delete any record that would serve as a fingerprint. The error asks the operator to decide with `RESUME JOB`.
 
 **Tests.** `StreamOffsetsTest` runs a real master and worker against `StubKafkaBroker`. No real broker before Kafka 2.8 was run.

@@ -16,8 +16,9 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>kafka-clients</artifactId>
+      <groupId>io.crossdock</groupId>
+      <artifactId>crossdock-kafka</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.crossdock</groupId>

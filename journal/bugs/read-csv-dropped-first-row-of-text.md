@@ -23,5 +23,6 @@ ordinary files of only text needed no option. Each also matches data: `kiel` abo
 
 The list of NULL markers such as `n/a` stays, because it only causes refusals: without it, `Kiel,n/a` above `Ulm,5` would be dropped.
 `Kiel,pending` above `Ulm,5` is a header by the rule. It has the same types as `hub,gates`, so only the last option could refuse it.
+No rule on a file's bytes is right for all files: `total,pending` above `Ulm,5` is a header in a report of pending parcels, and data in a list whose total is not yet known.
 
 **Test.** `CsvInferenceTest`, and `FileDetectionTest.firstRowOfTextIsNotDroppedAsHeader` and `lineThatDeclaresTheDelimiterIsNoRow`.

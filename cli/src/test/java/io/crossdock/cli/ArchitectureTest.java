@@ -83,6 +83,7 @@ final class ArchitectureTest {
                 "execution",
                 "parquet",
                 "formats",
+                "kafka",
                 "connectors",
                 "worker"))
         .should()

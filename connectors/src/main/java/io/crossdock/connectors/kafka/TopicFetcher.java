@@ -2,6 +2,7 @@ package io.crossdock.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.kafka.KafkaClients;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.QueryException;
@@ -85,7 +86,7 @@ final class TopicFetcher implements AutoCloseable {
     properties.put("fetch.max.bytes", maxFetchBytes);
     properties.put("request.timeout.ms", requestTimeoutMillis);
     properties.put("metrics.sample.window.ms", SlowFetchDetector.CHECK_INTERVAL.toMillis());
-    return new KafkaConsumer<>(properties, metadataObserver, valueDeserializer);
+    return KafkaClients.createConsumer(properties, metadataObserver, valueDeserializer);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.crossdock.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.kafka.KafkaClients;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
@@ -39,7 +40,7 @@ final class TopicWatcher implements AutoCloseable {
   TopicWatcher(SourceDefinition source, @Nullable String expectedTopicId) {
     properties = KafkaSettings.createClientProperties(source);
     properties.put("default.api.timeout.ms", 5_000);
-    admin = Admin.create(properties);
+    admin = KafkaClients.createAdmin(properties);
     topic = KafkaSettings.getTopic(source);
     topicId = expectedTopicId;
   }
@@ -85,18 +86,16 @@ final class TopicWatcher implements AutoCloseable {
     try {
       TopicDescription description = reply.get();
       String currentId = description.topicId().toString();
+      if (currentId.equals(SourceOffsets.ZERO_TOPIC_ID)) {
+        if (++unknownTopicCount < MAX_UNKNOWN_TOPIC_REPLIES) {
+          return false;
+        }
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, SourceOffsets.describeMissingTopicId(topic));
+      }
       if (topicId != null
           && !topicId.equals(SourceOffsets.ZERO_TOPIC_ID)
           && !topicId.equals(currentId)) {
-        if (currentId.equals(SourceOffsets.ZERO_TOPIC_ID)) {
-          if (++unknownTopicCount < MAX_UNKNOWN_TOPIC_REPLIES) {
-            return false;
-          }
-          throw new QueryException(
-              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "the broker reports no id for topic \"%s\", but the offsets belong to %s"
-                  .formatted(topic, topicId));
-        }
         throw new QueryException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "topic \"%s\" was deleted and created again: its id is %s, but the offsets belong to %s"
@@ -121,7 +120,7 @@ final class TopicWatcher implements AutoCloseable {
       if (e.getCause() instanceof TimeoutException) {
         // The client may keep choosing an unreachable broker. A new one starts with a random one.
         admin.close(Duration.ZERO);
-        admin = Admin.create(properties);
+        admin = KafkaClients.createAdmin(properties);
         request = null;
       }
       return false;

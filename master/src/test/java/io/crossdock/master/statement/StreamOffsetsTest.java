@@ -88,14 +88,23 @@ class StreamOffsetsTest {
   }
 
   @Test
-  void runningSinkSurvivesBrokerUpgrade() {
+  void sinkWithoutTopicIdStopsUntilBrokerUpgrade() {
     createPausedSinkWithoutTopicId();
-    runSql(session, "RESUME JOB ingest");
-    appendAndAssertHistory(2, "1", "2");
+    broker.appendEvents(2);
+    assertThat(resumeUntilFailure()).contains("reports no id");
+    assertThat(runSql(session, "TABLE history")).containsExactly("1");
+    assertSqlState(session, "TABLE events", "0A000");
     broker.setTopicId(Uuid.randomUuid());
     assertThat(runSql(session, "TABLE events")).containsExactly("1", "2");
-    waitUntil(() -> hasStoredTopicId() || !listErrors().isEmpty());
+    runSql(session, "RESUME JOB ingest");
     appendAndAssertHistory(3, "1", "2", "3");
+  }
+
+  @Test
+  void pausedSinkWithoutTopicIdReportsTheCause() {
+    createPausedSinkWithoutTopicId();
+    waitUntil(() -> !listErrors().isEmpty());
+    assertThat(listErrors().getFirst()).contains("reports no id", "RESUME JOB");
   }
 
   @ParameterizedTest

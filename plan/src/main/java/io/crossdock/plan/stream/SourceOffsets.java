@@ -44,6 +44,12 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
     return new SourceOffsets(keepsId ? topicId : newer.topicId, merged);
   }
 
+  /** Returns the error of an output whose broker reports {@link #ZERO_TOPIC_ID}. */
+  public static String describeMissingTopicId(String topic) {
+    return "the broker reports no id for topic \"%s\", so events would be lost undetected if the topic were created again; upgrade the broker (Kafka 2.8 or later), and then run RESUME JOB if the topic is still the same, or else replace this output"
+        .formatted(topic);
+  }
+
   public boolean hasZeroTopicId() {
     return ZERO_TOPIC_ID.equals(topicId);
   }

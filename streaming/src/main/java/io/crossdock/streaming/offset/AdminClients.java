@@ -2,6 +2,7 @@ package io.crossdock.streaming.offset;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.crossdock.kafka.KafkaClients;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
@@ -45,7 +46,8 @@ public final class AdminClients implements AutoCloseable {
     }
     // The creation resolves host names, so it must not hold the lock.
     Admin created =
-        Admin.create(KafkaSettings.createClientProperties(cipher.decryptOptions(source)));
+        KafkaClients.createAdmin(
+            KafkaSettings.createClientProperties(cipher.decryptOptions(source)));
     synchronized (this) {
       references.add(created, clients.putIfAbsent(key, created) == null ? 2 : 1);
     }

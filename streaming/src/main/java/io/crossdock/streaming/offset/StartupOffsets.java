@@ -107,16 +107,16 @@ public final class StartupOffsets {
 
   /**
    * Returns the positions of {@code offsets}, or none if they belong to an earlier topic of that
-   * name. Throws 0A000 if the broker no longer reports the id that decides it.
+   * name. Throws 0A000 if the broker does not report the id that decides it.
    */
   private static Map<Integer, SourceOffsets.Position> findValidPositions(
       SourceDefinition source, SourceOffsets offsets, TopicInspector.TopicState topic) {
+    requireTopicId(source, topic.topicId());
     if (offsets.topicId() == null
         || offsets.hasZeroTopicId()
         || topic.topicId().equals(offsets.topicId())) {
       return new TreeMap<>(offsets.positions());
     }
-    requireTopicId(source, topic.topicId());
     return new TreeMap<>();
   }
 
@@ -200,7 +200,6 @@ public final class StartupOffsets {
   /** Returns the offsets of a new view or sink, which are those at which a query starts. Blocks. */
   public static SourceOffsets readStartOffsets(SourceDefinition source, TopicInspector topics) {
     TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
-    requireTopicId(source, topic.topicId());
     Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
     Map<Integer, SourceOffsets.Position> startup =
         findValidPositions(source, StartupOptions.getOffsets(source), topic);

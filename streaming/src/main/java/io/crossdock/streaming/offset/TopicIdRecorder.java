@@ -1,5 +1,7 @@
 package io.crossdock.streaming.offset;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
@@ -9,6 +11,7 @@ import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
 import java.time.Duration;
 import java.util.Map;
@@ -18,7 +21,7 @@ import java.util.stream.Collectors;
 
 /**
  * Stores the id that a broker's upgrade assigns to a topic in the offsets that lack one. Until then
- * those match any id, so a topic that is created again goes undetected.
+ * nothing shows that the topic is still the same, so their outputs fail until RESUME JOB.
  */
 public final class TopicIdRecorder {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -39,7 +42,10 @@ public final class TopicIdRecorder {
         .readEndOffsets(sources, TIMEOUT)
         .forEach((jobId, end) -> {
           String topicId = end.topicId();
-          if (topicId != null && !end.hasZeroTopicId()) {
+          if (end.hasZeroTopicId()) {
+            String topic = KafkaSettings.getTopic(requireNonNull(sources.get(jobId)));
+            log.update(transaction -> failPausedOutputs(transaction, jobId, topic));
+          } else if (topicId != null) {
             log.update(transaction -> recordTopicId(transaction, jobId, topicId));
           }
         });
@@ -60,6 +66,20 @@ public final class TopicIdRecorder {
             !jobIds.contains(entry.getKey())
                 && !StartupOptions.getOffsets(entry.getValue()).hasZeroTopicId());
     return sources;
+  }
+
+  private static void failPausedOutputs(
+      MetadataTransaction transaction, String jobId, String topic) {
+    for (StreamOutput output : StreamCatalog.listOutputs(transaction, jobId)) {
+      // The reader of a running output reports the same error.
+      if (output.status() == StreamOutput.Status.PAUSED) {
+        transaction.put(
+            StreamCatalog.OUTPUTS,
+            output.getId(),
+            output.withStatus(
+                StreamOutput.Status.FAILED, SourceOffsets.describeMissingTopicId(topic)));
+      }
+    }
   }
 
   private static void recordTopicId(MetadataTransaction transaction, String jobId, String topicId) {

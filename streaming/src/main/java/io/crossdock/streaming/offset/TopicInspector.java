@@ -3,6 +3,7 @@ package io.crossdock.streaming.offset;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.crossdock.kafka.KafkaClients;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
@@ -200,7 +201,7 @@ public final class TopicInspector {
         source,
         (_, topic) -> {
           try (KafkaConsumer<byte[], byte[]> consumer =
-              new KafkaConsumer<>(
+              KafkaClients.createConsumer(
                   KafkaSettings.createConsumerProperties(
                       clients.getCipher().decryptOptions(source)),
                   new ByteArrayDeserializer(),
@@ -332,8 +333,14 @@ public final class TopicInspector {
       }
       throw new QueryException(
           SqlState.IO_ERROR,
-          "cannot access the offsets of topic \"%s\" at %s: %s"
-              .formatted(topic, servers, cause.getMessage()),
+          "cannot access the offsets of topic \"%s\" at %s: %s%s"
+              .formatted(
+                  topic,
+                  servers,
+                  cause.getMessage(),
+                  cause instanceof TimeoutException
+                      ? " (check bootstrap_servers and properties.security.protocol)"
+                      : ""),
           cause);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

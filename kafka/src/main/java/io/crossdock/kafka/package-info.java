@@ -1,0 +1,2 @@
+/** The Kafka clients of masters and workers. */
+package io.crossdock.kafka;
