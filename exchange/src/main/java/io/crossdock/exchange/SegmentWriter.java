@@ -5,6 +5,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.encoding.BlockEncoder;
 import io.crossdock.vector.encoding.ByteSink;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,15 +20,26 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   /** Chunks stay below half of G1's smallest region, so that they are not humongous objects. */
   static final int CHUNK_BYTES = 192 * 1024;
 
+  /** A frame at the offset {@code start} of a chunk whose position is not yet known. */
+  private record Frame(int partition, int start, int length) {}
+
+  /** What the writers of one segment share. Guarded by its own lock until the seal. */
+  private static final class Layout {
+    final SegmentIndex.Builder indexBuilder = new SegmentIndex.Builder();
+    final List<SegmentWriter> siblings = new ArrayList<>();
+    long sizeBytes;
+  }
+
   private final SegmentStore store;
   private final StoredSegment segment;
-  private final SegmentIndex.Builder indexBuilder = new SegmentIndex.Builder();
+  private final Layout layout;
+  private final List<Frame> chunkFrames = new ArrayList<>();
   private final ByteSink chunk = new ByteSink();
   private final long[] partitionBytes;
   private final long[] partitionRowCounts;
+  private final List<DataType> types;
   private final boolean isCompressed;
   private BlockEncoder encoder;
-  private long chunkPosition;
   private boolean isSealed;
 
   SegmentWriter(
@@ -36,12 +48,37 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
       List<DataType> types,
       int partitionCount,
       boolean isCompressed) {
+    this(store, segment, types, partitionCount, isCompressed, new Layout());
+  }
+
+  private SegmentWriter(
+      SegmentStore store,
+      StoredSegment segment,
+      List<DataType> types,
+      int partitionCount,
+      boolean isCompressed,
+      Layout layout) {
+    this.layout = layout;
+    this.types = types;
     this.store = store;
     this.segment = segment;
     this.isCompressed = isCompressed;
     encoder = new BlockEncoder(types, isCompressed);
     partitionBytes = new long[partitionCount];
     partitionRowCounts = new long[partitionCount];
+  }
+
+  /**
+   * Returns a writer of the same segment for another thread. Thread-safe. A sibling only appends,
+   * and must have stopped before this writer is sealed.
+   */
+  public SegmentWriter createSibling() {
+    SegmentWriter sibling =
+        new SegmentWriter(store, segment, types, partitionBytes.length, isCompressed, layout);
+    synchronized (layout) {
+      layout.siblings.add(sibling);
+    }
+    return sibling;
   }
 
   /** Sets the column types of later rows, for a segment whose partitions differ in them. */
@@ -80,9 +117,13 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
 
   private void finishBlock(int partition, int start, int rowCount) {
     int frameLength = BlockFrames.finishFrame(chunk, start, partition);
-    indexBuilder.addFrame(partition, chunkPosition + start, frameLength);
+    chunkFrames.add(new Frame(partition, start, frameLength));
     partitionBytes[partition] += BlockFrames.HEADER_BYTES + encoder.getUncompressedBytes();
     partitionRowCounts[partition] += rowCount;
+    storeChunkIfFull();
+  }
+
+  private void storeChunkIfFull() {
     if (chunk.getSize() >= CHUNK_BYTES) {
       padChunk(0);
       storeChunk();
@@ -98,9 +139,36 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   }
 
   private void storeChunk() {
-    segment.appendChunk(chunk.toByteArray());
-    chunkPosition += chunk.getSize();
+    byte[] bytes = chunk.toByteArray();
+    synchronized (layout) {
+      indexFrames();
+      segment.appendChunk(bytes);
+      layout.sizeBytes += bytes.length;
+    }
     chunk.clear();
+  }
+
+  /** Requires that this writer's chunk is the next one of the segment. */
+  private void indexFrames() {
+    for (Frame frame : chunkFrames) {
+      layout.indexBuilder.addFrame(
+          frame.partition(), layout.sizeBytes + frame.start(), frame.length());
+    }
+    chunkFrames.clear();
+  }
+
+  /** Takes the sizes and the last frames of {@code sibling}, so that a small segment is inline. */
+  private void absorbSibling(SegmentWriter sibling) {
+    for (Frame frame : sibling.chunkFrames) {
+      chunkFrames.add(
+          new Frame(frame.partition(), chunk.getSize() + frame.start(), frame.length()));
+    }
+    chunk.write(sibling.chunk.getBytes(), 0, sibling.chunk.getSize());
+    for (int partition = 0; partition < partitionBytes.length; partition++) {
+      partitionBytes[partition] += sibling.partitionBytes[partition];
+      partitionRowCounts[partition] += sibling.partitionRowCounts[partition];
+    }
+    storeChunkIfFull();
   }
 
   /**
@@ -113,8 +181,10 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
 
   /** Makes the segment readable. It then exists until it is deleted from the store. */
   public SealedSegment seal() {
-    SegmentIndex index = indexBuilder.build();
-    if (chunkPosition == 0
+    layout.siblings.forEach(this::absorbSibling);
+    indexFrames();
+    SegmentIndex index = layout.indexBuilder.build();
+    if (layout.sizeBytes == 0
         && chunk.getSize() + index.getTrailerBytes() <= segment.getOptions().inlineLimitBytes()) {
       index.writeTrailer(chunk);
       SegmentRef ref = new SegmentRef(segment.getId(), List.of(), null, chunk.toByteArray());

@@ -29,4 +29,12 @@ public sealed interface Split {
 
   /** {@code count} values of a series, from the value at {@code firstIndex}. */
   record Series(long firstIndex, long count) implements Split {}
+
+  default long estimateRowCount() {
+    return switch (this) {
+      case File(FileSplit file) -> file.rowCount();
+      case Kafka kafka -> kafka.endOffset() - kafka.startOffset();
+      case Series series -> series.count();
+    };
+  }
 }

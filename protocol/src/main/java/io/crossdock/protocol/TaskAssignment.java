@@ -10,10 +10,12 @@ import java.util.Map;
  * @param splits by scan id, for the scans that are not replicated; a scan without splits may be
  *     absent
  * @param firstPartition with {@code endPartition} (exclusive), the partitions that it reads from
- *     each input stage that is not replicated; in a stage with key ranges, the index of its range
+ *     each input stage that is not replicated; in a stage with key ranges, its ranges
  * @param producerRanges by input stage id, the part of the commit list to read; all of it if absent
  * @param isIsolated whether the worker runs no other attempt at the same time
  * @param driverCount the most threads that may run the attempt. With 1, it reads its input in order
+ * @param inputBytes an estimate of the size of its partitions, or 0
+ * @param rangeSplits the splits of each of several key ranges, in place of {@code splits}; or empty
  */
 public record TaskAssignment(
     AttemptId attempt,
@@ -22,7 +24,9 @@ public record TaskAssignment(
     int endPartition,
     Map<Integer, ProducerRange> producerRanges,
     boolean isIsolated,
-    int driverCount) {
+    int driverCount,
+    long inputBytes,
+    List<Map<Integer, List<Split>>> rangeSplits) {
   /** Creates the assignment of an attempt that has one driver and is not isolated. */
   public TaskAssignment(
       AttemptId attempt,
@@ -30,7 +34,35 @@ public record TaskAssignment(
       int firstPartition,
       int endPartition,
       Map<Integer, ProducerRange> producerRanges) {
-    this(attempt, splits, firstPartition, endPartition, producerRanges, false, 1);
+    this(attempt, splits, firstPartition, endPartition, producerRanges, false, 1, 0, List.of());
+  }
+
+  /** Creates an assignment of at most one key range, whose input has an unknown size. */
+  public TaskAssignment(
+      AttemptId attempt,
+      Map<Integer, List<Split>> splits,
+      int firstPartition,
+      int endPartition,
+      Map<Integer, ProducerRange> producerRanges,
+      boolean isIsolated,
+      int driverCount) {
+    this(
+        attempt,
+        splits,
+        firstPartition,
+        endPartition,
+        producerRanges,
+        isIsolated,
+        driverCount,
+        0,
+        List.of());
+  }
+
+  /** Returns the splits of one of the attempt's key ranges, by scan id. */
+  public Map<Integer, List<Split>> getRangeSplits(int rangeIndex) {
+    return rangeSplits.isEmpty() && endPartition == firstPartition + 1
+        ? splits
+        : rangeSplits.get(rangeIndex - firstPartition);
   }
 
   /** The indexes of a commit list from {@code first} to before {@code end}. */

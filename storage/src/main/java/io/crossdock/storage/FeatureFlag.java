@@ -69,6 +69,8 @@ public enum FeatureFlag {
 
   /** A scan moves splits from its most loaded workers to their second owners. */
   SCAN_BALANCING,
+  /** The drivers of a task merge their partial aggregates and top-N rows before the exchange. */
+  DRIVER_MERGE,
   /** Workers keep the key-partitioned columns of repeatedly shuffled tables. */
   PARTITION_CACHE,
   /** Workers keep the hash tables of table data for later joins. */

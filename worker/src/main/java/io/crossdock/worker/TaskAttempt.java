@@ -1,10 +1,13 @@
 package io.crossdock.worker;
 
+import com.google.common.collect.Streams;
 import io.crossdock.exchange.SealedSegment;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.pipeline.TaskExecutor;
 import io.crossdock.execution.scheduler.CooperativeTask;
+import io.crossdock.execution.scheduler.TaskGroup;
 import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.execution.shuffle.SegmentSpillFile;
 import io.crossdock.plan.OperatorMetrics;
@@ -25,12 +28,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One attempt on this worker. It builds its operators in its first quantum, on a scheduler thread.
- */
-final class TaskAttempt implements CooperativeTask {
+/** One attempt on this worker. Each of its drivers is a task of the CPU scheduler. */
+final class TaskAttempt {
   private static final Duration HUNG_IO_THRESHOLD = Duration.ofSeconds(5);
 
   private final WorkerContext worker;
@@ -38,9 +40,9 @@ final class TaskAttempt implements CooperativeTask {
   private final TaskAssignment assignment;
   private final TaskContext context;
   private final long receivedNanos = System.nanoTime();
-  private volatile @Nullable StageTaskFactory factory;
-  private volatile @Nullable TaskHandle handle;
-  private volatile @Nullable TaskExecutor executor;
+  private volatile List<Driver> drivers = List.of();
+  private volatile @Nullable SharedTaskState state;
+  private volatile @Nullable TaskGroup handle;
 
   TaskAttempt(WorkerContext worker, DeployedStage stage, TaskAssignment assignment) {
     this.worker = worker;
@@ -55,6 +57,10 @@ final class TaskAttempt implements CooperativeTask {
     return assignment.attempt();
   }
 
+  int getMaxDriverCount() {
+    return Math.min(assignment.driverCount(), worker.config().coreCount());
+  }
+
   boolean isIsolated() {
     return assignment.isIsolated();
   }
@@ -64,44 +70,74 @@ final class TaskAttempt implements CooperativeTask {
   }
 
   /** Returns null while the attempt is queued. */
-  @Nullable TaskHandle getHandle() {
+  @Nullable TaskGroup getHandle() {
     return handle;
   }
 
-  TaskHandle submit() {
+  TaskGroup submit(int driverCount) {
+    drivers = Stream.generate(Driver::new).limit(driverCount).toList();
     stage.retain();
-    TaskHandle submitted = worker.cpuScheduler().submit(getId().jobId(), getWorkloadClass(), this);
+    List<TaskHandle> handles =
+        worker.cpuScheduler().submitAll(getId().jobId(), getWorkloadClass(), drivers);
+    TaskGroup submitted =
+        new TaskGroup(handles, () -> Resources.closeAll(state, context, stage::release));
     handle = submitted;
     return submitted;
   }
 
-  @Override
-  public @Nullable CompletableFuture<?> runQuantum(long deadlineNanos) {
-    if (executor == null) {
-      StageTaskFactory operators = new StageTaskFactory(worker, stage.message, assignment, context);
-      factory = operators;
-      executor = new TaskExecutor(stage.root, operators, stage.joinBuilds, context);
+  private synchronized SharedTaskState openState() {
+    SharedTaskState opened = state;
+    if (opened == null) {
+      opened = new SharedTaskState(worker, stage, assignment, context, drivers.size());
+      state = opened;
     }
-    if (getWorkloadClass() == WorkloadClass.INTERACTIVE && FeatureFlag.REPLICA_PACING.isEnabled()) {
-      worker.transport().recordQueryActivity();
-    }
-    return executor.runQuantum(deadlineNanos);
+    return opened;
   }
 
-  @Override
-  public boolean isFinished() {
-    return executor != null && executor.isFinished();
-  }
+  /** Runs the stage's plan on morsels. It creates its operators in its first quantum. */
+  private final class Driver implements CooperativeTask {
+    private @Nullable TaskExecutor executor;
 
-  @Override
-  public void close() {
-    try (context) {
+    @Override
+    public @Nullable CompletableFuture<?> runQuantum(long deadlineNanos) {
+      if (executor == null) {
+        SharedTaskState task = openState();
+        int driverIndex = task.drivers.joinGroup();
+        if (driverIndex < 0) {
+          return null;
+        }
+        executor =
+            new TaskExecutor(
+                stage.root, new StageTaskFactory(task, driverIndex), stage.joinBuilds, context);
+      }
+      if (getWorkloadClass() == WorkloadClass.INTERACTIVE
+          && FeatureFlag.REPLICA_PACING.isEnabled()) {
+        worker.transport().recordQueryActivity();
+      }
+      return executor.runQuantum(deadlineNanos);
+    }
+
+    @Override
+    public boolean isFinished() {
+      return executor == null || executor.isFinished();
+    }
+
+    @Override
+    public void close() {
       if (executor != null) {
         executor.close();
       }
-    } finally {
-      stage.release();
     }
+  }
+
+  private List<OperatorMetrics> sumOperatorMetrics() {
+    return drivers.stream()
+        .map(driver -> driver.executor)
+        .filter(Objects::nonNull)
+        .map(TaskExecutor::listOperatorMetrics)
+        .reduce((first, second) ->
+            Streams.zip(first.stream(), second.stream(), OperatorMetrics::addMetrics).toList())
+        .orElseThrow();
   }
 
   /** Returns the report of an attempt that has ended, with {@code failure} or successfully. */
@@ -110,18 +146,15 @@ final class TaskAttempt implements CooperativeTask {
       return TaskFailures.createReport(getId(), failure, this::isInputSegment, getMetrics());
     }
     countWaits();
-    StageTaskFactory operators = Objects.requireNonNull(factory);
-    SealedSegment output = operators.getOutput();
+    SharedTaskState task = Objects.requireNonNull(state);
+    SealedSegment output = task.openOutput().getOutput();
     SegmentRef segment = output.getRowCount() == 0 ? null : output.completion().resultNow();
     return new TaskFinished(
         getId(),
         segment,
         PartitionSizes.summarizeSizes(output.partitionBytes(), output.partitionRowCounts()),
-        operators.getWriteResult(),
-        createMetrics(
-            output.getRowCount(),
-            output.getSizeBytes(),
-            Objects.requireNonNull(executor).listOperatorMetrics()));
+        task.getWriteResult(),
+        createMetrics(output.getRowCount(), output.getSizeBytes(), sumOperatorMetrics()));
   }
 
   private void countWaits() {
@@ -129,9 +162,12 @@ final class TaskAttempt implements CooperativeTask {
     String prefix = getWorkloadClass().name().toLowerCase(Locale.ROOT);
     Counter.forName(prefix + "_task_count").add(1);
     Counter.forName(prefix + (assignment.splits().isEmpty() ? "_shuffle_wait_us" : "_scan_wait_us"))
-        .add(metrics.blockedNanos() / 1000);
+        .add(metrics.blockedNanos() / drivers.size() / 1000);
     Counter.forName(prefix + "_cpu_wait_us")
-        .add((metrics.elapsedNanos() - metrics.cpuNanos() - metrics.blockedNanos()) / 1000);
+        .add(
+            (metrics.elapsedNanos()
+                    - (metrics.cpuNanos() + metrics.blockedNanos()) / drivers.size())
+                / 1000);
   }
 
   /**
@@ -140,7 +176,7 @@ final class TaskAttempt implements CooperativeTask {
    * are the whole worker's, so they do not count while an operation of this job is hung.
    */
   StallDetector.Sample sampleProgress() {
-    TaskHandle started = Objects.requireNonNull(handle);
+    TaskGroup started = Objects.requireNonNull(handle);
     boolean hasHungIo =
         worker.ioScheduler().hasOverdueOperation(getId().jobId(), HUNG_IO_THRESHOLD);
     return new StallDetector.Sample(
@@ -163,10 +199,10 @@ final class TaskAttempt implements CooperativeTask {
 
   private TaskMetrics createMetrics(
       long outputRowCount, long outputBytes, List<OperatorMetrics> operatorMetrics) {
-    StageTaskFactory operators = factory;
-    TaskHandle submitted = handle;
+    SharedTaskState task = state;
+    TaskGroup submitted = handle;
     return new TaskMetrics(
-        operators == null ? 0 : operators.getInputRowCount(),
+        task == null ? 0 : task.inputRowCount.get(),
         outputRowCount,
         outputBytes,
         context.getMetric(SegmentSpillFile.SPILLED_BYTES_METRIC),

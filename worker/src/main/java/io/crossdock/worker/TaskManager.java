@@ -2,7 +2,7 @@ package io.crossdock.worker;
 
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
-import io.crossdock.execution.scheduler.TaskHandle;
+import io.crossdock.execution.scheduler.TaskGroup;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage.AdoptJob;
 import io.crossdock.protocol.MasterMessage.JobInventory;
@@ -138,7 +138,7 @@ final class TaskManager {
     for (TaskAttempt next = queue.pollTask(); next != null; next = queue.pollTask()) {
       TaskAttempt attempt = next;
       attempt
-          .submit()
+          .submit(attempt.getMaxDriverCount())
           .getCompletion()
           .whenComplete((_, failure) -> finishAttempt(attempt, failure));
     }
@@ -199,7 +199,7 @@ final class TaskManager {
   }
 
   private void stopAttempt(TaskAttempt attempt) {
-    TaskHandle handle = attempt.getHandle();
+    TaskGroup handle = attempt.getHandle();
     if (handle == null) {
       queue.removeTask(attempt.getId().jobId(), attempt);
     } else {

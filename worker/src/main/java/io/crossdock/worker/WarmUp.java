@@ -143,7 +143,7 @@ final class WarmUp {
     try {
       TaskAttempt attempt =
           new TaskAttempt(worker, deployed, copyRecord(assignment, TaskAssignment.class));
-      attempt.submit().getCompletion().join();
+      attempt.submit(1).getCompletion().join();
       return copyRecord(attempt.createReport(null), TaskFinished.class);
     } finally {
       deployed.release();

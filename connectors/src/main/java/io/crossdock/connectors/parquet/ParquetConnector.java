@@ -2,10 +2,12 @@ package io.crossdock.connectors.parquet;
 
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.execution.join.RuntimeFilter;
+import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.storage.BlobStore;
@@ -54,6 +56,18 @@ public final class ParquetConnector {
       List<FileSplit> splits,
       List<RuntimeFilter> runtimeFilters,
       OperatorContext context) {
+    return createScan(
+        scan,
+        MorselSource.ofSplits(splits.stream().map(Split.File::new).toList()),
+        runtimeFilters,
+        context);
+  }
+
+  public SourceOperator createScan(
+      PlanNode.TableScan scan,
+      MorselSource morsels,
+      List<RuntimeFilter> runtimeFilters,
+      OperatorContext context) {
     // Most batch input is read once, so a batch job caches only what was requested before.
     int minRequestCount = context.getWorkloadClass() == WorkloadClass.BATCH ? 2 : 1;
     ScanOperator.Settings settings =
@@ -62,7 +76,7 @@ public final class ParquetConnector {
             maxReadAheadBytes);
     return new ScanOperator(
         scan,
-        splits,
+        morsels,
         runtimeFilters,
         context,
         new FileLoader(

@@ -2,13 +2,15 @@ package io.crossdock.connectors.parquet;
 
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.Section;
+import io.crossdock.execution.operator.MorselSource;
+import io.crossdock.execution.operator.ScanMorsel;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.plan.PlanNode.ScanColumn;
+import io.crossdock.plan.Split;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.FileSplit;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +21,10 @@ final class RowGroupQueue {
   private static final int MAX_OPENING_SPLIT_COUNT = 32;
   private static final int MAX_QUEUED_ROW_GROUP_COUNT = 8;
 
-  private record OpeningSplit(Section section, CompletableFuture<ScanFile> file) {}
+  private record OpeningSplit(
+      ScanMorsel morsel, Section section, CompletableFuture<ScanFile> file) {}
 
-  private final Iterator<FileSplit> splits;
+  private final MorselSource morsels;
   private final List<ScanColumn> columns;
   private final FileLoader loader;
   private final RowGroupPlanner planner;
@@ -33,16 +36,17 @@ final class RowGroupQueue {
   /** The index of the next row group to consider in the file of the first opening split. */
   private int nextRowGroup;
 
+  private boolean hasTakenAllMorsels;
   private long queuedBytes;
   private long prunedRowGroupCount;
 
   RowGroupQueue(
-      List<FileSplit> splits,
+      MorselSource morsels,
       List<ScanColumn> columns,
       FileLoader loader,
       RowGroupPlanner planner,
       long maxQueuedBytes) {
-    this.splits = splits.iterator();
+    this.morsels = morsels;
     this.columns = columns;
     this.loader = loader;
     this.planner = planner;
@@ -51,27 +55,37 @@ final class RowGroupQueue {
 
   /** Returns the next row group that has blocks to scan if it is loaded, and otherwise null. */
   @Nullable RowGroupPlan pollRowGroup() {
-    startReads();
+    startReads(0, false);
     while (!plans.isEmpty() && plans.getFirst().readiness.isDone()) {
       RowGroupPlan plan = plans.removeFirst();
       plan.readiness.join();
       queuedBytes -= plan.readBytes;
       if (!plan.blocks.isEmpty()) {
-        startReads();
+        startReads(1, false);
         return plan;
       }
       prunedRowGroupCount++;
     }
+    if (getBlockingFuture() != null) {
+      startReads(0, true);
+    }
     return null;
   }
 
-  private void startReads() {
-    while (splits.hasNext() && openingSplits.size() < MAX_OPENING_SPLIT_COUNT) {
-      FileSplit split = splits.next();
+  private void startReads(int scannedCount, boolean isWaiting) {
+    while (!hasTakenAllMorsels && openingSplits.size() < MAX_OPENING_SPLIT_COUNT) {
+      int heldCount = scannedCount + plans.size() + openingSplits.size();
+      ScanMorsel morsel = morsels.pollMorsel(heldCount, isWaiting);
+      if (morsel == null) {
+        hasTakenAllMorsels = heldCount == 0;
+        break;
+      }
+      FileSplit split = ((Split.File) morsel.split()).file();
       Section section = Section.ofSplit(split);
       boolean isSameFile = lastSplit != null && lastSplit.section().blob().equals(section.blob());
       lastSplit =
           new OpeningSplit(
+              morsel,
               section,
               isSameFile && lastSplit != null ? lastSplit.file() : openFile(split, section.blob()));
       openingSplits.add(lastSplit);
@@ -80,7 +94,7 @@ final class RowGroupQueue {
         && openingSplits.getFirst().file().isDone()
         && plans.size() < MAX_QUEUED_ROW_GROUP_COUNT
         && queuedBytes < maxQueuedBytes) {
-      planNextRowGroup(openingSplits.getFirst().section(), openingSplits.getFirst().file().join());
+      planNextRowGroup(openingSplits.getFirst());
     }
   }
 
@@ -96,12 +110,16 @@ final class RowGroupQueue {
             deletedRows, (footer, rows) -> new ScanFile(split, key, footer, rows, columns));
   }
 
-  private void planNextRowGroup(Section section, ScanFile file) {
+  private void planNextRowGroup(OpeningSplit split) {
+    Section section = split.section();
+    ScanFile file = split.file().join();
+    long sectionBytes = section.endOffset() - section.startOffset();
     List<RowGroupMetadata> rowGroups = file.footer.rowGroups();
     while (nextRowGroup < rowGroups.size()) {
       RowGroupMetadata rowGroup = rowGroups.get(nextRowGroup++);
-      if (rowGroup.startOffset() >= section.startOffset()
-          && rowGroup.startOffset() < section.endOffset()) {
+      long offset = rowGroup.startOffset() - section.startOffset();
+      if (offset >= split.morsel().getStart(sectionBytes)
+          && offset < split.morsel().getEnd(sectionBytes)) {
         RowGroupPlan plan = planner.planRowGroup(file, section, rowGroup);
         if (plan == null) {
           prunedRowGroupCount++;
@@ -128,7 +146,7 @@ final class RowGroupQueue {
   }
 
   boolean isFinished() {
-    return plans.isEmpty() && openingSplits.isEmpty() && !splits.hasNext();
+    return plans.isEmpty() && openingSplits.isEmpty() && hasTakenAllMorsels;
   }
 
   long getQueuedBytes() {

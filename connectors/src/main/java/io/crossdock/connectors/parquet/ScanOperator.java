@@ -1,12 +1,12 @@
 package io.crossdock.connectors.parquet;
 
 import io.crossdock.execution.join.RuntimeFilter;
+import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.table.FileSplit;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.memory.MemoryReservation;
@@ -57,7 +57,7 @@ final class ScanOperator implements SourceOperator {
 
   ScanOperator(
       PlanNode.TableScan scan,
-      List<FileSplit> splits,
+      MorselSource morsels,
       List<RuntimeFilter> runtimeFilters,
       OperatorContext context,
       FileLoader loader,
@@ -83,7 +83,7 @@ final class ScanOperator implements SourceOperator {
     this.loader = loader;
     this.cache = cache;
     this.queue =
-        new RowGroupQueue(splits, scan.columns(), loader, planner, settings.maxReadAheadBytes());
+        new RowGroupQueue(morsels, scan.columns(), loader, planner, settings.maxReadAheadBytes());
     this.scanner = new BlockScanner(scan.columns(), outputIndexes, steps.size());
     this.smallBatches = new RowBuffer(scan.outputs().stream().map(Column::type).toList());
     this.reservation = context.createReservation();

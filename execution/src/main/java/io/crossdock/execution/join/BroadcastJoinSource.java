@@ -6,8 +6,6 @@ import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.vector.RowBatch;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +62,7 @@ public final class BroadcastJoinSource extends SequentialSource {
         buildSource = buildFactory.get();
         yield builder.createLoader(buildSource);
       }
-      case SharedJoinBuilds.Claim.Pending pending -> createWait(pending.future());
+      case SharedJoinBuilds.Claim.Pending pending -> SourceOperator.awaitFuture(pending.future());
       case SharedJoinBuilds.Claim.Built built -> {
         isProbing = true;
         yield HashJoinSource.probeTable(join, built.table(), probeFactory, context);
@@ -100,24 +98,5 @@ public final class BroadcastJoinSource extends SequentialSource {
     Resources.closeAll(
         source, result instanceof SharedJoinBuilds.Claim.Oversized ? finishedBuilder : null);
     return result;
-  }
-
-  private static SourceOperator createWait(CompletableFuture<Void> future) {
-    return new SourceOperator() {
-      @Override
-      public @Nullable RowBatch pollOutput() {
-        return null;
-      }
-
-      @Override
-      public boolean isFinished() {
-        return future.isDone();
-      }
-
-      @Override
-      public CompletableFuture<?> getBlockingFuture() {
-        return future;
-      }
-    };
   }
 }

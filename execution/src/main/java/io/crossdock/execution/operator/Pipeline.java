@@ -40,6 +40,11 @@ public final class Pipeline implements SourceOperator {
     return operator.isReady() ? operator.pollOutput() : null;
   }
 
+  /** Returns whether the operator has received all of its input. */
+  public boolean isSourceFinished() {
+    return source == null;
+  }
+
   @Override
   public boolean isFinished() {
     return operator.isFinished();

@@ -11,22 +11,22 @@ import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The scan of {@code generate_series}: the values of its splits that pass the scan's filter. */
 public final class SeriesSource implements SourceOperator {
   private final ScanSource.Series series;
-  private final Iterator<Split.Series> splits;
+  private final MorselSource morsels;
   private final int columnCount;
   private final FlatVector values;
   private long nextIndex;
   private long remainingCount;
+  private boolean isFinished;
 
-  private SeriesSource(PlanNode.TableScan scan, List<Split> splits) {
+  private SeriesSource(PlanNode.TableScan scan, MorselSource morsels) {
     series = (ScanSource.Series) scan.source();
-    this.splits = splits.stream().map(Split.Series.class::cast).iterator();
+    this.morsels = morsels;
     columnCount = scan.columns().size();
     values =
         FlatVector.create(
@@ -34,19 +34,24 @@ public final class SeriesSource implements SourceOperator {
   }
 
   public static SourceOperator create(
-      PlanNode.TableScan scan, List<Split> splits, EvaluationContext context) {
+      PlanNode.TableScan scan, MorselSource morsels, EvaluationContext context) {
     List<Column> columns = scan.columns().stream().map(PlanNode.ScanColumn::column).toList();
     return new Pipeline(
-        new SeriesSource(scan, splits),
+        new SeriesSource(scan, morsels),
         new FilterProjectOperator(columns, scan.filter(), scan.outputs(), context));
   }
 
   @Override
   public @Nullable RowBatch pollOutput() {
-    if (remainingCount == 0 && splits.hasNext()) {
-      Split.Series split = splits.next();
-      nextIndex = split.firstIndex();
-      remainingCount = split.count();
+    if (remainingCount == 0) {
+      ScanMorsel morsel = morsels.pollMorsel(0, false);
+      if (morsel == null) {
+        isFinished = true;
+        return null;
+      }
+      Split.Series split = (Split.Series) morsel.split();
+      nextIndex = split.firstIndex() + morsel.getStart(split.count());
+      remainingCount = morsel.getEnd(split.count()) - morsel.getStart(split.count());
     }
     int count = (int) Math.min(remainingCount, RowBatch.MAX_ROW_COUNT);
     long first = series.start() + nextIndex * series.step();
@@ -66,6 +71,6 @@ public final class SeriesSource implements SourceOperator {
 
   @Override
   public boolean isFinished() {
-    return remainingCount == 0 && !splits.hasNext();
+    return isFinished;
   }
 }

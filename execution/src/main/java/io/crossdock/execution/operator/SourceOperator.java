@@ -38,4 +38,24 @@ public interface SourceOperator extends AutoCloseable {
   /** Releases memory and cancels pending I/O. Called once, also after a failure or cancellation. */
   @Override
   default void close() {}
+
+  /** Returns a source without rows that finishes when {@code future} completes. */
+  static SourceOperator awaitFuture(CompletableFuture<Void> future) {
+    return new SourceOperator() {
+      @Override
+      public @Nullable RowBatch pollOutput() {
+        return null;
+      }
+
+      @Override
+      public boolean isFinished() {
+        return future.isDone();
+      }
+
+      @Override
+      public CompletableFuture<?> getBlockingFuture() {
+        return future;
+      }
+    };
+  }
 }

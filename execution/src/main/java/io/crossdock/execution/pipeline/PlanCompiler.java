@@ -68,7 +68,7 @@ public final class PlanCompiler {
   }
 
   private SourceOperator createSource(PlanNode node, List<RuntimeFilter> filters) {
-    SourceOperator source = compileNode(node, filters);
+    SourceOperator source = factory.openNode(node, () -> compileNode(node, filters));
     return context.getEvaluationContext().isProfiled()
         ? profiler.measureSource(node, source)
         : source;

@@ -7,11 +7,12 @@ import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates the operators through which one task reads and writes. Called on the task's thread, when
- * the operator is about to run.
+ * Creates the operators through which one driver reads and writes. Called on its thread, when the
+ * operator is about to run.
  */
 public interface TaskOperatorFactory {
   /**
@@ -36,6 +37,14 @@ public interface TaskOperatorFactory {
    * columns, above a table write.
    */
   Operator createSink(List<Column> columns);
+
+  /**
+   * Returns the rows of {@code node}. A factory that divides its input into partitions can call
+   * {@code sourceFactory} once for each, after the source of the previous one was closed.
+   */
+  default SourceOperator openNode(PlanNode node, Supplier<SourceOperator> sourceFactory) {
+    return sourceFactory.get();
+  }
 
   /**
    * Returns null unless other queries can reuse the hash table that this task builds for {@code

@@ -141,6 +141,13 @@ public final class CpuScheduler implements AutoCloseable {
     }
   }
 
+  /** Like {@link #submit} for each of {@code tasks}, of which it queues all or none. */
+  public List<TaskHandle> submitAll(
+      Object jobId, WorkloadClass workloadClass, List<? extends CooperativeTask> tasks) {
+    return callLocked(
+        () -> tasks.stream().map(task -> submit(jobId, workloadClass, task)).toList());
+  }
+
   /** Discards the CPU account of a job that has ended. Its tasks are unaffected. */
   public void releaseJob(Object jobId) {
     callLocked(() -> jobs.remove(jobId) != null);

@@ -38,7 +38,7 @@ public final class RowPartitioner {
   }
 
   /** Returns the partition of each row, in a vector that the next call reuses. */
-  IntVector computePartitions(RowBatch batch) {
+  public IntVector computePartitions(RowBatch batch) {
     int rowCount = batch.rowCount();
     if (hashes.length < rowCount) {
       hashes = new long[Math.max(rowCount, Math.min(2 * hashes.length, RowBatch.MAX_ROW_COUNT))];

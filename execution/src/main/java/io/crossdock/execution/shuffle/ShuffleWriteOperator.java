@@ -7,42 +7,39 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.memory.MemoryReservation;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sink of a task: partitions rows by the hash of their keys and writes them as one segment. The
- * rows of a partition keep their order. It finishes when the segment meets its durability policy.
+ * The sink of a driver: partitions rows and writes them to the segment of its task. Its rows of a
+ * partition keep their order. The last sink finishes when the segment meets its durability policy.
  */
 public final class ShuffleWriteOperator implements Operator {
+  private final SharedSegment segment;
   private final SegmentWriter writer;
   private final MemoryReservation reservation;
   private final ShuffleBuffer buffer;
   private boolean isInputFinished;
+  private boolean isWritten;
   private @Nullable SealedSegment output;
 
   /**
-   * Takes ownership of {@code writer} and {@code reservation}.
+   * Takes ownership of {@code reservation}.
    *
    * @param bufferLimitBytes the bound on the unencoded rows that wait for a block; up to twice this
    *     with many partitions
    */
   public ShuffleWriteOperator(
-      SegmentWriter writer,
+      SharedSegment segment,
       List<DataType> types,
       RowPartitioner partitioner,
       long bufferLimitBytes,
       MemoryReservation reservation) {
-    this.writer = writer;
+    this.segment = segment;
+    writer = segment.openWriter();
     this.reservation = reservation;
     buffer = new ShuffleBuffer(types, partitioner, bufferLimitBytes, writer);
-  }
-
-  /** Returns the segment. Requires that the operator is finished. */
-  public SealedSegment getOutput() {
-    return Objects.requireNonNull(output);
   }
 
   @Override
@@ -69,8 +66,9 @@ public final class ShuffleWriteOperator implements Operator {
   public @Nullable RowBatch pollOutput() {
     if (buffer.hasFullGroup()) {
       buffer.writeFullGroup();
-    } else if (isInputFinished && output == null) {
-      output = writer.seal();
+    } else if (isInputFinished && !isWritten) {
+      output = segment.finishWriter();
+      isWritten = true;
       reservation.close();
     }
     return null;
@@ -78,7 +76,7 @@ public final class ShuffleWriteOperator implements Operator {
 
   @Override
   public boolean isFinished() {
-    return output != null && getBlockingFuture() == null;
+    return isWritten && getBlockingFuture() == null;
   }
 
   @Override
@@ -86,12 +84,11 @@ public final class ShuffleWriteOperator implements Operator {
     if (output != null && output.completion().state() != Future.State.SUCCESS) {
       return output.completion();
     }
-    return writer.getBlockingFuture();
+    return isWritten && output == null ? null : writer.getBlockingFuture();
   }
 
   @Override
   public void close() {
-    writer.close();
     reservation.close();
   }
 }

@@ -101,7 +101,8 @@ class SimpleOperatorTest {
         new Pipeline(
             SeriesSource.create(
                 scan,
-                List.of(new Split.Series(1, 5000), new Split.Series(8999, 1)),
+                MorselSource.ofSplits(
+                    List.of(new Split.Series(1, 5000), new Split.Series(8999, 1))),
                 context.getEvaluationContext()),
             sink)) {
       while (!pipeline.isFinished()) {

@@ -9,6 +9,7 @@ import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentOptions;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.SegmentWriter;
+import io.crossdock.execution.operator.DriverGroup;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
@@ -86,7 +87,7 @@ class ShuffleOperatorTest {
     return operator.pollOutput();
   }
 
-  private static SealedSegment writeRows(ShuffleWriteOperator sink) {
+  private static void writeRows(ShuffleWriteOperator sink) {
     Random random = new Random(1);
     for (int sequence = 0; sequence < ROW_COUNT; ) {
       int rowCount = Math.min(ROW_COUNT - sequence, 1 + random.nextInt(RowBatch.MAX_ROW_COUNT));
@@ -100,7 +101,6 @@ class ShuffleOperatorTest {
     while (!sink.isFinished()) {
       pollBlocking(sink);
     }
-    return sink.getOutput();
   }
 
   @ParameterizedTest
@@ -121,14 +121,16 @@ class ShuffleOperatorTest {
               partitionCount,
               SegmentOptions.forShuffle(IoClass.QUERY, Replication.AWAITED, 0));
       SealedSegment output;
-      try (ShuffleWriteOperator sink =
-          new ShuffleWriteOperator(
-              writer,
-              TYPES,
-              new RowPartitioner(new int[] {0}, partitionCount, false),
-              bufferLimitBytes,
-              pool.createReservation(MemoryClass.INTERACTIVE))) {
-        output = writeRows(sink);
+      try (SharedSegment shared = new SharedSegment(writer, new DriverGroup(1, true));
+          ShuffleWriteOperator sink =
+              new ShuffleWriteOperator(
+                  shared,
+                  TYPES,
+                  new RowPartitioner(new int[] {0}, partitionCount, false),
+                  bufferLimitBytes,
+                  pool.createReservation(MemoryClass.INTERACTIVE))) {
+        writeRows(sink);
+        output = shared.getOutput();
       }
       assertThat(output.getRowCount()).isEqualTo(ROW_COUNT);
 

@@ -5,7 +5,9 @@ import io.crossdock.connectors.kafka.KafkaScanOperator;
 import io.crossdock.connectors.parquet.ParquetConnector;
 import io.crossdock.connectors.text.TextScanOperator;
 import io.crossdock.execution.join.RuntimeFilter;
+import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.ScanMorsel;
 import io.crossdock.execution.operator.SeriesSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
@@ -15,6 +17,7 @@ import io.crossdock.plan.table.WriteResult;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.memory.MemoryPool;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,6 +25,9 @@ import java.util.function.Consumer;
  * Creates the operators that read and write data outside the engine. One per worker; thread-safe.
  */
 public final class Connectors {
+  private static final int MORSEL_ROW_COUNT = 1 << 17;
+  private static final int MAX_MORSELS_PER_SPLIT = 512;
+
   private final ParquetConnector parquet;
   private final BlobStore blobStore;
   private final IoScheduler ioScheduler;
@@ -44,27 +50,56 @@ public final class Connectors {
     return diskCache;
   }
 
+  /** Divides {@code splits} into morsels of about one row group, where their source allows that. */
+  public static List<ScanMorsel> listMorsels(ScanSource source, List<Split> splits) {
+    boolean isDivisible =
+        !(source instanceof ScanSource.TextFiles || source instanceof ScanSource.Kafka);
+    List<ScanMorsel> morsels = new ArrayList<>();
+    for (Split split : splits) {
+      int partCount =
+          isDivisible
+              ? Math.clamp(split.estimateRowCount() / MORSEL_ROW_COUNT, 1, MAX_MORSELS_PER_SPLIT)
+              : 1;
+      for (int partIndex = 0; partIndex < partCount; partIndex++) {
+        morsels.add(new ScanMorsel(split, partIndex, partCount));
+      }
+    }
+    return morsels;
+  }
+
   /**
-   * Returns a scan of {@code splits}, which may apply {@code runtimeFilters} to its output columns.
+   * Returns a scan of {@code morsels}, which may apply {@code runtimeFilters} to its output
+   * columns.
    */
   public SourceOperator createScan(
       PlanNode.TableScan scan,
-      List<Split> splits,
+      MorselSource morsels,
       List<RuntimeFilter> runtimeFilters,
       TaskContext context) {
     return switch (scan.source()) {
-      case ScanSource.Series _ -> SeriesSource.create(scan, splits, context.getEvaluationContext());
+      case ScanSource.Series _ ->
+          SeriesSource.create(scan, morsels, context.getEvaluationContext());
       case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ ->
-          parquet.createScan(
-              scan,
-              splits.stream().map(split -> ((Split.File) split).file()).toList(),
-              runtimeFilters,
-              context);
+          parquet.createScan(scan, morsels, runtimeFilters, context);
       case ScanSource.TextFiles _ ->
-          new TextScanOperator(scan, splits, blobStore, ioScheduler, context);
+          morsels.scanEach(morsel ->
+              new TextScanOperator(scan, List.of(morsel.split()), blobStore, ioScheduler, context));
       case ScanSource.Kafka _ ->
-          new KafkaScanOperator(scan, splits, context.createSecretCipher(), context);
+          morsels.scanEach(morsel ->
+              new KafkaScanOperator(
+                  scan, takeSplits(morsel, morsels), context.createSecretCipher(), context));
     };
+  }
+
+  /**
+   * Takes as many splits as {@code morsels} grants, because each operator connects to the brokers.
+   */
+  private static List<Split> takeSplits(ScanMorsel first, MorselSource morsels) {
+    List<Split> splits = new ArrayList<>();
+    for (ScanMorsel next = first; next != null; next = morsels.pollMorsel(1, true)) {
+      splits.add(next.split());
+    }
+    return splits;
   }
 
   /**

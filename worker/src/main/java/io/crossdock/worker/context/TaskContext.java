@@ -13,15 +13,19 @@ import io.crossdock.vector.memory.MemoryReservation;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** The {@link OperatorContext} of one task. Closing it frees whatever its operators left behind. */
+/**
+ * The {@link OperatorContext} of all drivers of one task. Thread-safe. Closing it frees whatever
+ * its operators left behind.
+ */
 public final class TaskContext implements OperatorContext, AutoCloseable {
   private final WorkerContext worker;
   private final SegmentId spillPrefix;
   private final WorkloadClass workloadClass;
   private final EvaluationContext evaluationContext;
   private final Map<String, Long> metrics = new ConcurrentHashMap<>();
-  private int spillFileCount;
+  private final AtomicInteger spillFileCount = new AtomicInteger();
 
   /**
    * Creates a context; {@code taskId} is unique in the cluster, and starts the names of its spills.
@@ -63,6 +67,12 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
         OperatorContext.super.getWorkingSetBytes());
   }
 
+  /** Returns the size of a driver's exchange buffer, which scales with the memory per core. */
+  public long getBufferBytes(long maximumBytes) {
+    return Math.clamp(
+        worker.config().memoryBytes() / worker.config().coreCount() / 32, 2 << 20, maximumBytes);
+  }
+
   public SecretCipher createSecretCipher() {
     return new SecretCipher(worker.config().nodeSecret());
   }
@@ -79,7 +89,8 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
 
   @Override
   public SpillFile createSpillFile(List<DataType> types, int partitionCount) {
-    SegmentId id = new SegmentId(spillPrefix.jobId(), spillPrefix.name() + spillFileCount++);
+    SegmentId id =
+        new SegmentId(spillPrefix.jobId(), spillPrefix.name() + spillFileCount.getAndIncrement());
     return new SegmentSpillFile(
         worker.segmentStore(), id, types, partitionCount, getIoClass(), this);
   }
@@ -96,7 +107,7 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
 
   @Override
   public void close() {
-    if (spillFileCount > 0) {
+    if (spillFileCount.get() > 0) {
       worker.segmentStore().deleteSegments(spillPrefix.jobId(), spillPrefix.name());
     }
   }

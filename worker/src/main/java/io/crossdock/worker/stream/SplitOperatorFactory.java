@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.join.SharedJoinBuilds;
+import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.pipeline.PlanCompiler;
@@ -68,7 +69,7 @@ final class SplitOperatorFactory implements TaskOperatorFactory {
             scan.filter(),
             scan.outputs(),
             bound.scan().isReplicated()),
-        bound.splits(),
+        MorselSource.ofSplits(bound.splits()),
         runtimeFilters,
         context);
   }

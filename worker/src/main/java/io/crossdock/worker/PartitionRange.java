@@ -1,0 +1,4 @@
+package io.crossdock.worker;
+
+/** The partitions or key ranges from {@code first} to before {@code end}. */
+record PartitionRange(int first, int end) {}

@@ -1,0 +1,133 @@
+package io.crossdock.worker;
+
+import io.crossdock.execution.operator.DriverGroup;
+import io.crossdock.execution.operator.MorselQueue;
+import io.crossdock.execution.operator.MorselSource;
+import io.crossdock.execution.operator.ScanMorsel;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
+import io.crossdock.protocol.MasterMessage.StartStage;
+import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.worker.context.Connectors;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the input of one task between its drivers. Thread-safe.
+ *
+ * <p>A stage's plan is correct for any division of its splits or partitions between tasks, so each
+ * driver runs the whole plan on the morsels that it takes.
+ */
+final class TaskMorsels {
+  /** Each morsel of partitions has its own operators, and its own request to each holder. */
+  private static final long MIN_PARTITION_MORSEL_BYTES = 1 << 20;
+
+  private static final int MAX_PARTITION_MORSELS_PER_DRIVER = 8;
+
+  private final int driverCount;
+  private final boolean allowsStealing;
+  private final Map<Integer, MorselQueue<ScanMorsel>> queuesByScanId = new HashMap<>();
+  private final MorselQueue<PartitionRange> partitionQueue;
+  private final @Nullable PlanNode partitionRoot;
+
+  TaskMorsels(PlanNode root, StartStage message, TaskAssignment assignment, int maxDriverCount) {
+    // A written file has adjacent rows of its source, which keeps its bounds narrow.
+    allowsStealing = !(root instanceof PlanNode.TableWrite);
+    Map<Integer, List<ScanMorsel>> morselsByScanId = new HashMap<>();
+    if (maxDriverCount > 1 && message.stage().ranges() == null) {
+      for (PlanNode.TableScan scan : root.findNodes(PlanNode.TableScan.class)) {
+        List<Split> splits = assignment.splits().get(scan.scanId());
+        if (splits != null && !scan.isReplicated()) {
+          morselsByScanId.put(scan.scanId(), Connectors.listMorsels(scan.source(), splits));
+        }
+      }
+    }
+    // A morsel must fit one core's memory, also if fewer drivers run than were assigned.
+    List<PartitionRange> partitions =
+        dividePartitions(message, assignment, Math.max(maxDriverCount, assignment.driverCount()));
+    int morselCount =
+        Math.max(partitions.size(), morselsByScanId.values().stream().mapToInt(List::size).sum());
+    driverCount = Math.min(maxDriverCount, morselCount);
+    morselsByScanId.forEach((scanId, morsels) ->
+        queuesByScanId.put(
+            scanId,
+            new MorselQueue<>(morsels, TaskMorsels::getWeight, driverCount, allowsStealing)));
+    partitionQueue =
+        new MorselQueue<>(
+            partitions, range -> range.end() - range.first(), driverCount, allowsStealing);
+    partitionRoot = partitions.size() == 1 ? null : findPartitionRoot(root);
+  }
+
+  private static double getWeight(ScanMorsel morsel) {
+    return Math.max(1.0, (double) morsel.split().estimateRowCount() / morsel.partCount());
+  }
+
+  /** Returns at least one range. */
+  private static List<PartitionRange> dividePartitions(
+      StartStage message, TaskAssignment assignment, int driverCount) {
+    int first = assignment.firstPartition();
+    long partitionCount = (long) assignment.endPartition() - first;
+    boolean requiresSinglePartitions =
+        message.stage().ranges() != null
+            || message.cachedExchanges().keySet().stream()
+                .anyMatch(id -> id != message.stage().id());
+    long morselsPerDriver =
+        driverCount == 1
+            ? 1
+            : Math.clamp(
+                assignment.inputBytes() / driverCount / MIN_PARTITION_MORSEL_BYTES,
+                1,
+                MAX_PARTITION_MORSELS_PER_DRIVER);
+    long maxCount = requiresSinglePartitions ? Integer.MAX_VALUE : morselsPerDriver * driverCount;
+    int count = (int) Math.clamp(partitionCount, 1, maxCount);
+    return IntStream.range(0, count)
+        .mapToObj(index ->
+            new PartitionRange(
+                first + (int) (partitionCount * index / count),
+                first + (int) (partitionCount * (index + 1) / count)))
+        .toList();
+  }
+
+  /**
+   * Returns the highest node that runs once per morsel of partitions, so that its tables stay small
+   * and all its leaves read the same partitions. The nodes above it have one divided input, and
+   * keep their state between morsels.
+   */
+  private static PlanNode findPartitionRoot(PlanNode node) {
+    boolean isRoot =
+        switch (node) {
+          case PlanNode.Join join -> !join.isBroadcast();
+          case PlanNode.Aggregate aggregate -> !aggregate.step().outputsStates();
+          case PlanNode.Window _ -> true;
+          default -> node.getInputs().size() != 1;
+        };
+    return isRoot ? node : findPartitionRoot(node.getInputs().getFirst());
+  }
+
+  int getDriverCount() {
+    return driverCount;
+  }
+
+  DriverGroup createDriverGroup() {
+    return new DriverGroup(driverCount, !allowsStealing);
+  }
+
+  /** Returns null unless the drivers share the splits of the scan. */
+  @Nullable MorselSource findScanMorsels(int scanId, int driverIndex) {
+    MorselQueue<ScanMorsel> queue = queuesByScanId.get(scanId);
+    return queue == null
+        ? null
+        : (heldCount, isWaiting) -> queue.pollMorsel(driverIndex, heldCount, isWaiting);
+  }
+
+  boolean isPartitionRoot(PlanNode node) {
+    return node == partitionRoot;
+  }
+
+  @Nullable PartitionRange pollPartitions(int driverIndex) {
+    return partitionQueue.pollMorsel(driverIndex, 0, false);
+  }
+}
