@@ -103,6 +103,8 @@ class StreamSemanticsTest {
         "CREATE MATERIALIZED VIEW depot_matches AS SELECT d.code FROM depot_codes e"
             + " JOIN char_depots d ON e.code = d.code WHERE d.code = 'b'");
     fixture.executeSql("CREATE OR REPLACE TABLE char_depots AS SELECT max('b'::char(3)) AS code");
+    // The join reads the table at the start of a checkpoint interval.
+    fixture.waitForCheckpoints("depot_matches", 2);
     fixture.sendEvents("depot_codes", 0, "{'ts': '2026-03-01 10:00:00', 'code': 'b'}");
     fixture.waitUntilCommitted("depot_matches");
     assertRows("SELECT code FROM depot_matches", "b  ");
