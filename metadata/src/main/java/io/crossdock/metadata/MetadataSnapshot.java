@@ -35,13 +35,13 @@ public final class MetadataSnapshot implements MetadataView {
       this.bytes = bytes;
     }
 
-    <V> V getValue(Class<V> type) {
+    <V> V getValue(Keyspace<V> keyspace) {
       Object value = decoded;
       if (value == null) {
-        value = RecordCodec.decode(bytes, type);
+        value = keyspace.decoder().apply(bytes);
         decoded = value;
       }
-      return type.cast(value);
+      return keyspace.valueType().cast(value);
     }
   }
 
@@ -61,7 +61,7 @@ public final class MetadataSnapshot implements MetadataView {
   @Override
   public <V> Optional<V> get(Keyspace<V> keyspace, String key) {
     return Optional.ofNullable(getContents(keyspace.name()).entries().get(key))
-        .map(entry -> entry.getValue(keyspace.valueType()));
+        .map(entry -> entry.getValue(keyspace));
   }
 
   @Override
@@ -69,7 +69,7 @@ public final class MetadataSnapshot implements MetadataView {
     SortedMap<String, V> values = new TreeMap<>();
     getContents(keyspace.name())
         .entries()
-        .forEach((key, entry) -> values.put(key, entry.getValue(keyspace.valueType())));
+        .forEach((key, entry) -> values.put(key, entry.getValue(keyspace)));
     return values;
   }
 

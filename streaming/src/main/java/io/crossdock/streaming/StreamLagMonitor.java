@@ -43,8 +43,8 @@ public final class StreamLagMonitor {
     Map<String, Output> current = new HashMap<>();
     ThrottleLevel highest = ThrottleLevel.NONE;
     for (SourceProgress progress : progressList) {
-      Output output = outputs.getOrDefault(progress.outputId(), new Output());
-      current.put(progress.outputId(), output);
+      Output output = outputs.getOrDefault(progress.inputKey(), new Output());
+      current.put(progress.inputKey(), output);
       output.samples.add(new Sample(monotonicMillis, progress));
       output.level = computeLevel(output);
       highest = output.level.compareTo(highest) > 0 ? output.level : highest;

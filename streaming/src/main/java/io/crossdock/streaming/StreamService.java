@@ -14,7 +14,7 @@ import java.util.Map;
 public interface StreamService extends AutoCloseable {
   /** By partition id, how far a view or sink has committed and where its topic ends. */
   record SourceProgress(
-      String outputId,
+      String inputKey,
       Duration checkpointInterval,
       Map<Integer, Long> committedOffsets,
       Map<Integer, Long> endOffsets) {}

@@ -7,8 +7,9 @@ import io.crossdock.metastore.job.JobState;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
+import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
-import io.crossdock.metastore.stream.StreamOptions;
+import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.plan.SourceDefinition;
@@ -165,76 +166,73 @@ final class StreamSystemTables {
   private List<StreamRow> listStreams() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     List<StreamRow> rows = new ArrayList<>();
-    snapshot
-        .list(StreamCatalog.SOURCES)
-        .forEach((jobId, source) -> {
-          for (StreamOutput output : StreamCatalog.listOutputs(snapshot, jobId)) {
-            QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
-            rows.add(
-                new StreamRow(
-                    jobId,
-                    name.schema(),
-                    name.name(),
-                    output.status(),
-                    output.ownerName(),
-                    output.error(),
-                    StreamOptions.getCheckpointInterval(source).toMillis()));
-          }
-        });
+    Map<String, Duration> intervals = new HashMap<>();
+    for (StreamOutput output : snapshot.list(StreamCatalog.OUTPUTS).values()) {
+      QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
+      rows.add(
+          new StreamRow(
+              output.spec().jobId(),
+              name.schema(),
+              name.name(),
+              output.status(),
+              output.ownerName(),
+              output.error(),
+              getInterval(snapshot, output, intervals).toMillis()));
+    }
     return rows;
+  }
+
+  private static Duration getInterval(
+      MetadataSnapshot snapshot, StreamOutput output, Map<String, Duration> intervalsByJob) {
+    return intervalsByJob.computeIfAbsent(
+        output.spec().jobId(), jobId -> StreamJobs.getCheckpointInterval(snapshot, jobId));
   }
 
   private List<SourceOffsetRow> listOffsets() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
-    Map<String, SourceOffsets> endOffsetsByJob = readAllEndOffsets(snapshot, _ -> true);
+    Map<String, SourceOffsets> endOffsets = readAllEndOffsets(snapshot, _ -> true);
     List<SourceOffsetRow> rows = new ArrayList<>();
-    snapshot
-        .list(StreamCatalog.SOURCES)
-        .forEach((jobId, source) -> {
-          List<StreamOutput> outputs = StreamCatalog.listOutputs(snapshot, jobId);
-          SourceOffsets endOffsets = endOffsetsByJob.getOrDefault(jobId, SourceOffsets.UNRESOLVED);
-          outputs.forEach(output ->
-              addOffsetRows(snapshot, output, KafkaSettings.getTopic(source), endOffsets, rows));
-        });
+    for (StreamOutput output : snapshot.list(StreamCatalog.OUTPUTS).values()) {
+      for (SourceInput input : output.listInputs()) {
+        addOffsetRows(
+            snapshot,
+            input,
+            StreamCatalog.getOffsets(snapshot, input),
+            endOffsets.getOrDefault(input.sourceId(), SourceOffsets.UNRESOLVED),
+            rows);
+      }
+    }
     return rows;
   }
 
   /** See {@link StreamService#listSourceProgress}. */
   List<SourceProgress> listSourceProgress() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
-    Map<String, SourceOffsets> endOffsetsByJob =
-        readAllEndOffsets(snapshot, StreamOutput::isRunning);
     List<SourceProgress> progress = new ArrayList<>();
-    snapshot
-        .list(StreamCatalog.SOURCES)
-        .forEach((jobId, source) -> {
-          List<StreamOutput> outputs =
-              StreamCatalog.listOutputs(snapshot, jobId).stream()
-                  .filter(StreamOutput::isRunning)
-                  .toList();
+    Map<String, Duration> intervals = new HashMap<>();
+    readAllEndOffsets(snapshot, StreamOutput::isRunning)
+        .forEach((sourceId, end) -> {
           Map<Integer, Long> endOffsets =
-              Maps.transformValues(
-                  endOffsetsByJob.getOrDefault(jobId, SourceOffsets.UNRESOLVED).positions(),
-                  SourceOffsets.Position::nextOffset);
-          if (endOffsets.isEmpty()) {
-            return;
-          }
-          for (StreamOutput output : outputs) {
-            Map<Integer, Long> committedOffsets = new HashMap<>();
-            StreamCatalog.getOffsets(snapshot, output.getId())
-                .positions()
-                .forEach((partitionId, position) ->
-                    committedOffsets.put(partitionId, position.nextOffset()));
+              Maps.transformValues(end.positions(), SourceOffsets.Position::nextOffset);
+          for (SourceInput input : StreamCatalog.listReaders(snapshot, sourceId)) {
+            if (endOffsets.isEmpty() || !input.findOutput(snapshot).isRunning()) {
+              continue;
+            }
+            Map<Integer, Long> committedOffsets =
+                Map.copyOf(
+                    Maps.transformValues(
+                        StreamCatalog.getOffsets(snapshot, input).positions(),
+                        SourceOffsets.Position::nextOffset));
             endOffsets.forEach((partitionId, endOffset) -> {
               long committedOffset = committedOffsets.getOrDefault(partitionId, 0L);
               if (committedOffset < endOffset) {
-                backlogAges.recordBacklog(output.getId(), partitionId, committedOffset);
+                backlogAges.recordBacklog(input.key(), partitionId, committedOffset);
               }
             });
             progress.add(
                 new SourceProgress(
-                    output.getId(),
-                    StreamOptions.getCheckpointInterval(source),
+                    input.key(),
+                    getInterval(snapshot, input.findOutput(snapshot), intervals),
                     committedOffsets,
                     endOffsets));
           }
@@ -244,10 +242,13 @@ final class StreamSystemTables {
 
   private void addOffsetRows(
       MetadataSnapshot snapshot,
-      StreamOutput output,
-      String topic,
+      SourceInput input,
+      SourceOffsets committed,
       SourceOffsets endOffsets,
       List<SourceOffsetRow> rows) {
+    StreamOutput output = input.findOutput(snapshot);
+    String topic =
+        KafkaSettings.getTopic(snapshot.get(StreamCatalog.SOURCES, input.sourceId()).orElseThrow());
     QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
     Long checkpointId =
         snapshot
@@ -255,7 +256,7 @@ final class StreamSystemTables {
             .map(JobProgress::lastCheckpoint)
             .map(CheckpointSummary::checkpointId)
             .orElse(null);
-    SourceOffsets committed = StreamCatalog.getOffsets(snapshot, output.getId());
+
     boolean isSameTopic = committed.topicId() == null || committed.hasSameTopic(endOffsets);
     SortedMap<Integer, SourceOffsets.Position> positions = new TreeMap<>(committed.positions());
     endOffsets
@@ -275,7 +276,7 @@ final class StreamSystemTables {
                 ? 0
                 : Math.max(
                         backlogAges
-                            .recordBacklog(output.getId(), partitionId, position.nextOffset())
+                            .recordBacklog(input.key(), partitionId, position.nextOffset())
                             .toMillis(),
                         System.currentTimeMillis() - position.timeMillis())
                     / 1000.0;
@@ -294,14 +295,16 @@ final class StreamSystemTables {
     });
   }
 
-  /** Returns the end offsets of each job with a selected output. */
+  /** Returns the end offsets of each source with a selected output. */
   private Map<String, SourceOffsets> readAllEndOffsets(
       MetadataSnapshot snapshot, Predicate<StreamOutput> isSelected) {
     Map<String, SourceDefinition> sources = new HashMap<>(snapshot.list(StreamCatalog.SOURCES));
     sources
         .keySet()
-        .removeIf(
-            jobId -> StreamCatalog.listOutputs(snapshot, jobId).stream().noneMatch(isSelected));
+        .removeIf(sourceId ->
+            StreamCatalog.listReaders(snapshot, sourceId).stream()
+                .map(input -> input.findOutput(snapshot))
+                .noneMatch(isSelected));
     return topics.readEndOffsets(sources, END_OFFSET_TIMEOUT);
   }
 }

@@ -31,10 +31,13 @@ public final class ChannelManager {
     transport.registerHandler(ChannelMessage.class, this::handleMessage);
   }
 
-  /** Opens the gate for the senders with indexes from 0 to before {@code senderCount}. */
-  public synchronized InputGate openGate(GateId id, int senderCount, List<DataType> types) {
+  /**
+   * Opens the gate for one sender for each element of {@code senderTypes}, which has the types of
+   * its rows.
+   */
+  public synchronized InputGate openGate(GateId id, List<List<DataType>> senderTypes) {
     InputGate gate = getOrCreateGate(id);
-    gate.open(senderCount, types);
+    gate.open(senderTypes);
     return gate;
   }
 

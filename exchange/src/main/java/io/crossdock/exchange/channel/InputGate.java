@@ -71,8 +71,8 @@ public final class InputGate implements AutoCloseable {
   private final Deque<Entry> entries = new ArrayDeque<>();
   private CompletableFuture<Void> readable = CompletableFuture.completedFuture(null);
 
-  /** Null until the task opens the gate. Senders may connect earlier. */
-  private @Nullable BlockDecoder decoder;
+  /** By sender; null until the task opens the gate. Senders may connect earlier. */
+  private @Nullable List<BlockDecoder> decoders;
 
   private @Nullable QueryException failure;
   private int senderCount;
@@ -91,12 +91,16 @@ public final class InputGate implements AutoCloseable {
     this.closeListener = closeListener;
   }
 
-  synchronized void open(int senderCount, List<DataType> types) {
-    if (decoder != null) {
+  synchronized void open(List<List<DataType>> senderTypes) {
+    if (decoders != null) {
       throw new IllegalStateException("the gate is already open");
     }
-    this.senderCount = senderCount;
-    decoder = new BlockDecoder(types);
+    senderCount = senderTypes.size();
+    Map<List<DataType>, BlockDecoder> decodersByTypes = new HashMap<>();
+    decoders =
+        senderTypes.stream()
+            .map(types -> decodersByTypes.computeIfAbsent(types, BlockDecoder::new))
+            .toList();
     completeAlignments();
     grantCredits();
   }
@@ -112,7 +116,8 @@ public final class InputGate implements AutoCloseable {
     return entry.barrier() != null
         ? entry.barrier()
         : new GateEvent.Rows(
-            entry.senderIndex(), Objects.requireNonNull(decoder).decode(entry.block(), 0));
+            entry.senderIndex(),
+            Objects.requireNonNull(decoders).get(entry.senderIndex()).decode(entry.block(), 0));
   }
 
   private synchronized @Nullable Entry takeEntry() {
@@ -170,7 +175,7 @@ public final class InputGate implements AutoCloseable {
         case CloseChannel _ -> {
           // An open gate keeps the channel, whose barriers still count.
           waitingChannels.remove(channel);
-          if (decoder == null) {
+          if (decoders == null) {
             channels.remove(senderIndex);
             blockedChannelCount -= channel.barriers.isEmpty() ? 0 : 1;
           }
@@ -233,7 +238,7 @@ public final class InputGate implements AutoCloseable {
 
   private void grantCredits() {
     int creditCount = getCreditLimit();
-    while (decoder != null && usedCreditCount < creditCount && !waitingChannels.isEmpty()) {
+    while (decoders != null && usedCreditCount < creditCount && !waitingChannels.isEmpty()) {
       InputChannel channel = waitingChannels.removeFirst();
       int count =
           Math.clamp(
@@ -259,7 +264,7 @@ public final class InputGate implements AutoCloseable {
 
   /** Returns true if neither a task nor a connected sender uses this gate. */
   synchronized boolean isUnused() {
-    return decoder == null
+    return decoders == null
         && channels.values().stream().allMatch(channel -> channel.connection.isClosed());
   }
 

@@ -13,6 +13,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -91,7 +92,7 @@ class ChannelTest {
             }
           });
     }
-    InputGate gate = receiver.openGate(GATE, senderCount, TYPES);
+    InputGate gate = receiver.openGate(GATE, Collections.nCopies(senderCount, TYPES));
     for (long checkpointId = 1; checkpointId <= checkpointCount; checkpointId++) {
       for (int row = 0; row < 1 + 4 + 9 + 16 + 25; row++) {
         assertThat(takeValue(gate)).isEqualTo(checkpointId);
@@ -103,7 +104,7 @@ class ChannelTest {
 
   @Test
   void alignmentBlocksFastSenderInsteadOfBuffering() {
-    InputGate gate = receiver.openGate(GATE, 2, TYPES);
+    InputGate gate = receiver.openGate(GATE, List.of(TYPES, TYPES));
     OutputChannel fast = openChannel(remoteSender, 0);
     OutputChannel slow = openChannel(remoteSender, 1);
     fast.sendBarrier(1);
@@ -122,7 +123,7 @@ class ChannelTest {
 
   @Test
   void closedConnectionFailsBothEnds() {
-    InputGate gate = receiver.openGate(GATE, 1, TYPES);
+    InputGate gate = receiver.openGate(GATE, List.of(TYPES));
     OutputChannel channel = openChannel(remoteSender, 0);
     sendValue(channel, 1);
     takeValue(gate);

@@ -4,20 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.crossdock.exchange.SealedSegment;
+import io.crossdock.exchange.SegmentId;
 import io.crossdock.execution.stream.Step;
-import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StateFileManifest.Table;
 import io.crossdock.plan.table.WrittenDeletionVector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -49,8 +49,13 @@ final class CheckpointBuilder {
 
   /** Checkpoint ids are never reused, so the name is unique. */
   String createSegmentName() {
-    return "%s-%d-%d-%d"
-        .formatted(context.spec().outputId(), checkpointId, context.keyGroup(), segmentCount++);
+    return "%s-%d-%d-%d-%d"
+        .formatted(
+            context.spec().outputId(),
+            checkpointId,
+            context.stage().id(),
+            context.keyGroup(),
+            segmentCount++);
   }
 
   void addSegment(SealedSegment segment) {
@@ -60,7 +65,9 @@ final class CheckpointBuilder {
 
   void addWrite(CompletableFuture<?> completion) {
     pendingWrites.add(completion);
-    addWaitSteps(MAX_PENDING_WRITE_COUNT);
+    if (pendingWrites.size() > MAX_PENDING_WRITE_COUNT) {
+      context.steps().addStep(Step.ofFuture(pendingWrites.removeFirst()));
+    }
   }
 
   void markChanged(StateFile file) {
@@ -73,19 +80,63 @@ final class CheckpointBuilder {
     cache.unloadFile(file);
   }
 
-  /**
-   * Adds the steps that make everything durable, pass the changes to {@code listener} and start the
-   * next checkpoint.
-   */
-  void addFinishSteps(Consumer<StateSnapshot> listener) {
-    for (Table table : Table.values()) {
-      addDeletionVectorSteps(table);
-    }
-    addWaitSteps(0);
-    context.steps().addAction(() -> listener.accept(takeSnapshot()));
+  /** Returns true if {@code file} can have writes that no completed checkpoint includes. */
+  boolean isChanged(StateFile file) {
+    return changedFiles.contains(file);
   }
 
-  private void addDeletionVectorSteps(Table table) {
+  /**
+   * Starts the next checkpoint, and completes {@code result} with the changes of this one when they
+   * are durable. Requires that the previous result is complete.
+   */
+  void finishCheckpoint(CompletableFuture<StateSnapshot> result) {
+    for (Table table : Table.values()) {
+      writeDeletionVectors(table);
+    }
+    List<StateFileManifest.Segment> removedSegments = new ArrayList<>();
+    for (StateFile file : removedFiles) {
+      // After a rescale several key groups can share a file, and the first of them removes it.
+      if (context.ownsHash(file.getSegment().minHash())) {
+        removedSegments.add(file.getSegment());
+        file.getRowFiles()
+            .forEach(rows -> context.sink().removeFile(rows.getTable(), rows.getPath()));
+      }
+    }
+    List<SegmentId> localCopies = removedFiles.stream().map(context::getSegmentId).toList();
+    Map<StateFile, StateFileManifest> manifests =
+        Maps.toMap(changedFiles, file -> file.toManifest(context.getKeyGroupCount()));
+    long byteCount = writtenBytes;
+    CompletableFuture.allOf(pendingWrites.toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> {
+          // If this checkpoint is aborted, a restore reads the segments from the blob store.
+          localCopies.forEach(context.segmentStore()::deleteSegment);
+          result.complete(
+              new StateSnapshot(addDeletionVectors(manifests), removedSegments, byteCount));
+        })
+        .exceptionally(failure -> {
+          result.completeExceptionally(failure);
+          return null;
+        });
+    pendingWrites.clear();
+    changedFiles.clear();
+    removedFiles.clear();
+    checkpointId++;
+    segmentCount = 0;
+    writtenBytes = 0;
+  }
+
+  private static List<StateFileManifest> addDeletionVectors(
+      Map<StateFile, StateFileManifest> manifests) {
+    return manifests.entrySet().stream()
+        .map(entry ->
+            entry
+                .getValue()
+                .withRowFiles(
+                    entry.getKey().getRowFiles().stream().map(RowFile::getManifest).toList()))
+        .toList();
+  }
+
+  private void writeDeletionVectors(Table table) {
     Map<String, RowFile> filesByPath =
         changedFiles.stream()
             .flatMap(file -> file.getRowFiles().stream())
@@ -94,50 +145,17 @@ final class CheckpointBuilder {
     if (filesByPath.isEmpty()) {
       return;
     }
-    CompletableFuture<List<WrittenDeletionVector>> vectors =
+    Map<String, BitSet> positions =
+        Map.copyOf(Maps.transformValues(filesByPath, RowFile::startWrite));
+    pendingWrites.add(
         context
             .sink()
-            .writeDeletionVectors(
-                table, checkpointId, Maps.transformValues(filesByPath, RowFile::getDeletedRows));
-    StepQueue steps = context.steps();
-    steps.addStep(Step.ofFuture(vectors));
-    steps.addAction(() -> {
-      for (WrittenDeletionVector vector : vectors.resultNow()) {
-        requireNonNull(filesByPath.get(vector.dataFilePath())).setDeletionVector(vector.location());
-      }
-    });
-  }
-
-  private void addWaitSteps(int remainingCount) {
-    while (pendingWrites.size() > remainingCount) {
-      context.steps().addStep(Step.ofFuture(pendingWrites.removeFirst()));
-    }
-  }
-
-  private StateSnapshot takeSnapshot() {
-    List<StateFileManifest.Segment> removedSegments = new ArrayList<>();
-    for (StateFile file : removedFiles) {
-      // If this checkpoint is aborted, a restore reads the segment from the blob store.
-      context.segmentStore().deleteSegment(context.getSegmentId(file));
-      // After a rescale several key groups can share a file, and the first of them removes it.
-      if (context.ownsHash(file.getSegment().minHash())) {
-        removedSegments.add(file.getSegment());
-        file.getRowFiles()
-            .forEach(rows -> context.sink().removeFile(rows.getTable(), rows.getPath()));
-      }
-    }
-    StateSnapshot snapshot =
-        new StateSnapshot(
-            changedFiles.stream()
-                .map(file -> file.toManifest(context.spec().keyGroupCount()))
-                .toList(),
-            removedSegments,
-            writtenBytes);
-    changedFiles.clear();
-    removedFiles.clear();
-    checkpointId++;
-    segmentCount = 0;
-    writtenBytes = 0;
-    return snapshot;
+            .writeDeletionVectors(table, checkpointId, positions)
+            .thenAccept(vectors -> {
+              for (WrittenDeletionVector vector : vectors) {
+                requireNonNull(filesByPath.get(vector.dataFilePath()))
+                    .finishWrite(vector.location());
+              }
+            }));
   }
 }

@@ -7,7 +7,6 @@ import io.crossdock.execution.aggregate.AggregationTable;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.Step;
-import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.StateFileManifest;
@@ -20,16 +19,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The final aggregation of one key group of a view. It merges partial states into stores of any
  * size, within a memory budget, and maintains the view's rows. Its methods add steps to the
  * context's queue, and require that the earlier ones have run. Not thread-safe.
  */
-public final class KeyedAggregation implements AutoCloseable {
+public final class KeyedAggregation extends SteppedOperator {
   private final StateContext context;
-  private final StepQueue steps;
+
   private final AggregationPlan plan;
   private final StateStore.SharedResources shared;
   private final ResultProjector projector;
@@ -60,10 +59,10 @@ public final class KeyedAggregation implements AutoCloseable {
       List<StateFileManifest> manifests,
       long checkpointId,
       long nowMicros) {
+    super(context.steps());
     this.context = context;
-    steps = context.steps();
-    plan = requireNonNull(context.spec().plan().aggregation());
-    firstRetainedWindow = context.spec().getFirstRetainedWindow(nowMicros);
+    plan = requireNonNull(context.stage().findAggregation());
+    firstRetainedWindow = context.spec().getFirstRetainedWindow(plan, nowMicros);
     StateFileCache cache = new StateFileCache(context, nowMicros);
     int distinctCount = (int) plan.calls().stream().filter(AggregateCall::isDistinct).count();
     shared =
@@ -97,6 +96,9 @@ public final class KeyedAggregation implements AutoCloseable {
     stores.add(groups);
     windowMerger = new WindowMerger(groups);
     slices = createSliceTable();
+    if (plan.isGlobal() && manifests.isEmpty()) {
+      addEmptyGroup();
+    }
   }
 
   /** Returns the column types of the input: the slice number, the other keys and the states. */
@@ -105,13 +107,14 @@ public final class KeyedAggregation implements AutoCloseable {
   }
 
   /** Adds the only group of a global aggregation, which exists without input. */
-  public void addEmptyGroup() {
+  private void addEmptyGroup() {
     ColumnVector window = ConstantVector.of(DataType.BIGINT, new ScalarValue.LongValue(0), 1);
     groups.getTable().addGroups(RowBatch.of(1, window));
   }
 
-  /** Adds the steps that merge partial states by slice, which must stay valid until they end. */
-  public void addInputSteps(RowBatch states) {
+  /** Merges partial states by slice. */
+  @Override
+  public void addInput(int inputIndex, RowBatch states) {
     if (!hasOverlappingWindows()) {
       addSliceSteps(states);
       return;
@@ -123,7 +126,7 @@ public final class KeyedAggregation implements AutoCloseable {
     }
   }
 
-  /** Like {@link #addInputSteps}, for given windows. */
+  /** Like {@link #addInput}, for given windows. */
   public void addWindowSteps(WindowedStates input) {
     List<? extends ColumnVector> inputColumns = input.states().columns();
     int rowCount = input.states().rowCount();
@@ -148,16 +151,12 @@ public final class KeyedAggregation implements AutoCloseable {
         values.addInputStep(input, requireNonNull(argumentsByCall.get(callIndex))));
   }
 
-  /**
-   * Adds the steps that write all input, expire the windows beyond the retention at {@code
-   * nowMicros}, and pass the changes to {@code listener} once they are durable. Runs merge after
-   * that, for the next checkpoint.
-   */
-  public void addCheckpointSteps(
-      long nowMicros, long watermarkMicros, Consumer<StateSnapshot> listener) {
+  /** Writes all input, and expires the windows beyond the retention at {@code nowMicros}. */
+  @Override
+  public CompletableFuture<StateSnapshot> finishStep(long nowMicros, long watermarkMicros) {
     addFlushSteps();
     steps.addAction(() -> {
-      firstRetainedWindow = context.spec().getFirstRetainedWindow(nowMicros);
+      firstRetainedWindow = context.spec().getFirstRetainedWindow(plan, nowMicros);
       groups.addExpirySteps(firstRetainedWindow);
       for (DistinctValues values : distinctValuesByCall.values()) {
         values.getStore().addExpirySteps(values.getPeriod(firstRetainedWindow));
@@ -166,14 +165,26 @@ public final class KeyedAggregation implements AutoCloseable {
     if (context.spec().isCopyOnWrite()) {
       steps.addAction(groups::addCopyOnWriteSteps);
     }
-    steps.addAction(() -> shared.checkpoint().addFinishSteps(listener));
-    steps.addAction(() ->
-        shared.cache().evictColdFiles(nowMicros, file -> precedesWatermark(file, watermarkMicros)));
+    CompletableFuture<StateSnapshot> snapshot = new CompletableFuture<>();
+    steps.addAction(() -> {
+      shared
+          .cache()
+          .evictColdFiles(
+              nowMicros,
+              file -> precedesWatermark(file, watermarkMicros),
+              shared.checkpoint()::isChanged);
+      shared.checkpoint().finishCheckpoint(snapshot);
+    });
+    return snapshot;
+  }
+
+  @Override
+  public void startMerges() {
     stores.forEach(store -> steps.addAction(store::addMergeSteps));
   }
 
-  /** Adds the steps that flush the hash tables and free their memory. */
-  public void addSpillSteps() {
+  @Override
+  public void startSpill() {
     addFlushSteps();
     steps.addAction(() -> {
       slices = createSliceTable();
@@ -181,6 +192,7 @@ public final class KeyedAggregation implements AutoCloseable {
     });
   }
 
+  @Override
   public long getRetainedBytes() {
     long byteCount = slices.getRetainedBytes() + shared.cache().getRetainedBytes();
     for (StateStore store : stores) {

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A file of a view or of its error table, and its deleted rows. Not thread-safe. */
 final class RowFile {
-  private StateFileManifest.RowFile manifest;
+  private volatile StateFileManifest.RowFile manifest;
+  private volatile boolean isWriting;
 
   /** Null while the deletion vector is not in memory. */
   private @Nullable BitSet deletedRows;
@@ -58,7 +59,7 @@ final class RowFile {
 
   void unloadDeletionVector() {
     pendingRead = null;
-    if (!hasUnwrittenDeletions && manifest.deletionVector() != null) {
+    if (!hasUnwrittenDeletions && !isWriting && manifest.deletionVector() != null) {
       deletedRows = null;
     }
   }
@@ -81,9 +82,17 @@ final class RowFile {
     return hasUnwrittenDeletions;
   }
 
-  void setDeletionVector(DeletionVectorLocation location) {
-    manifest = new StateFileManifest.RowFile(getTable(), getPath(), location);
+  /** Returns a copy of the deleted rows, for the next deletion vector. */
+  BitSet startWrite() {
     hasUnwrittenDeletions = false;
+    isWriting = true;
+    return (BitSet) getDeletedRows().clone();
+  }
+
+  /** Any thread can call this and {@link #getManifest}. */
+  void finishWrite(DeletionVectorLocation location) {
+    manifest = new StateFileManifest.RowFile(getTable(), getPath(), location);
+    isWriting = false;
   }
 
   long getRetainedBytes() {

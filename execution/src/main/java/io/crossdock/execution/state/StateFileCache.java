@@ -128,13 +128,15 @@ final class StateFileCache {
     file.getRowFiles().forEach(RowFile::unloadDeletionVector);
   }
 
-  /** Leaves the cold files in the blob store only. Requires that all files are durable. */
-  void evictColdFiles(long clockMicros, Predicate<StateFile> precedesWatermark) {
+  /** Leaves the cold files in the blob store only. A changed file may not be there yet. */
+  void evictColdFiles(
+      long clockMicros, Predicate<StateFile> precedesWatermark, Predicate<StateFile> isChanged) {
     nowMicros = clockMicros;
     deletionVectorBytes = 0;
     for (StateFile file : List.copyOf(entries.keySet())) {
       long idleMicros = nowMicros - requireNonNull(entries.get(file)).lastUseMicros;
-      if (idleMicros >= (precedesWatermark.test(file) ? CLOSED_IDLE_MICROS : OPEN_IDLE_MICROS)) {
+      if (!isChanged.test(file)
+          && idleMicros >= (precedesWatermark.test(file) ? CLOSED_IDLE_MICROS : OPEN_IDLE_MICROS)) {
         unloadFile(file);
         context.segmentStore().deleteSegment(context.getSegmentId(file));
       }

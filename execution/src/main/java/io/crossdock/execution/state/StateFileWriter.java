@@ -119,6 +119,7 @@ final class StateFileWriter implements AutoCloseable {
         new StateFileManifest.Segment(
             name,
             blobLocation,
+            context.stage().id(),
             layout.getStoreIndex(),
             sealed.getSizeBytes(),
             rowCount,
@@ -129,7 +130,7 @@ final class StateFileWriter implements AutoCloseable {
         new StateFile(
             new StateFileManifest(
                 segment,
-                context.spec().keyGroupCount(),
+                context.getKeyGroupCount(),
                 0,
                 blockIndex.getKey(0),
                 0,

@@ -97,7 +97,7 @@ final class StateStore implements AutoCloseable {
             manifests.stream()
                 .filter(file -> file.segment().storeIndex() == layout.getStoreIndex())
                 .toList(),
-            context.spec().keyGroupCount());
+            context.getKeyGroupCount());
     reader = new StateFileReader(context, layout, shared.cache());
     rewriter = new RunRewriter(context, this, layout, runs, reader);
     merges = new MergeScheduler(context, runs, rewriter);

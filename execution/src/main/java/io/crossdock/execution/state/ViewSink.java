@@ -34,7 +34,7 @@ public interface ViewSink {
 
   RowFileWriter createFile(Table table, long checkpointId, boolean isCompressed);
 
-  /** Removes a finished file with the next checkpoint. */
+  /** Removes a finished file with the checkpoint whose snapshot is completed next. */
   void removeFile(Table table, String path);
 
   /** Returns the error table's row for a group whose output fails. */

@@ -1,81 +1,101 @@
 package io.crossdock.execution.stream;
 
-import io.crossdock.exchange.channel.OutputChannel;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.aggregate.PartialAggregationOperator;
 import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
-import io.crossdock.execution.operator.Resources;
-import io.crossdock.execution.shuffle.ChannelWriter;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A source task's half of a view's aggregation. It runs the engine's partial aggregation by slice
- * and key, so that a hot key costs one row per flush, and sends the states to their key groups. Not
- * thread-safe.
+ * A sender's half of an aggregation. It runs the engine's partial aggregation by slice and key, so
+ * that a hot key costs one row per flush. Not thread-safe.
  */
-public final class PartialAggregation implements AutoCloseable {
+public final class PartialAggregation implements ChannelFormat {
   /** Its id is outside every plan's ids. */
   private static final Column SLICE_COLUMN =
       new Column(Integer.MAX_VALUE - 1, "slice", DataType.BIGINT);
 
   private final AggregationPlan plan;
   private final List<Column> inputColumns;
-  private final PartialAggregationOperator operator;
-  private final ChannelWriter writer;
+  private final OutputSpec spec;
+  private final List<Column> keys;
   private final LongVector slices = new LongVector(DataType.BIGINT);
   private long[] timeScratch = new long[0];
 
-  /**
-   * Creates the aggregation of rows of {@code inputColumns}.
-   *
-   * @param channelOpener returns one channel per key group, for rows of the given types
-   */
-  public PartialAggregation(
-      AggregationPlan plan,
-      List<Column> inputColumns,
-      OperatorContext context,
-      long maxTableBytes,
-      Function<List<DataType>, List<OutputChannel>> channelOpener) {
+  public PartialAggregation(OutputSpec spec, AggregationPlan plan, List<Column> inputColumns) {
+    this.spec = spec;
     this.plan = plan;
     this.inputColumns = inputColumns;
-    List<Column> keys = Stream.concat(Stream.of(SLICE_COLUMN), plan.groupKeys().stream()).toList();
+    keys = Stream.concat(Stream.of(SLICE_COLUMN), plan.groupKeys().stream()).toList();
+  }
+
+  @Override
+  public List<Operator> createChecks() {
+    return List.of(new AggregationInputCheck(plan, inputColumns));
+  }
+
+  @Override
+  public boolean canExpire() {
+    return spec.retentionMicros() > 0 && plan.window() != null;
+  }
+
+  @Override
+  public BitSet findExpiredRows(RowBatch rows, long nowMicros) {
+    long firstSlice = plan.getLayout().getFirstSlice(spec.getFirstRetainedWindow(plan, nowMicros));
+    long[] rowSlices = computeSlices(rows);
+    BitSet expiredRows = new BitSet();
+    for (int row = 0; row < rows.rowCount(); row++) {
+      if (rowSlices[row] < firstSlice) {
+        expiredRows.set(row);
+      }
+    }
+    return expiredRows;
+  }
+
+  @Override
+  public Combiner createCombiner(OperatorContext context, long maxTableBytes) {
     PlanNode input =
         new PlanNode.Values(
             Stream.concat(inputColumns.stream(), Stream.of(SLICE_COLUMN)).toList(), List.of());
-    operator =
+    return new SliceCombiner(
         new PartialAggregationOperator(
             new PlanNode.Aggregate(input, keys, plan.calls(), PlanNode.AggregateStep.PARTIAL),
             context,
-            maxTableBytes);
+            maxTableBytes));
+  }
+
+  @Override
+  public List<DataType> types() {
     List<DataType> types = new ArrayList<>(ColumnLayout.getTypes(keys));
     plan.calls().forEach(call -> types.addAll(AggregateRegistry.getStateTypes(call)));
-    writer =
-        new ChannelWriter(
-            channelOpener.apply(types),
-            types,
-            IntStream.range(1, keys.size()).toArray(),
-            maxTableBytes / 2,
-            context.createReservation());
+    return types;
+  }
+
+  @Override
+  public List<Integer> keyIndexes() {
+    return IntStream.range(1, keys.size()).boxed().toList();
   }
 
   /**
    * Returns the slice number of each row of {@code batch}, valid until the next call of any method.
    */
-  public long[] computeSlices(RowBatch batch) {
+  private long[] computeSlices(RowBatch batch) {
     int rowCount = batch.rowCount();
     slices.reset(rowCount);
     long[] values = slices.getValues();
@@ -105,45 +125,49 @@ public final class PartialAggregation implements AutoCloseable {
     return values;
   }
 
-  public void addRows(RowBatch batch) {
-    if (batch.rowCount() == 0) {
-      return;
+  private final class SliceCombiner implements Combiner {
+    private final PartialAggregationOperator operator;
+
+    SliceCombiner(PartialAggregationOperator operator) {
+      this.operator = operator;
     }
-    // One chunk of events can have several batches, with no step between them.
-    while (!operator.needsInput()) {
-      sendOutput();
+
+    @Override
+    public boolean needsInput() {
+      return operator.needsInput();
     }
-    computeSlices(batch);
-    List<ColumnVector> columns = new ArrayList<>(batch.columns());
-    columns.add(slices);
-    operator.addInput(new RowBatch(columns, batch.rowCount()));
-    // Output that bypasses the table refers to the vectors of the batch.
-    sendOutput();
-  }
 
-  /** Adds the step that must precede the next events: it sends what the operator has flushed. */
-  public void addSendStep(StepQueue steps) {
-    steps.addStep(Step.ofLoop(this::sendOutput, writer::getBlockingFuture));
-  }
-
-  /** Adds the steps that send all groups and then the barrier. */
-  public void addBarrierSteps(long checkpointId, StepQueue steps) {
-    operator.flushOutput();
-    addSendStep(steps);
-    steps.addAction(() -> writer.sendBarrier(checkpointId));
-  }
-
-  @Override
-  public void close() {
-    Resources.closeAll(operator, writer);
-  }
-
-  /** Sends at most one batch, and returns true if the operator has no further one. */
-  private boolean sendOutput() {
-    RowBatch states = operator.pollOutput();
-    if (states != null) {
-      writer.addRows(states);
+    @Override
+    public void addInput(RowBatch batch) {
+      computeSlices(batch);
+      List<ColumnVector> columns = new ArrayList<>(batch.columns());
+      columns.add(slices);
+      operator.addInput(new RowBatch(columns, batch.rowCount()));
     }
-    return operator.needsInput();
+
+    @Override
+    public void flushOutput() {
+      operator.flushOutput();
+    }
+
+    @Override
+    public void finishInput() {
+      operator.finishInput();
+    }
+
+    @Override
+    public @Nullable RowBatch pollOutput() {
+      return operator.pollOutput();
+    }
+
+    @Override
+    public boolean isFinished() {
+      return operator.isFinished();
+    }
+
+    @Override
+    public void close() {
+      operator.close();
+    }
   }
 }

@@ -8,6 +8,7 @@ import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.execution.testing.TestContext;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StateFileManifest;
@@ -77,7 +78,8 @@ final class ViewFixture implements AutoCloseable {
         new OutputSpec(
             "view",
             "job",
-            new StreamPlan(null, plan, null),
+            List.of(),
+            StreamPlan.ofChain(new PlanNode.Values(plan.groupKeys(), List.of()), plan, null),
             null,
             null,
             directory.resolve("blobs").toString(),
@@ -120,7 +122,15 @@ final class ViewFixture implements AutoCloseable {
                       && keyGroup <= file.segment().getLastKeyGroup(keyGroupCount))
               .toList();
       StateContext context =
-          new StateContext(spec, keyGroup, store, sink, steps, () -> budgetBytes);
+          new StateContext(
+              spec,
+              spec.plan().getStage(1),
+              keyGroup,
+              false,
+              store,
+              sink,
+              steps,
+              () -> budgetBytes);
       keyGroups.add(
           new KeyedAggregation(context, new TestContext(), files, checkpointId, nowMicros));
     }
@@ -153,7 +163,7 @@ final class ViewFixture implements AutoCloseable {
     AggregationTable partial =
         new AggregationTable(
             ColumnLayout.getTypes(columns.subList(0, 2)),
-            spec.plan().aggregation().calls(),
+            spec.plan().findFinalAggregation().calls(),
             columns,
             1 << 20);
     partial.addRows(partial.addGroups(partial.getKeys(events)), events);
@@ -171,7 +181,7 @@ final class ViewFixture implements AutoCloseable {
                   keyGroups.get(VectorHasher.getPartition(hashes[id], keyGroups.size()))
                       == keyGroup)
               .toArray();
-      keyGroup.addInputSteps(partial.readStates(ids, ids.length));
+      keyGroup.addInput(0, partial.readStates(ids, ids.length));
       runSteps();
     }
   }
@@ -179,9 +189,13 @@ final class ViewFixture implements AutoCloseable {
   void completeCheckpoint(long clockMicros) throws IOException {
     nowMicros = clockMicros;
     List<StateSnapshot> snapshots = new ArrayList<>();
-    keyGroups.forEach(
-        keyGroup -> keyGroup.addCheckpointSteps(nowMicros, nowMicros, snapshots::add));
-    runSteps();
+    for (KeyedAggregation keyGroup : keyGroups) {
+      CompletableFuture<StateSnapshot> snapshot = keyGroup.finishStep(nowMicros, nowMicros);
+      runSteps();
+      keyGroup.startMerges();
+      runSteps();
+      snapshots.add(snapshot.join());
+    }
     sink.commitChanges(checkpointId++);
     for (StateSnapshot snapshot : snapshots) {
       writtenBytes += snapshot.writtenBytes();

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Applies the privileges and definitions of relations to the views and sinks that use them. */
 public final class DependencyChecks {
@@ -45,7 +46,7 @@ public final class DependencyChecks {
           .filter(output -> output.errorTableId().equals(errorTable.id()))
           .findFirst()
           .ifPresentOrElse(
-              output -> checkInputsSelectable(access, relations, output),
+              output -> checkInputsSelectable(access, snapshot, relations, output),
               () ->
                   relations
                       .findById(errorTable.id())
@@ -212,10 +213,16 @@ public final class DependencyChecks {
   }
 
   private static void checkInputsSelectable(
-      AccessControl access, RelationIndex relations, StreamOutput output) {
-    relations
-        .findById(output.spec().jobId())
-        .ifPresent(source -> access.checkRelation(source, Privilege.SELECT));
+      AccessControl access,
+      MetadataSnapshot snapshot,
+      RelationIndex relations,
+      StreamOutput output) {
+    Stream.concat(
+            output.spec().sourceIds().stream(),
+            output.spec().plan().listViewIds().stream()
+                .map(viewId -> snapshot.get(StreamCatalog.OUTPUTS, viewId).orElseThrow().tableId()))
+        .flatMap(relationId -> relations.findById(relationId).stream())
+        .forEach(input -> access.checkRelation(input, Privilege.SELECT));
     checkJoinedTablesSelectable(access, relations, output);
   }
 

@@ -26,7 +26,11 @@ public final class SinkFilters {
   private final Map<Column, Expression> definitions = new HashMap<>();
   private final Map<Column, String> columnDigests = new HashMap<>();
 
-  private SinkFilters(PlanNode root) {
+  private SinkFilters(StreamPlan plan) {
+    plan.stages().forEach(stage -> addDefinitions(stage.transform()));
+  }
+
+  private void addDefinitions(PlanNode root) {
     root.findNodes(PlanNode.Project.class).stream()
         .flatMap(project -> project.assignments().stream())
         .filter(assignment -> !assignment.column().equals(assignment.expression()))
@@ -40,12 +44,13 @@ public final class SinkFilters {
   /** Returns the empty string if {@code plan} has no filter. */
   public static String computeFingerprint(StreamPlan plan) {
     List<Expression> conjuncts =
-        plan.input().findNodes(PlanNode.Filter.class).stream()
+        plan.stages().stream()
+            .flatMap(stage -> stage.transform().findNodes(PlanNode.Filter.class).stream())
             .flatMap(filter -> Expressions.splitConjuncts(filter.predicate()).stream())
             .toList();
     return conjuncts.isEmpty()
         ? ""
-        : new SinkFilters(plan.input()).computeDigest(new Expression.And(conjuncts));
+        : new SinkFilters(plan).computeDigest(new Expression.And(conjuncts));
   }
 
   /** Sinks that both filter, by different conditions, divide a topic between them. */

@@ -2,7 +2,6 @@ package io.crossdock.metastore.stream;
 
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
-import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -21,12 +20,11 @@ public final class SourceCredentials {
       MetadataTransaction transaction, String oldCiphertext, String newCiphertext) {
     transaction
         .list(StreamCatalog.SOURCES)
-        .forEach((jobId, source) -> {
+        .forEach((sourceId, source) -> {
           if (source.options().containsValue(oldCiphertext)) {
             Map<String, String> options = new LinkedHashMap<>(source.options());
             options.replaceAll((_, value) -> value.equals(oldCiphertext) ? newCiphertext : value);
-            transaction.put(StreamCatalog.SOURCES, jobId, source.withOptions(options));
-            transaction.get(JobLease.KEYSPACE, jobId).orElseThrow().advanceEpoch(transaction);
+            StreamJobs.updateSource(transaction, sourceId, source.withOptions(options));
           }
         });
   }

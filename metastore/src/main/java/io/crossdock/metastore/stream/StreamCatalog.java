@@ -13,16 +13,19 @@ import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.sql.QualifiedName;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 
 /**
- * The keyspaces of stream jobs in the replicated metadata. A job has the id of its source relation.
+ * The keyspaces of stream jobs in the replicated metadata. A job has the id of one of its sources;
+ * see {@link StreamJobs}.
  */
 public final class StreamCatalog {
-  /** By job id. */
+  /** By relation id. */
   public static final Keyspace<SourceDefinition> SOURCES =
       new Keyspace<>("stream_sources", SourceDefinition.class);
 
@@ -35,17 +38,16 @@ public final class StreamCatalog {
    * constant.
    */
   public static final Keyspace<StreamOutput> OUTPUTS =
-      new Keyspace<>("stream_outputs", StreamOutput.class);
+      new Keyspace<>("stream_outputs", StreamOutput.class, OutputMigration::decodeOutput);
 
-  /** By output id. */
+  /** By {@link SourceInput#key}, like the next two. */
   public static final Keyspace<SourceOffsets> OFFSETS =
       new Keyspace<>("stream_offsets", SourceOffsets.class);
 
-  /** The offsets at which each output began, by output id. */
+  /** The offsets at which each output began. */
   public static final Keyspace<SourceOffsets> START_OFFSETS =
       new Keyspace<>("stream_start_offsets", SourceOffsets.class);
 
-  /** By output id. */
   public static final Keyspace<SkippedOffsets> SKIPPED_OFFSETS =
       new Keyspace<>("stream_skipped_offsets", SkippedOffsets.class);
 
@@ -65,7 +67,7 @@ public final class StreamCatalog {
   public static final Keyspace<JoinedVersions> FAILED_JOINS =
       new Keyspace<>("stream_failed_joins", JoinedVersions.class);
 
-  /** By output id. See {@link StateRewrites}. */
+  /** By output id. */
   public static final Keyspace<UncommittedRewrite> REWRITES =
       new Keyspace<>("stream_rewrites", UncommittedRewrite.class);
 
@@ -81,7 +83,7 @@ public final class StreamCatalog {
     return view.list(keyspace).subMap(outputId + "/", outputId + (char) ('/' + 1));
   }
 
-  public static String findJobId(MetadataView view, SourceDefinition source) {
+  public static String findSourceId(MetadataView view, SourceDefinition source) {
     return view.list(SOURCES).entrySet().stream()
         .filter(entry -> entry.getValue().equals(source))
         .map(Map.Entry::getKey)
@@ -95,42 +97,69 @@ public final class StreamCatalog {
         .toList();
   }
 
+  /** Returns the inputs of the outputs that scan the source themselves. */
+  public static List<SourceInput> listReaders(MetadataView view, String sourceId) {
+    return view.list(OUTPUTS).values().stream()
+        .filter(output -> output.spec().sourceIds().contains(sourceId))
+        .map(output -> output.getInput(sourceId))
+        .toList();
+  }
+
+  /** Returns {@code output} and, at any depth, the views whose changes it reads. */
+  public static List<StreamOutput> listWithAncestors(MetadataView view, StreamOutput output) {
+    List<StreamOutput> outputs = new ArrayList<>(List.of(output));
+    Set<String> viewIds = new HashSet<>();
+    for (int i = 0; i < outputs.size(); i++) {
+      for (String viewId : outputs.get(i).spec().plan().listViewIds()) {
+        if (viewIds.add(viewId)) {
+          outputs.add(view.get(OUTPUTS, viewId).orElseThrow());
+        }
+      }
+    }
+    return outputs;
+  }
+
+  /** Returns the inputs through which events reach {@code output}, its own ones first. */
+  public static List<SourceInput> listAllInputs(MetadataView view, StreamOutput output) {
+    return listWithAncestors(view, output).stream()
+        .flatMap(reader -> reader.listInputs().stream())
+        .toList();
+  }
+
   /**
    * An earlier release stored no offsets while Kafka did not answer. Such an output starts at the
    * startup offsets of its source, so its reader reports every deleted record.
    */
-  public static SourceOffsets getOffsets(MetadataView view, String outputId) {
-    return view.get(OFFSETS, outputId)
-        .or(() -> view.get(OUTPUTS, outputId).map(output -> getStartOffsets(view, output)))
-        .orElse(SourceOffsets.UNRESOLVED);
+  public static SourceOffsets getOffsets(MetadataView view, SourceInput input) {
+    return view.get(OFFSETS, input.key()).orElseGet(() -> getStartOffsets(view, input));
   }
 
   /** Prefers the snapshot, because a read in the transaction conflicts with every checkpoint. */
   public static SourceOffsets getCommittedOffsets(
-      MetadataTransaction transaction, StreamOutput output) {
+      MetadataTransaction transaction, SourceInput input) {
     return getOffsets(
-        transaction.listWrittenKeys(OFFSETS).contains(output.getId())
+        transaction.listWrittenKeys(OFFSETS).contains(input.key())
             ? transaction
             : transaction.getSnapshot(),
-        output.getId());
+        input);
   }
 
   /**
    * An output without stored start offsets counts as complete from its source's startup offsets.
    */
-  public static SourceOffsets getStartOffsets(MetadataView view, StreamOutput output) {
-    return view.get(START_OFFSETS, output.getId())
-        .orElseGet(() -> StartupOptions.getOffsets(output.spec().plan().getSource()));
+  public static SourceOffsets getStartOffsets(MetadataView view, SourceInput input) {
+    return view.get(START_OFFSETS, input.key())
+        .orElseGet(() -> StartupOptions.getOffsets(input.definition()));
   }
 
-  public static SkippedOffsets getSkippedOffsets(MetadataView view, String outputId) {
-    return view.get(SKIPPED_OFFSETS, outputId).orElse(SkippedOffsets.NONE);
+  public static SkippedOffsets getSkippedOffsets(MetadataView view, SourceInput input) {
+    return view.get(SKIPPED_OFFSETS, input.key()).orElse(SkippedOffsets.NONE);
   }
 
   public static void putStartOffsets(
-      MetadataTransaction transaction, String outputId, SourceOffsets offsets) {
-    transaction.put(START_OFFSETS, outputId, offsets);
-    transaction.put(OFFSETS, outputId, offsets);
+      MetadataTransaction transaction, SourceInput input, SourceOffsets offsets) {
+    transaction.put(START_OFFSETS, input.key(), offsets);
+    transaction.put(OFFSETS, input.key(), offsets);
   }
 
   public static Optional<Relation> findRelationById(MetadataView view, String relationId) {

@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
-import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.KafkaSettings;
+import io.crossdock.plan.stream.KeyedInput;
+import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.QueryException;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /** Validates and reads the {@code WITH} options of sources, views and sinks. */
 public final class StreamOptions {
@@ -137,13 +137,15 @@ public final class StreamOptions {
 
   /** Returns a view's number of key groups, which by default follows the size of the cluster. */
   public static int getKeyGroupCount(
-      Map<String, String> viewOptions, @Nullable AggregationPlan aggregation, int workerCount) {
+      Map<String, String> viewOptions, StreamPlan plan, int workerCount) {
     int parallelism =
         parseParallelism(viewOptions, Math.clamp(workerCount, 2, MAX_DEFAULT_KEY_GROUP_COUNT));
-    if (aggregation == null) {
+    List<KeyedInput> inputs =
+        plan.stages().stream().flatMap(stage -> stage.getInputs().stream()).toList();
+    if (inputs.isEmpty()) {
       return 0;
     }
-    return aggregation.groupKeys().isEmpty() ? 1 : parallelism;
+    return inputs.stream().allMatch(input -> input.keyIndexes().isEmpty()) ? 1 : parallelism;
   }
 
   public static Duration getCheckpointInterval(SourceDefinition source) {

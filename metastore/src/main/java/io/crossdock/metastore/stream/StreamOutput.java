@@ -48,6 +48,14 @@ public record StreamOutput(
     return spec.outputId();
   }
 
+  public List<SourceInput> listInputs() {
+    return SourceInput.listInputs(getId(), spec.sourceIds(), spec.plan());
+  }
+
+  public SourceInput getInput(String sourceId) {
+    return listInputs().get(spec.sourceIds().indexOf(sourceId));
+  }
+
   public boolean isRunning() {
     return status == Status.RUNNING;
   }

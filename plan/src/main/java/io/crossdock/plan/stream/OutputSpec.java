@@ -7,9 +7,11 @@ import java.util.List;
 /**
  * What workers need to maintain one output of a stream job: a materialized view or a sink.
  *
+ * @param sourceIds the relation id of each of {@link StreamPlan#listSources}
  * @param table its directory is the parent of the directories of the checkpoints, as is that of
  *     {@code errorTable}
- * @param keyGroupCount the number of keyed tasks; 0 without an aggregation
+ * @param keyGroupCount the number of tasks of each keyed stage that has keys; 0 without a keyed
+ *     stage
  * @param retentionMicros 0 if windows never expire
  * @param isCopyOnWrite true if a changed range replaces its file, instead of writing deletion
  *     vectors
@@ -17,6 +19,7 @@ import java.util.List;
 public record OutputSpec(
     String outputId,
     String jobId,
+    List<String> sourceIds,
     StreamPlan plan,
     WriteTarget table,
     WriteTarget errorTable,
@@ -24,16 +27,6 @@ public record OutputSpec(
     int keyGroupCount,
     long retentionMicros,
     boolean isCopyOnWrite) {
-  public OutputSpec {
-    // The first release assigned json keys to key groups by their text. With one key group, a
-    // restore merges all of its ranges.
-    AggregationPlan aggregation = plan.aggregation();
-    if (aggregation != null
-        && aggregation.groupKeys().stream()
-            .anyMatch(key -> key.type().containsType(DataType.JSON::equals))) {
-      keyGroupCount = 1;
-    }
-  }
 
   /** The columns of every error table. */
   public static final List<DataType.Field> ERROR_FIELDS =
@@ -50,7 +43,7 @@ public record OutputSpec(
    */
   private static final String KEYED_DIRECTORY_SUFFIX = "-keyed";
 
-  /** Returns true if a source task or a compaction of the output wrote the file {@code path}. */
+  /** Returns true if an appender or a compaction of the output wrote the file {@code path}. */
   public static boolean isAppendedFile(String outputId, String path) {
     return path.contains("/" + outputId + "-") && !path.contains(KEYED_DIRECTORY_SUFFIX + "/");
   }
@@ -59,7 +52,22 @@ public record OutputSpec(
     return new OutputSpec(
         outputId,
         jobId,
+        sourceIds,
         newPlan,
+        table,
+        errorTable,
+        stateDirectory,
+        keyGroupCount,
+        retentionMicros,
+        isCopyOnWrite);
+  }
+
+  public OutputSpec withJobId(String newJobId) {
+    return new OutputSpec(
+        outputId,
+        newJobId,
+        sourceIds,
+        plan,
         table,
         errorTable,
         stateDirectory,
@@ -72,6 +80,7 @@ public record OutputSpec(
     return new OutputSpec(
         outputId,
         jobId,
+        sourceIds,
         plan,
         table,
         errorTable,
@@ -82,8 +91,7 @@ public record OutputSpec(
   }
 
   /**
-   * Returns the directory below {@code parent} for the files that source tasks write for one
-   * checkpoint.
+   * Returns the directory below {@code parent} for the files that tasks append for one checkpoint.
    */
   public String getSourceDirectory(String parent, long checkpointId) {
     return "%s/%s-%d".formatted(parent, outputId, checkpointId);
@@ -102,10 +110,31 @@ public record OutputSpec(
     return "%s/%s-compaction-%d".formatted(parent, outputId, compactionId);
   }
 
+  /** Returns the number of tasks of a keyed stage. */
+  public int getKeyGroupCount(StreamStage stage) {
+    // The first release assigned json keys to key groups by their text. With one key group, a
+    // restore merges all of its ranges.
+    AggregationPlan aggregation = stage.findAggregation();
+    boolean hasJsonKeys =
+        aggregation != null
+            && aggregation.groupKeys().stream()
+                .anyMatch(key -> key.type().containsType(DataType.JSON::equals));
+    return hasJsonKeys || stage.getInputs().stream().allMatch(input -> input.keyIndexes().isEmpty())
+        ? 1
+        : keyGroupCount;
+  }
+
+  /**
+   * Returns true if the keyed function of {@code stage} writes the table's rows and deletion
+   * vectors.
+   */
+  public boolean maintainsTable(StreamStage stage) {
+    return stage.weight() != null && plan.isFinal(stage);
+  }
+
   /** Returns the number of the earliest window that has not expired at {@code nowMicros}. */
-  public long getFirstRetainedWindow(long nowMicros) {
-    AggregationPlan aggregation = plan.aggregation();
-    return retentionMicros == 0 || aggregation == null
+  public long getFirstRetainedWindow(AggregationPlan aggregation, long nowMicros) {
+    return retentionMicros == 0 || aggregation.window() == null
         ? Long.MIN_VALUE
         : aggregation.getLayout().getFirstWindowEndingAfter(nowMicros - retentionMicros);
   }

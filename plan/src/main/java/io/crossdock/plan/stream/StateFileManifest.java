@@ -45,6 +45,18 @@ public record StateFileManifest(
         false);
   }
 
+  public StateFileManifest withRowFiles(List<RowFile> newRowFiles) {
+    return new StateFileManifest(
+        segment,
+        keyGroupCount,
+        runNumber,
+        firstKey,
+        trimmedRowCount,
+        supersededRowCount,
+        newRowFiles,
+        hasStaleRows);
+  }
+
   public StateFileManifest withStaleRows() {
     return new StateFileManifest(
         segment,
@@ -66,12 +78,18 @@ public record StateFileManifest(
   public record Segment(
       String name,
       String blobLocation,
+      int stageId,
       int storeIndex,
       long sizeBytes,
       int rowCount,
       StateKey lastKey,
       long minHash,
       long maxHash) {
+    public Segment {
+      // A stored record can lack the component.
+      stageId = Math.max(stageId, 1);
+    }
+
     /** Returns the first of {@code count} key groups that can have rows in the segment. */
     public int getFirstKeyGroup(int count) {
       return getKeyGroup(minHash, count);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StreamStage;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
@@ -15,28 +16,32 @@ import java.util.stream.IntStream;
  * @param ranges empty unless that checkpoint has the first format version
  */
 public record StoredState(List<StateFileManifest> files, List<RangeManifest> ranges) {
-  /** Returns the part that can have keys of the selected ones of the key groups of {@code spec}. */
-  public StoredState selectKeyGroups(OutputSpec spec, IntPredicate isSelected) {
-    int count = spec.keyGroupCount();
+  /**
+   * Returns the part that can have keys of the selected ones of the key groups of {@code stage}.
+   */
+  public StoredState selectKeyGroups(OutputSpec spec, StreamStage stage, IntPredicate isSelected) {
+    int count = spec.getKeyGroupCount(stage);
     BiPredicate<Integer, Integer> hasSelected =
         (first, last) -> IntStream.rangeClosed(first, last).anyMatch(isSelected);
     return new StoredState(
         files.stream()
             .filter(file ->
-                hasSelected.test(
-                    file.segment().getFirstKeyGroup(count), file.segment().getLastKeyGroup(count)))
+                file.segment().stageId() == stage.id()
+                    && hasSelected.test(
+                        file.segment().getFirstKeyGroup(count),
+                        file.segment().getLastKeyGroup(count)))
             .toList(),
         ranges.stream()
             .filter(range ->
-                hasRehashedKeys(spec)
+                hasRehashedKeys(stage)
                     || hasSelected.test(
                         range.getFirstKeyGroup(count), range.getLastKeyGroup(count)))
             .toList());
   }
 
   /** The first format version hashed JSON by its text, so any range can have a key group's keys. */
-  private static boolean hasRehashedKeys(OutputSpec spec) {
-    return requireNonNull(spec.plan().aggregation()).groupKeys().stream()
+  private static boolean hasRehashedKeys(StreamStage stage) {
+    return requireNonNull(stage.findAggregation()).groupKeys().stream()
         .anyMatch(key -> key.type().isJson() || key.type().isNested());
   }
 }

@@ -7,6 +7,7 @@ import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.rpc.NodeAddress;
 import java.util.List;
+import java.util.Map;
 
 /** A message from a coordinator. A worker ignores it if it has seen a higher epoch of the job. */
 public sealed interface StreamCommand {
@@ -16,32 +17,44 @@ public sealed interface StreamCommand {
    * Replaces the job's tasks. They report on the connection of this message, and stop when it
    * closes.
    *
-   * @param workers the workers of the job. Worker {@code i} reads the partitions whose id is {@code
-   *     i} modulo their count
+   * @param sources by relation id
+   * @param workers the workers of the job, which divide the partitions of each source
    * @param workerIndex the receiver's index in {@code workers}
    */
   record Deploy(
       JobEpoch job,
-      SourceDefinition source,
+      Map<String, SourceDefinition> sources,
       List<NodeAddress> workers,
       int workerIndex,
       List<OutputState> outputs,
       CheckpointInterval interval)
-      implements StreamCommand {}
+      implements StreamCommand {
+    /**
+     * Returns the index of the worker that reads a partition. Each source starts at another worker.
+     */
+    public int getReaderIndex(String sourceId, int partitionId) {
+      int sourceIndex =
+          (int) sources.keySet().stream().filter(id -> id.compareTo(sourceId) < 0).count();
+      return (sourceIndex + partitionId) % workers.size();
+    }
+  }
 
   /**
    * An output as of the last completed checkpoint.
    *
-   * @param keyGroupWorkers the index of the worker of each key group
+   * @param offsets by source id
+   * @param keyGroupWorkers by stage id, the index of the worker of each key group
    * @param state that of the receiver's key groups
-   * @param isRewriting whether the view takes no events in this epoch. Each of its key groups
-   *     acknowledges the first checkpoint once it has rewritten its state
+   * @param viewScans what the receiver reads before the first barrier
+   * @param isRewriting whether the output takes neither events nor changes of views in this epoch.
+   *     Its tasks run one step, and acknowledge the first checkpoint
    */
   record OutputState(
       OutputSpec spec,
-      SourceOffsets offsets,
-      List<Integer> keyGroupWorkers,
+      Map<String, SourceOffsets> offsets,
+      Map<Integer, List<Integer>> keyGroupWorkers,
       StoredState state,
+      List<ViewScan> viewScans,
       boolean isRewriting) {}
 
   /**

@@ -18,6 +18,8 @@ public sealed interface StreamReport {
   sealed interface Acknowledgement extends StreamReport {
     long checkpointId();
 
+    List<AppendedFiles> appends();
+
     /** Returns the CPU time of the task since its previous acknowledgement. */
     long cpuNanos();
   }
@@ -36,6 +38,7 @@ public sealed interface StreamReport {
       long checkpointId,
       int workerIndex,
       List<OutputProgress> outputs,
+      List<AppendedFiles> appends,
       long watermarkMicros,
       long recordMillis,
       long firstUnloadedId,
@@ -43,12 +46,12 @@ public sealed interface StreamReport {
       long cpuNanos)
       implements Acknowledgement {}
 
-  /** What one source task did for one output in an interval. */
-  record OutputProgress(
-      String outputId,
-      SourceOffsets offsets,
-      List<WrittenFile> dataFiles,
-      List<WrittenFile> errorFiles) {}
+  /** The offsets of one output in the task's partitions of one source. */
+  record OutputProgress(String outputId, String sourceId, SourceOffsets offsets) {}
+
+  /** What one stage of one task has appended in an interval. */
+  record AppendedFiles(
+      String outputId, List<WrittenFile> dataFiles, List<WrittenFile> errorFiles) {}
 
   /**
    * A keyed task has written its snapshot and its changes to the view.
@@ -58,9 +61,9 @@ public sealed interface StreamReport {
   record KeyGroupCheckpointed(
       JobEpoch job,
       long checkpointId,
-      String outputId,
-      int keyGroup,
+      KeyGroupId task,
       StateChanges changes,
+      List<AppendedFiles> appends,
       long alignmentNanos,
       long maxBufferedBytes,
       long snapshotNanos,
@@ -84,11 +87,10 @@ public sealed interface StreamReport {
   /**
    * A keyed task is still working on a long checkpoint, such as the first after a large restore.
    */
-  record CheckpointProgressed(JobEpoch job, String outputId, int keyGroup)
-      implements StreamReport {}
+  record CheckpointProgressed(JobEpoch job, KeyGroupId task) implements StreamReport {}
 
   /** A keyed task has waited seconds for one read or write. It is repeated while that lasts. */
-  record KeyGroupBlocked(JobEpoch job, String outputId, int keyGroup) implements StreamReport {}
+  record KeyGroupBlocked(JobEpoch job, KeyGroupId task) implements StreamReport {}
 
   /** The result of a compaction: its files, or {@code error}. */
   record FilesCompacted(

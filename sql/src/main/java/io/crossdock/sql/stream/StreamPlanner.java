@@ -66,14 +66,14 @@ public final class StreamPlanner {
       node = node.getInputs().getFirst();
     }
     if (!(node instanceof Aggregate aggregate)) {
-      return new StreamPlan(planInput(root), null, context);
+      return StreamPlan.ofChain(planInput(root), null, context);
     }
     aggregate.calls().forEach(StreamPlanner::checkMergeable);
     aggregate.calls().forEach(StreamPlanner::checkDistinctResult);
     WindowSlicer.Result sliced = WindowSlicer.sliceWindows(planInput(aggregate.input()), aggregate);
     PlanNode output =
         replaceNode(root, aggregate, new PlanNode.Values(aggregate.getOutputColumns(), List.of()));
-    return new StreamPlan(
+    return StreamPlan.ofChain(
         sliced.input(),
         new AggregationPlan(sliced.window(), sliced.groupKeys(), aggregate.calls(), output),
         context);

@@ -10,10 +10,12 @@ import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JoinedVersions;
 import io.crossdock.metastore.stream.OutputFailedException;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
@@ -30,7 +32,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -207,7 +208,7 @@ public final class CheckpointCoordinator {
       case RUNNING -> triggerCheckpoint();
       case CHECKPOINTING -> {
         List<NodeAddress> stalledWorkers =
-            requireNonNull(pending).getStalledWorkerIndexes().stream()
+            requireNonNull(pending).getStalledWorkerIndexes(getDeployment()::getStageDepth).stream()
                 .map(getDeployment().workers()::get)
                 .toList();
         String error =
@@ -254,16 +255,16 @@ public final class CheckpointCoordinator {
     DependencyChecks.checkOutputs(epochStart.snapshot(), outputs);
     int maxWorkerCount =
         Math.max(
-            StreamOptions.getParallelism(epochStart.source()),
+            epochStart.sources().values().stream()
+                .mapToInt(StreamOptions::getParallelism)
+                .max()
+                .orElse(1),
             outputs.stream().mapToInt(output -> output.spec().keyGroupCount()).max().orElse(0));
     List<NodeAddress> workers = Placement.selectWorkers(job.jobId(), usableWorkers, maxWorkerCount);
-    Map<String, List<Integer>> keyGroupWorkers =
-        Placement.assignKeyGroups(
-            outputs.stream()
-                .collect(
-                    Collectors.toMap(StreamOutput::getId, output -> output.spec().keyGroupCount())),
-            workers);
-    long intervalMillis = StreamOptions.getCheckpointInterval(epochStart.source()).toMillis();
+    Map<KeyGroupId, Integer> keyGroupWorkers =
+        Placement.assignTasks(outputs.stream().map(StreamOutput::spec).toList(), workers);
+    long intervalMillis =
+        StreamJobs.getCheckpointInterval(epochStart.snapshot(), job.jobId()).toMillis();
     deployment =
         new Deployment(
             outputs,
@@ -296,15 +297,14 @@ public final class CheckpointCoordinator {
           workers.get(i),
           new StreamCommand.Deploy(
               job,
-              epochStart.source(),
+              epochStart.sources(),
               workers,
               i,
               outputStates.stream().map(states -> states.get(workerIndex)).toList(),
               interval));
     }
     releaseOtherWorkers(workers);
-    history.recordDeployment(
-        workers.size() + keyGroupWorkers.values().stream().mapToInt(List::size).sum());
+    history.recordDeployment(workers.size() + keyGroupWorkers.size());
     LOGGER.info(
         "Stream job {} runs {} outputs on {} from checkpoint {}",
         job,
@@ -371,12 +371,12 @@ public final class CheckpointCoordinator {
       case StreamReport.FilesCompacted result -> getDeployment().compactions().recordResult(result);
       case StreamReport.KeyGroupBlocked blocked -> {
         if (pending != null) {
-          pending.markBlocked(blocked.outputId(), blocked.keyGroup());
+          pending.markBlocked(blocked.task());
         }
       }
       case StreamReport.CheckpointProgressed progress -> {
-        if (pending != null && pending.isWaitingFor(progress.outputId(), progress.keyGroup())) {
-          pending.markUnblocked(progress.outputId(), progress.keyGroup());
+        if (pending != null && pending.isWaitingFor(progress.task())) {
+          pending.markUnblocked(progress.task());
           deadlineMillis =
               environment.getMonotonicMillis() + history.getCheckpointTimeout().toMillis();
         }

@@ -2,6 +2,7 @@ package io.crossdock.streaming.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -14,6 +15,7 @@ import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.JoinedVersions;
 import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.UncommittedRewrite;
@@ -54,7 +56,7 @@ final class CheckpointLog {
 
   /** The job as of its last completed checkpoint. {@code outputs} are running and have offsets. */
   record EpochStart(
-      SourceDefinition source,
+      Map<String, SourceDefinition> sources,
       List<StreamOutput> outputs,
       Map<String, UncommittedRewrite> rewrites,
       JobProgress progress,
@@ -107,7 +109,9 @@ final class CheckpointLog {
       rewrites.forEach(
           (outputId, rewrite) -> transaction.put(StreamCatalog.REWRITES, outputId, rewrite));
       return new EpochStart(
-          snapshot.get(StreamCatalog.SOURCES, lease.jobId()).orElseThrow(),
+          Maps.toMap(
+              outputs.stream().flatMap(output -> output.spec().sourceIds().stream()).toList(),
+              sourceId -> snapshot.get(StreamCatalog.SOURCES, sourceId).orElseThrow()),
           List.copyOf(outputs),
           rewrites,
           progress,
@@ -203,19 +207,17 @@ final class CheckpointLog {
     Map<String, StreamOutput> outputsById =
         outputs.stream().collect(Collectors.toMap(StreamOutput::getId, output -> output));
     Map<String, TableUpdate> updates = new TreeMap<>();
-    for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
-      for (StreamReport.OutputProgress progress : source.outputs()) {
-        addChanges(
-            updates,
-            requireNonNull(outputsById.get(progress.outputId())),
-            FileChanges.ofAppend(progress.dataFiles()),
-            FileChanges.ofAppend(progress.errorFiles()));
-      }
+    for (StreamReport.AppendedFiles files : checkpoint.getAppends()) {
+      addChanges(
+          updates,
+          requireNonNull(outputsById.get(files.outputId())),
+          FileChanges.ofAppend(files.dataFiles()),
+          FileChanges.ofAppend(files.errorFiles()));
     }
     for (StreamReport.KeyGroupCheckpointed keyed : checkpoint.getKeyGroups()) {
       addChanges(
           updates,
-          requireNonNull(outputsById.get(keyed.outputId())),
+          requireNonNull(outputsById.get(keyed.task().outputId())),
           keyed.changes().dataChanges(),
           keyed.changes().errorChanges());
     }
@@ -324,11 +326,11 @@ final class CheckpointLog {
   private static void writeOffsets(MetadataTransaction transaction, PendingCheckpoint checkpoint) {
     for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
       for (StreamReport.OutputProgress progress : source.outputs()) {
+        SourceInput input = PendingCheckpoint.findInput(transaction.getSnapshot(), progress);
         transaction.put(
             StreamCatalog.OFFSETS,
-            progress.outputId(),
-            StreamCatalog.getOffsets(transaction, progress.outputId())
-                .mergeWith(progress.offsets()));
+            input.key(),
+            StreamCatalog.getOffsets(transaction, input).mergeWith(progress.offsets()));
       }
     }
   }
@@ -338,21 +340,24 @@ final class CheckpointLog {
     for (StreamReport.KeyGroupCheckpointed keyed : checkpoint.getKeyGroups()) {
       for (String rangeId : keyed.changes().removedRangeIds()) {
         transaction.remove(
-            StreamCatalog.RANGES, StreamCatalog.buildStateKey(keyed.outputId(), rangeId));
+            StreamCatalog.RANGES, StreamCatalog.buildStateKey(keyed.task().outputId(), rangeId));
       }
       for (String name : keyed.changes().removedFileNames()) {
         transaction.remove(
-            StreamCatalog.STATE_FILES, StreamCatalog.buildStateKey(keyed.outputId(), name));
+            StreamCatalog.STATE_FILES, StreamCatalog.buildStateKey(keyed.task().outputId(), name));
       }
       for (StateFileManifest file : keyed.changes().updatedFiles()) {
         transaction.put(
             StreamCatalog.STATE_FILES,
-            StreamCatalog.buildStateKey(keyed.outputId(), file.segment().name()),
+            StreamCatalog.buildStateKey(keyed.task().outputId(), file.segment().name()),
             file);
       }
       obsoletePaths.addAll(keyed.changes().obsoletePaths());
-      if (transaction.getSnapshot().get(StreamCatalog.REWRITES, keyed.outputId()).isPresent()) {
-        transaction.remove(StreamCatalog.REWRITES, keyed.outputId());
+      if (transaction
+          .getSnapshot()
+          .get(StreamCatalog.REWRITES, keyed.task().outputId())
+          .isPresent()) {
+        transaction.remove(StreamCatalog.REWRITES, keyed.task().outputId());
       }
     }
     Garbage.addFiles(transaction, obsoletePaths);

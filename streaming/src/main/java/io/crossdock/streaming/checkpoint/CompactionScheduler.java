@@ -108,18 +108,16 @@ final class CompactionScheduler {
   }
 
   private void countAppendedFiles(PendingCheckpoint checkpoint) {
-    for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
-      for (StreamReport.OutputProgress progress : source.outputs()) {
-        StreamOutput output = requireNonNull(outputs.get(progress.outputId()));
-        appendedFileCounts.merge(
-            new Target(output.tableId(), output.spec(), output.spec().table()),
-            progress.dataFiles().size(),
-            Integer::sum);
-        appendedFileCounts.merge(
-            new Target(output.errorTableId(), output.spec(), output.spec().errorTable()),
-            progress.errorFiles().size(),
-            Integer::sum);
-      }
+    for (StreamReport.AppendedFiles files : checkpoint.getAppends()) {
+      StreamOutput output = requireNonNull(outputs.get(files.outputId()));
+      appendedFileCounts.merge(
+          new Target(output.tableId(), output.spec(), output.spec().table()),
+          files.dataFiles().size(),
+          Integer::sum);
+      appendedFileCounts.merge(
+          new Target(output.errorTableId(), output.spec(), output.spec().errorTable()),
+          files.errorFiles().size(),
+          Integer::sum);
     }
   }
 }

@@ -2,30 +2,37 @@ package io.crossdock.streaming.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.OutputFailedException;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.StreamStage;
+import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StoredState;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.rpc.NodeAddress;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
 
 /**
  * The state of an epoch whose tasks have been deployed.
  *
  * @param maxWorkerCount the most workers that the job can use
- * @param keyGroupWorkers the index in {@code workers} of each key group, by output id
+ * @param keyGroupWorkers the index in {@code workers} of each key group
  */
 record Deployment(
     List<StreamOutput> outputs,
     List<NodeAddress> workers,
     int maxWorkerCount,
-    Map<String, List<Integer>> keyGroupWorkers,
+    Map<KeyGroupId, Integer> keyGroupWorkers,
     long intervalMillis,
     JoinedTableTracker joinedTables,
     CompactionScheduler compactions,
@@ -43,7 +50,13 @@ record Deployment(
     if (StreamCatalog.findRelationById(snapshot, output.tableId()).isEmpty()) {
       throw new OutputFailedException(output.getId(), "the target table was dropped");
     }
-    List<Integer> workerIndexes = requireNonNull(keyGroupWorkers.get(output.getId()));
+    OutputSpec spec = output.spec();
+    Map<Integer, List<Integer>> workersByStage = new TreeMap<>();
+    keyGroupWorkers.forEach((task, workerIndex) -> {
+      if (task.outputId().equals(output.getId())) {
+        workersByStage.computeIfAbsent(task.stageId(), _ -> new ArrayList<>()).add(workerIndex);
+      }
+    });
     StoredState state =
         new StoredState(
             List.copyOf(
@@ -51,15 +64,54 @@ record Deployment(
                     .values()),
             List.copyOf(
                 StreamCatalog.listState(snapshot, StreamCatalog.RANGES, output.getId()).values()));
-    SourceOffsets offsets = StreamCatalog.getOffsets(snapshot, output.getId());
-    return IntStream.range(0, workers.size())
-        .mapToObj(i ->
-            new StreamCommand.OutputState(
-                output.spec(),
-                offsets,
-                workerIndexes,
-                state.selectKeyGroups(output.spec(), keyGroup -> workerIndexes.get(keyGroup) == i),
-                rewrites.getOutputIds().contains(output.getId())))
-        .toList();
+    Map<String, SourceOffsets> offsets =
+        Maps.toMap(
+            spec.sourceIds(),
+            sourceId -> StreamCatalog.getOffsets(snapshot, output.getInput(sourceId)));
+    List<StreamCommand.OutputState> states = new ArrayList<>();
+    for (int i = 0; i < workers.size(); i++) {
+      int workerIndex = i;
+      StoredState local = new StoredState(new ArrayList<>(), new ArrayList<>());
+      for (StreamStage stage : spec.plan().listStages(StageHead.Keyed.class)) {
+        List<Integer> workerIndexes = requireNonNull(workersByStage.get(stage.id()));
+        StoredState part =
+            state.selectKeyGroups(
+                spec, stage, keyGroup -> workerIndexes.get(keyGroup) == workerIndex);
+        local.files().addAll(part.files());
+        local.ranges().addAll(part.ranges());
+      }
+      states.add(
+          new StreamCommand.OutputState(
+              spec,
+              offsets,
+              workersByStage,
+              local,
+              List.of(),
+              rewrites.getOutputIds().contains(output.getId())));
+    }
+    return states;
+  }
+
+  /** Returns a number that is higher for a task than for all tasks whose barrier it awaits. */
+  int getStageDepth(KeyGroupId task) {
+    StreamPlan plan = getPlan(task.outputId());
+    return countAncestorStages(plan) + plan.stages().indexOf(plan.getStage(task.stageId()));
+  }
+
+  private int countAncestorStages(StreamPlan plan) {
+    return plan.listViewIds().stream()
+        .map(this::getPlan)
+        .mapToInt(view -> view.stages().size() + countAncestorStages(view))
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns a plan without stages for an output that is not running. */
+  private StreamPlan getPlan(String outputId) {
+    return outputs.stream()
+        .filter(output -> output.getId().equals(outputId))
+        .map(output -> output.spec().plan())
+        .findFirst()
+        .orElseGet(() -> new StreamPlan(List.of(), outputs.getFirst().spec().plan().context()));
   }
 }

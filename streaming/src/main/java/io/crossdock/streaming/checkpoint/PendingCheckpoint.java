@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.stream.CheckpointSummary;
+import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.StreamReport.Acknowledgement;
 import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
@@ -20,50 +22,40 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the acknowledgements of one checkpoint. Not thread-safe. */
 final class PendingCheckpoint {
-  record KeyGroupId(String outputId, int keyGroup) {}
 
   private final long id;
   private final long nowMicros;
   private final long startMillis;
-  private final Map<String, List<Integer>> keyGroupWorkers;
+  private final Map<KeyGroupId, Integer> keyGroupWorkers;
   private final Set<Integer> pendingSources = new TreeSet<>();
   private final Map<KeyGroupId, Integer> pendingKeyGroupWorkers;
   private final Set<KeyGroupId> blockedKeyGroups = new HashSet<>();
   private final List<SourceCheckpointed> sources = new ArrayList<>();
   private final List<KeyGroupCheckpointed> keyGroups = new ArrayList<>();
 
-  /** {@code keyGroupWorkers} has the worker index of each key group, by output id. */
+  /** {@code keyGroupWorkers} has the worker index of each key group. */
   PendingCheckpoint(
       long id,
       long nowMicros,
       long startMillis,
       int workerCount,
-      Map<String, List<Integer>> keyGroupWorkers,
+      Map<KeyGroupId, Integer> keyGroupWorkers,
       Set<String> rewritingOutputIds) {
     this.id = id;
     this.keyGroupWorkers = keyGroupWorkers;
     this.nowMicros = nowMicros;
     this.startMillis = startMillis;
     IntStream.range(0, workerCount).forEach(pendingSources::add);
-    pendingKeyGroupWorkers = indexKeyGroups(keyGroupWorkers);
+    pendingKeyGroupWorkers = new HashMap<>(keyGroupWorkers);
     pendingKeyGroupWorkers.keySet().removeIf(key -> rewritingOutputIds.contains(key.outputId()));
-  }
-
-  /** Returns the worker index of each key group, in a mutable map. */
-  static Map<KeyGroupId, Integer> indexKeyGroups(Map<String, List<Integer>> keyGroupWorkers) {
-    Map<KeyGroupId, Integer> workers = new HashMap<>();
-    keyGroupWorkers.forEach((outputId, workerIndexes) -> {
-      for (int keyGroup = 0; keyGroup < workerIndexes.size(); keyGroup++) {
-        workers.put(new KeyGroupId(outputId, keyGroup), workerIndexes.get(keyGroup));
-      }
-    });
-    return workers;
   }
 
   void addRewrites(List<KeyGroupCheckpointed> results) {
@@ -77,22 +69,20 @@ final class PendingCheckpoint {
           case SourceCheckpointed source ->
               pendingSources.remove(source.workerIndex()) && sources.add(source);
           case KeyGroupCheckpointed keyed ->
-              pendingKeyGroupWorkers.remove(new KeyGroupId(keyed.outputId(), keyed.keyGroup()))
-                      != null
-                  && keyGroups.add(keyed);
+              pendingKeyGroupWorkers.remove(keyed.task()) != null && keyGroups.add(keyed);
         };
   }
 
-  boolean isWaitingFor(String outputId, int keyGroup) {
-    return pendingKeyGroupWorkers.containsKey(new KeyGroupId(outputId, keyGroup));
+  boolean isWaitingFor(KeyGroupId task) {
+    return pendingKeyGroupWorkers.containsKey(task);
   }
 
-  void markBlocked(String outputId, int keyGroup) {
-    blockedKeyGroups.add(new KeyGroupId(outputId, keyGroup));
+  void markBlocked(KeyGroupId task) {
+    blockedKeyGroups.add(task);
   }
 
-  void markUnblocked(String outputId, int keyGroup) {
-    blockedKeyGroups.remove(new KeyGroupId(outputId, keyGroup));
+  void markUnblocked(KeyGroupId task) {
+    blockedKeyGroups.remove(task);
   }
 
   boolean isFullyAcknowledged() {
@@ -101,16 +91,22 @@ final class PendingCheckpoint {
 
   /**
    * Returns the workers that delay the checkpoint. A blocked keyed task takes no input, and so can
-   * delay all source tasks. Other keyed tasks count only when no source task can be delaying them.
+   * delay all source tasks. Other keyed tasks count only when no task before them can be delaying
+   * them.
    */
-  Set<Integer> getStalledWorkerIndexes() {
+  Set<Integer> getStalledWorkerIndexes(ToIntFunction<KeyGroupId> stageDepths) {
     Map<KeyGroupId, Integer> blockedWorkers =
         Maps.filterKeys(pendingKeyGroupWorkers, blockedKeyGroups::contains);
     if (!blockedWorkers.isEmpty()) {
       return new TreeSet<>(blockedWorkers.values());
     }
+    if (!pendingSources.isEmpty()) {
+      return new TreeSet<>(pendingSources);
+    }
+    int depth = pendingKeyGroupWorkers.keySet().stream().mapToInt(stageDepths).min().orElse(0);
     return new TreeSet<>(
-        pendingSources.isEmpty() ? pendingKeyGroupWorkers.values() : pendingSources);
+        Maps.filterKeys(pendingKeyGroupWorkers, task -> stageDepths.applyAsInt(task) == depth)
+            .values());
   }
 
   long getId() {
@@ -122,7 +118,7 @@ final class PendingCheckpoint {
     return getKeyGroups().stream()
         .collect(
             Collectors.toMap(
-                KeyGroupCheckpointed::outputId,
+                keyed -> keyed.task().outputId(),
                 keyed ->
                     keyed.changes().updatedFiles().size()
                         + keyed.changes().removedFileNames().size(),
@@ -139,7 +135,9 @@ final class PendingCheckpoint {
     return getSources().stream()
         .flatMap(source -> source.outputs().stream())
         .filter(progress ->
-            progress.offsets().isPast(StreamCatalog.getOffsets(committed, progress.outputId())))
+            progress
+                .offsets()
+                .isPast(StreamCatalog.getOffsets(committed, findInput(committed, progress))))
         .map(StreamReport.OutputProgress::outputId)
         .distinct()
         .toList();
@@ -148,6 +146,18 @@ final class PendingCheckpoint {
   /** Returns the time up to which this checkpoint has expired windows. */
   long getNowMicros() {
     return nowMicros;
+  }
+
+  static SourceInput findInput(MetadataView view, StreamReport.OutputProgress progress) {
+    return view.get(StreamCatalog.OUTPUTS, progress.outputId())
+        .orElseThrow()
+        .getInput(progress.sourceId());
+  }
+
+  List<StreamReport.AppendedFiles> getAppends() {
+    return Stream.<Acknowledgement>concat(sources.stream(), keyGroups.stream())
+        .flatMap(task -> task.appends().stream())
+        .toList();
   }
 
   List<SourceCheckpointed> getSources() {
@@ -161,7 +171,11 @@ final class PendingCheckpoint {
   List<TaskTime> listKeyedTimes() {
     return keyGroups.stream()
         .map(keyed ->
-            new TaskTime(keyed.outputId(), getWorkerIndex(keyed), keyed.snapshotNanos(), 1))
+            new TaskTime(
+                keyed.task().outputId() + "/" + keyed.task().stageId(),
+                getWorkerIndex(keyed),
+                keyed.snapshotNanos(),
+                1))
         .toList();
   }
 
@@ -182,7 +196,7 @@ final class PendingCheckpoint {
   }
 
   private int getWorkerIndex(KeyGroupCheckpointed keyed) {
-    return requireNonNull(keyGroupWorkers.get(keyed.outputId())).get(keyed.keyGroup());
+    return requireNonNull(keyGroupWorkers.get(keyed.task()));
   }
 
   /** Returns the largest sum, over the gates of one worker, of their peak undelivered bytes. */

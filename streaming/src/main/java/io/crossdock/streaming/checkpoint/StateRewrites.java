@@ -5,10 +5,14 @@ import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.UncommittedRewrite;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,13 +34,13 @@ final class StateRewrites {
 
   private final Set<String> outputIds;
   private final Duration timeout;
-  private final Map<PendingCheckpoint.KeyGroupId, Integer> pendingWorkers;
+  private final Map<KeyGroupId, Integer> pendingWorkers;
   private final List<KeyGroupCheckpointed> results = new ArrayList<>();
   private long lastProgressMillis;
 
   StateRewrites(
       Map<String, UncommittedRewrite> rewrites,
-      Map<String, List<Integer>> keyGroupWorkers,
+      Map<KeyGroupId, Integer> keyGroupWorkers,
       long nowMillis) {
     outputIds = rewrites.keySet();
     int abortCount =
@@ -44,7 +48,8 @@ final class StateRewrites {
     timeout = INITIAL_TIMEOUT.multipliedBy(1L << Math.min(abortCount, MAX_TIMEOUT_DOUBLINGS));
     lastProgressMillis = nowMillis;
     pendingWorkers =
-        PendingCheckpoint.indexKeyGroups(Maps.filterKeys(keyGroupWorkers, outputIds::contains));
+        new HashMap<>(
+            Maps.filterKeys(keyGroupWorkers, task -> outputIds.contains(task.outputId())));
   }
 
   /** Returns the rewrites by output id; none unless one of {@code outputs} would otherwise wait. */
@@ -70,19 +75,21 @@ final class StateRewrites {
 
   /** The manifests of the first format version have no sizes. */
   private static boolean needsLargeRewrite(MetadataSnapshot snapshot, StreamOutput output) {
-    int keyGroupCount = output.spec().keyGroupCount();
+
     long byteCount =
         StreamCatalog.listState(snapshot, StreamCatalog.STATE_FILES, output.getId())
             .values()
             .stream()
-            .filter(file ->
-                file.hasStaleRows()
-                    || file.segment().getFirstKeyGroup(keyGroupCount)
-                        != file.segment().getLastKeyGroup(keyGroupCount))
+            .filter(file -> file.hasStaleRows() || spansKeyGroups(output.spec(), file.segment()))
             .mapToLong(file -> file.segment().sizeBytes())
             .sum();
     return byteCount > MAX_CHECKPOINT_REWRITE_BYTES
         || !StreamCatalog.listState(snapshot, StreamCatalog.RANGES, output.getId()).isEmpty();
+  }
+
+  private static boolean spansKeyGroups(OutputSpec spec, StateFileManifest.Segment segment) {
+    int keyGroupCount = spec.getKeyGroupCount(spec.plan().getStage(segment.stageId()));
+    return segment.getFirstKeyGroup(keyGroupCount) != segment.getLastKeyGroup(keyGroupCount);
   }
 
   Set<String> getOutputIds() {
@@ -92,13 +99,10 @@ final class StateRewrites {
   /** Ignores the reports of other tasks. */
   void recordReport(StreamReport report, long nowMillis) {
     if (report instanceof KeyGroupCheckpointed result
-        && pendingWorkers.remove(
-                new PendingCheckpoint.KeyGroupId(result.outputId(), result.keyGroup()))
-            != null) {
+        && pendingWorkers.remove(result.task()) != null) {
       results.add(result);
     } else if (report instanceof StreamReport.CheckpointProgressed progress
-        && pendingWorkers.containsKey(
-            new PendingCheckpoint.KeyGroupId(progress.outputId(), progress.keyGroup()))) {
+        && pendingWorkers.containsKey(progress.task())) {
       lastProgressMillis = nowMillis;
     }
   }

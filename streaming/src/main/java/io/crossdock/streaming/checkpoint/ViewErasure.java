@@ -7,7 +7,9 @@ import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.protocol.stream.StreamReport;
 import java.util.Collection;
 import java.util.HashSet;
@@ -63,16 +65,24 @@ public final class ViewErasure {
    * removes it.
    */
   private static boolean canRejectGroups(StreamOutput output) {
-    AggregationPlan aggregation = output.spec().plan().aggregation();
-    return aggregation != null && !aggregation.output().findNodes(PlanNode.Filter.class).isEmpty();
+    StreamPlan plan = output.spec().plan();
+    AggregationPlan aggregation = plan.findFinalAggregation();
+    boolean hasRowForEachState =
+        aggregation != null
+            && aggregation.output().findNodes(PlanNode.Filter.class).isEmpty()
+            && plan.listStages(StageHead.SourceEvents.class).size() == plan.stages().size() - 1;
+    return !hasRowForEachState;
   }
 
   private static boolean hasSeveralRuns(Collection<StateFileManifest> files) {
     return files.stream()
-        .filter(file -> file.segment().storeIndex() == 0)
         .collect(
             Collectors.groupingBy(
-                file -> file.segment().getFirstKeyGroup(file.keyGroupCount()),
+                file ->
+                    List.of(
+                        file.segment().stageId(),
+                        file.segment().storeIndex(),
+                        file.segment().getFirstKeyGroup(file.keyGroupCount())),
                 Collectors.mapping(StateFileManifest::runNumber, Collectors.toSet())))
         .values()
         .stream()
@@ -90,11 +100,11 @@ public final class ViewErasure {
     Set<String> tableIds = new HashSet<>();
     for (StreamReport.KeyGroupCheckpointed keyed : checkpoint.getKeyGroups()) {
       if (keyed.changes().removedFileNames().stream()
-          .map(name -> StreamCatalog.buildStateKey(keyed.outputId(), name))
+          .map(name -> StreamCatalog.buildStateKey(keyed.task().outputId(), name))
           .flatMap(key -> view.get(StreamCatalog.STATE_FILES, key).stream())
           .anyMatch(StateFileManifest::hasStaleRows)) {
         tableIds.addAll(
-            listTableIds(view.get(StreamCatalog.OUTPUTS, keyed.outputId()).orElseThrow()));
+            listTableIds(view.get(StreamCatalog.OUTPUTS, keyed.task().outputId()).orElseThrow()));
       }
     }
     return tableIds;

@@ -28,13 +28,13 @@ final class FunctionCallUpgrade {
   private FunctionCallUpgrade() {}
 
   static StreamPlan upgradePlan(StreamPlan plan) {
-    PlanNode input = mapExpressions(plan.input(), FunctionCallUpgrade::relaxCalls);
-    AggregationPlan aggregation = plan.aggregation();
+    PlanNode input = mapExpressions(plan.getStage(0).transform(), FunctionCallUpgrade::relaxCalls);
+    AggregationPlan aggregation = plan.findFinalAggregation();
     if (aggregation == null) {
-      return new StreamPlan(input, null, plan.context());
+      return StreamPlan.ofChain(input, null, plan.context());
     }
     return QuotedBooleanUpgrade.upgradePlan(
-        new StreamPlan(
+        StreamPlan.ofChain(
             input,
             new AggregationPlan(
                 aggregation.window(),
@@ -47,9 +47,9 @@ final class FunctionCallUpgrade {
   /** Returns whether the rows of a view depend on functions of its state. */
   static boolean hasCallAfterAggregation(StreamPlan plan) {
     List<Expression> expressions = new ArrayList<>();
-    if (plan.aggregation() != null) {
+    if (plan.findFinalAggregation() != null) {
       mapExpressions(
-          plan.aggregation().output(),
+          plan.findFinalAggregation().output(),
           expression -> {
             expressions.add(expression);
             return expression;

@@ -25,12 +25,13 @@ final class JsonStateUpgrade {
 
   /** Returns {@code plan} with a cast to text of each JSON argument of such a call. */
   static StreamPlan upgradePlan(StreamPlan plan) {
-    AggregationPlan aggregation = requireNonNull(plan.aggregation());
-    List<Column> inputColumns = plan.input().getOutputColumns();
+    AggregationPlan aggregation = requireNonNull(plan.findFinalAggregation());
+    PlanNode input = plan.stages().getFirst().transform();
+    List<Column> inputColumns = input.getOutputColumns();
     List<PlanNode.Assignment> assignments =
-        new ArrayList<>(PlanNode.Project.ofColumns(plan.input(), inputColumns).assignments());
+        new ArrayList<>(PlanNode.Project.ofColumns(input, inputColumns).assignments());
     int lastColumnId =
-        plan.input().findNodes(PlanNode.class).stream()
+        input.findNodes(PlanNode.class).stream()
             .flatMap(node -> node.getOutputColumns().stream())
             .mapToInt(Column::id)
             .max()
@@ -60,8 +61,8 @@ final class JsonStateUpgrade {
     }
     return calls.equals(aggregation.calls())
         ? plan
-        : new StreamPlan(
-            new PlanNode.Project(plan.input(), assignments),
+        : StreamPlan.ofChain(
+            new PlanNode.Project(input, assignments),
             new AggregationPlan(
                 aggregation.window(), aggregation.groupKeys(), calls, aggregation.output()),
             plan.context());

@@ -112,7 +112,7 @@ public final class OutputUpgrade {
             output.createdMillis(),
             output.status(),
             output.error());
-    if (dependsOnArrivalOrder(spec.plan().aggregation())) {
+    if (dependsOnArrivalOrder(spec.plan().findFinalAggregation())) {
       upgraded =
           upgraded.withStatus(
               StreamOutput.Status.FAILED,

@@ -32,9 +32,9 @@ final class QuotedBooleanUpgrade {
   private QuotedBooleanUpgrade() {}
 
   static StreamPlan upgradePlan(StreamPlan plan) {
-    AggregationPlan aggregation = requireNonNull(plan.aggregation());
+    AggregationPlan aggregation = requireNonNull(plan.findFinalAggregation());
     int lastColumnId =
-        Stream.of(plan.input(), aggregation.output())
+        Stream.of(plan.getStage(0).transform(), aggregation.output())
             .flatMap(root -> root.findNodes(PlanNode.class).stream())
             .flatMap(node -> node.getOutputColumns().stream())
             .mapToInt(Column::id)
@@ -42,9 +42,9 @@ final class QuotedBooleanUpgrade {
             .orElse(0);
     Map<Expression, Column> encodedColumns = new HashMap<>();
     List<Assignment> assignments = new ArrayList<>();
-    for (Column column : plan.input().getOutputColumns()) {
+    for (Column column : plan.getStage(0).transform().getOutputColumns()) {
       assignments.add(new Assignment(column, column));
-      if (isQuotedBoolean(column, plan.input())) {
+      if (isQuotedBoolean(column, plan.getStage(0).transform())) {
         Column encoded = new Column(++lastColumnId, column.name(), column.type());
         encodedColumns.put(column, encoded);
         assignments.add(
@@ -54,8 +54,8 @@ final class QuotedBooleanUpgrade {
     if (encodedColumns.isEmpty()) {
       return plan;
     }
-    return new StreamPlan(
-        new Project(plan.input(), assignments),
+    return StreamPlan.ofChain(
+        new Project(plan.getStage(0).transform(), assignments),
         new AggregationPlan(
             aggregation.window(),
             replaceColumns(aggregation.groupKeys(), encodedColumns),

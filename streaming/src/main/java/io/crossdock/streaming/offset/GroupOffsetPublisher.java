@@ -23,7 +23,7 @@ public final class GroupOffsetPublisher {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final TopicInspector topics;
-  private final Set<String> failingJobIds = new HashSet<>();
+  private final Set<String> failingSourceIds = new HashSet<>();
 
   public GroupOffsetPublisher(TopicInspector topics) {
     this.topics = topics;
@@ -33,22 +33,24 @@ public final class GroupOffsetPublisher {
    * Publishes unchanged offsets too, because Kafka expires those of a group without members.
    * Blocks.
    */
-  public void publishOffsets(MetadataView view, Set<String> jobIds) {
-    failingJobIds.retainAll(jobIds);
+  public void publishOffsets(MetadataView view, Set<String> sourceIds) {
+    failingSourceIds.retainAll(sourceIds);
     view.list(StreamCatalog.SOURCES)
-        .forEach((jobId, source) -> {
+        .forEach((sourceId, source) -> {
           String groupId = source.options().get(StartupOptions.GROUP_ID);
           Map<Integer, Long> offsets =
-              groupId != null && jobIds.contains(jobId) ? findLowestOffsets(view, jobId) : Map.of();
+              groupId != null && sourceIds.contains(sourceId)
+                  ? findLowestOffsets(view, sourceId)
+                  : Map.of();
           if (groupId != null && !offsets.isEmpty()) {
             try {
               topics.writeGroupOffsets(source, groupId, offsets, TIMEOUT);
-              failingJobIds.remove(jobId);
+              failingSourceIds.remove(sourceId);
             } catch (QueryException e) {
-              if (failingJobIds.add(jobId)) {
+              if (failingSourceIds.add(sourceId)) {
                 LOGGER.warn(
-                    "Stream job {} cannot commit offsets to consumer group {}: {}",
-                    jobId,
+                    "Source {} cannot commit offsets to consumer group {}: {}",
+                    sourceId,
                     groupId,
                     e.getMessage());
               }
@@ -58,10 +60,10 @@ public final class GroupOffsetPublisher {
   }
 
   /** Returns the offsets that every output has passed, paused and failed ones included. */
-  private static Map<Integer, Long> findLowestOffsets(MetadataView view, String jobId) {
+  private static Map<Integer, Long> findLowestOffsets(MetadataView view, String sourceId) {
     List<SourceOffsets> outputs =
-        StreamCatalog.listOutputs(view, jobId).stream()
-            .map(output -> StreamCatalog.getOffsets(view, output.getId()))
+        StreamCatalog.listReaders(view, sourceId).stream()
+            .map(input -> StreamCatalog.getOffsets(view, input))
             .toList();
     Map<Integer, Long> lowest = new TreeMap<>();
     outputs.forEach(offsets ->

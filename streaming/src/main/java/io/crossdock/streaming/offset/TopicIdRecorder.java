@@ -5,10 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
-import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.SkippedOffsets;
+import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
@@ -34,43 +35,47 @@ public final class TopicIdRecorder {
     this.topics = topics;
   }
 
-  /** Blocks if one of {@code jobIds} has offsets without a topic id. */
-  public void recordTopicIds(Set<String> jobIds) {
+  /** Blocks if one of {@code sourceIds} has offsets without a topic id. */
+  public void recordTopicIds(Set<String> sourceIds) {
     Map<String, SourceDefinition> sources = listSourcesWithoutTopicId(log.getLocalSnapshot());
-    sources.keySet().retainAll(jobIds);
+    sources.keySet().retainAll(sourceIds);
     topics
         .readEndOffsets(sources, TIMEOUT)
-        .forEach((jobId, end) -> {
+        .forEach((sourceId, end) -> {
           String topicId = end.topicId();
+
           if (end.hasZeroTopicId()) {
-            String topic = KafkaSettings.getTopic(requireNonNull(sources.get(jobId)));
-            log.update(transaction -> failPausedOutputs(transaction, jobId, topic));
+            String topic = KafkaSettings.getTopic(requireNonNull(sources.get(sourceId)));
+            log.update(transaction -> failPausedOutputs(transaction, sourceId, topic));
           } else if (topicId != null) {
-            log.update(transaction -> recordTopicId(transaction, jobId, topicId));
+            log.update(transaction -> recordTopicId(transaction, sourceId, topicId));
           }
         });
   }
 
   private static Map<String, SourceDefinition> listSourcesWithoutTopicId(MetadataView view) {
-    Set<String> jobIds =
+    Set<String> sourceIds =
         view.list(StreamCatalog.OUTPUTS).values().stream()
-            .filter(output ->
-                StreamCatalog.getOffsets(view, output.getId()).hasZeroTopicId()
-                    || StreamCatalog.getStartOffsets(view, output).hasZeroTopicId())
-            .map(output -> output.spec().jobId())
+            .flatMap(output -> output.listInputs().stream())
+            .filter(input ->
+                StreamCatalog.getOffsets(view, input).hasZeroTopicId()
+                    || StreamCatalog.getStartOffsets(view, input).hasZeroTopicId())
+            .map(SourceInput::sourceId)
             .collect(Collectors.toSet());
     Map<String, SourceDefinition> sources = new TreeMap<>(view.list(StreamCatalog.SOURCES));
     sources
         .entrySet()
         .removeIf(entry ->
-            !jobIds.contains(entry.getKey())
+            !sourceIds.contains(entry.getKey())
                 && !StartupOptions.getOffsets(entry.getValue()).hasZeroTopicId());
     return sources;
   }
 
   private static void failPausedOutputs(
-      MetadataTransaction transaction, String jobId, String topic) {
-    for (StreamOutput output : StreamCatalog.listOutputs(transaction, jobId)) {
+      MetadataTransaction transaction, String sourceId, String topic) {
+    for (SourceInput input : StreamCatalog.listReaders(transaction, sourceId)) {
+      StreamOutput output = input.findOutput(transaction);
+
       // The reader of a running output reports the same error.
       if (output.status() == StreamOutput.Status.PAUSED) {
         transaction.put(
@@ -82,21 +87,21 @@ public final class TopicIdRecorder {
     }
   }
 
-  private static void recordTopicId(MetadataTransaction transaction, String jobId, String topicId) {
-    SourceDefinition source = transaction.get(StreamCatalog.SOURCES, jobId).orElse(null);
+  private static void recordTopicId(
+      MetadataTransaction transaction, String sourceId, String topicId) {
+    SourceDefinition source = transaction.get(StreamCatalog.SOURCES, sourceId).orElse(null);
+
     if (source == null) {
       return;
     }
-    transaction.put(StreamCatalog.SOURCES, jobId, StartupOffsets.assignTopicId(source, topicId));
-    for (StreamOutput output : StreamCatalog.listOutputs(transaction, jobId)) {
-      String outputId = output.getId();
-      SourceOffsets start = StreamCatalog.getStartOffsets(transaction, output);
-      SourceOffsets committed = StreamCatalog.getOffsets(transaction, outputId);
-      SkippedOffsets skipped = StreamCatalog.getSkippedOffsets(transaction, outputId);
-      transaction.put(StreamCatalog.START_OFFSETS, outputId, start.assignTopicId(topicId));
-      transaction.put(StreamCatalog.OFFSETS, outputId, committed.assignTopicId(topicId));
-      transaction.put(StreamCatalog.SKIPPED_OFFSETS, outputId, skipped.assignTopicId(topicId));
+    StreamJobs.updateSource(transaction, sourceId, StartupOffsets.assignTopicId(source, topicId));
+    for (SourceInput input : StreamCatalog.listReaders(transaction, sourceId)) {
+      SourceOffsets start = StreamCatalog.getStartOffsets(transaction, input);
+      SourceOffsets committed = StreamCatalog.getOffsets(transaction, input);
+      SkippedOffsets skipped = StreamCatalog.getSkippedOffsets(transaction, input);
+      transaction.put(StreamCatalog.START_OFFSETS, input.key(), start.assignTopicId(topicId));
+      transaction.put(StreamCatalog.OFFSETS, input.key(), committed.assignTopicId(topicId));
+      transaction.put(StreamCatalog.SKIPPED_OFFSETS, input.key(), skipped.assignTopicId(topicId));
     }
-    transaction.get(JobLease.KEYSPACE, jobId).orElseThrow().advanceEpoch(transaction);
   }
 }

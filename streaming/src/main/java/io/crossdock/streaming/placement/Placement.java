@@ -1,10 +1,18 @@
 package io.crossdock.streaming.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamStage;
+import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,9 +34,34 @@ public final class Placement {
         .toList();
   }
 
+  /** Returns the index in {@code workers} of each key group. Those of a stage are in order. */
+  public static Map<KeyGroupId, Integer> assignTasks(
+      List<OutputSpec> outputs, List<NodeAddress> workers) {
+    Map<String, KeyGroupId> firstTasks = new HashMap<>();
+    Map<String, Integer> keyGroupCounts = new HashMap<>();
+    for (OutputSpec spec : outputs) {
+      for (StreamStage stage : spec.plan().listStages(StageHead.Keyed.class)) {
+        String stageName = spec.outputId() + "/" + stage.id();
+        firstTasks.put(stageName, new KeyGroupId(spec.outputId(), stage.id(), 0));
+        keyGroupCounts.put(stageName, spec.getKeyGroupCount(stage));
+      }
+    }
+    Map<KeyGroupId, Integer> assignment = new LinkedHashMap<>();
+    assignKeyGroups(keyGroupCounts, workers)
+        .forEach((stageName, workerIndexes) -> {
+          KeyGroupId first = requireNonNull(firstTasks.get(stageName));
+          for (int keyGroup = 0; keyGroup < workerIndexes.size(); keyGroup++) {
+            assignment.put(
+                new KeyGroupId(first.outputId(), first.stageId(), keyGroup),
+                workerIndexes.get(keyGroup));
+          }
+        });
+    return assignment;
+  }
+
   /**
-   * Returns the index in {@code workers} of each key group, by output id. No worker gets more than
-   * its share of one output, rounded up. Within that limit, the workers' totals are even.
+   * Returns the index in {@code workers} of each key group, by stage name. No worker gets more than
+   * its share of one stage, rounded up. Within that limit, the workers' totals are even.
    */
   public static Map<String, List<Integer>> assignKeyGroups(
       Map<String, Integer> keyGroupCounts, List<NodeAddress> workers) {
@@ -37,12 +70,12 @@ public final class Placement {
     int[] totalLoads = new int[workers.size()];
     Map<String, List<Integer>> assignments = new TreeMap<>();
     new TreeMap<>(keyGroupCounts)
-        .forEach((outputId, keyGroupCount) -> {
+        .forEach((stageName, keyGroupCount) -> {
           int maxLoad = Math.ceilDiv(keyGroupCount, workers.size());
           int[] loads = new int[workers.size()];
           List<Integer> assignment = new ArrayList<>();
           for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
-            String key = outputId + "/" + keyGroup;
+            String key = stageName + "/" + keyGroup;
             long[] scores =
                 workers.stream().mapToLong(worker -> computeScore(key, worker)).toArray();
             int workerIndex =
@@ -57,7 +90,7 @@ public final class Placement {
             totalLoads[workerIndex]++;
             assignment.add(workerIndex);
           }
-          assignments.put(outputId, assignment);
+          assignments.put(stageName, assignment);
         });
     return assignments;
   }

@@ -9,6 +9,7 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
@@ -59,14 +60,20 @@ class CheckpointCoordinatorTest {
     hasBrokenSinkTable = true;
     runFor(Duration.ofMinutes(1));
     assertThat(getOutput("sink").error()).contains("the manifest cannot be written");
-    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "view").getNextOffset(0)).isEqualTo(1);
+    assertThat(
+            StreamCatalog.getOffsets(log.readSnapshot(), getOutput("view").getInput(JOB_ID))
+                .getNextOffset(0))
+        .isEqualTo(1);
   }
 
   @Test
   void restartsAfterAStackOverflow() {
     overflowsNextCommand = true;
     runFor(Duration.ofMinutes(1));
-    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "view").getNextOffset(0)).isEqualTo(1);
+    assertThat(
+            StreamCatalog.getOffsets(log.readSnapshot(), getOutput("view").getInput(JOB_ID))
+                .getNextOffset(0))
+        .isEqualTo(1);
   }
 
   @Test
@@ -74,7 +81,10 @@ class CheckpointCoordinatorTest {
     refusesStateFiles = true;
     runFor(Duration.ofMinutes(1));
     assertThat(getOutput("view").error()).contains("the entry is too large");
-    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "sink").getNextOffset(0)).isEqualTo(1);
+    assertThat(
+            StreamCatalog.getOffsets(log.readSnapshot(), getOutput("sink").getInput(JOB_ID))
+                .getNextOffset(0))
+        .isEqualTo(1);
   }
 
   @Test
@@ -85,7 +95,10 @@ class CheckpointCoordinatorTest {
 
     hidesStateFiles = false;
     runFor(Duration.ofMinutes(5));
-    assertThat(StreamCatalog.getOffsets(log.readSnapshot(), "view").getNextOffset(0)).isEqualTo(1);
+    assertThat(
+            StreamCatalog.getOffsets(log.readSnapshot(), getOutput("view").getInput(JOB_ID))
+                .getNextOffset(0))
+        .isEqualTo(1);
   }
 
   @Test
@@ -216,7 +229,9 @@ class CheckpointCoordinatorTest {
         if (stallsSourceTask
             && reports.removeIf(StreamReport.SourceCheckpointed.class::isInstance)) {
           nowMillis += 15_000;
-          reports.add(new StreamReport.CheckpointProgressed(reports.element().job(), "view", 0));
+          reports.add(
+              new StreamReport.CheckpointProgressed(
+                  reports.element().job(), new KeyGroupId("view", 1, 0)));
         }
         while (!reports.isEmpty()) {
           coordinator.handleEvent(new CheckpointCoordinator.ReportReceived(reports.remove()));

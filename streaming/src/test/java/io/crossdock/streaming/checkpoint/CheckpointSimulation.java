@@ -16,10 +16,12 @@ import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.table.WriteTarget;
@@ -29,6 +31,7 @@ import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator.Event;
 import io.crossdock.streaming.placement.JobHistory;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
@@ -123,12 +126,16 @@ final class CheckpointSimulation {
     transaction.put(StreamCatalog.PROGRESS, JOB_ID, JobProgress.INITIAL);
     transaction.put(
         JobLease.KEYSPACE, JOB_ID, new JobLease(JOB_ID, JobKind.STREAM, "master-0", 1, 1));
-    StreamPlan plan =
-        new StreamPlan(
-            PlanNode.TableScan.of(0, new ScanSource.Kafka(source), List.of()),
-            null,
-            new EvaluationContext(0, 0, "UTC", "test"));
+    PlanNode scan = PlanNode.TableScan.of(0, new ScanSource.Kafka(source), List.of());
+    List<Column> keys = List.of(new Column(0, "id", DataType.BIGINT));
+    AggregationPlan aggregation =
+        new AggregationPlan(null, keys, List.of(), new PlanNode.Values(keys, List.of()));
     for (String id : OUTPUT_IDS) {
+      StreamPlan plan =
+          StreamPlan.ofChain(
+              scan,
+              id.equals("view") ? aggregation : null,
+              new EvaluationContext(0, 0, "UTC", "test"));
       transaction.put(StreamCatalog.OUTPUTS, id, createOutput(id, plan, Map.of(), List.of()));
       Relations.putRelation(
           transaction,
@@ -154,6 +161,7 @@ final class CheckpointSimulation {
         new OutputSpec(
             id,
             JOB_ID,
+            List.of(JOB_ID),
             plan,
             WriteTarget.of(id + "_data", List.of()),
             WriteTarget.of(id + "_errors", List.of()),
@@ -293,7 +301,12 @@ final class CheckpointSimulation {
     verifiedIndex = store.readSnapshot().getIndex();
     for (String outputId : OUTPUT_IDS) {
       List<Long> expectedIds =
-          StreamCatalog.getOffsets(snapshot, outputId).positions().entrySet().stream()
+          StreamCatalog.getOffsets(
+                  snapshot,
+                  snapshot.get(StreamCatalog.OUTPUTS, outputId).orElseThrow().getInput(JOB_ID))
+              .positions()
+              .entrySet()
+              .stream()
               .flatMap(entry ->
                   LongStream.range(0, entry.getValue().nextOffset())
                       .mapToObj(

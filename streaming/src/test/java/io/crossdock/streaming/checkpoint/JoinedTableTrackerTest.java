@@ -30,8 +30,8 @@ class JoinedTableTrackerTest {
         PlanNode.TableScan.of(
             1, new ScanSource.IcebergTable(table.getQualifiedName(), "metadata"), List.of());
     StreamPlan plan =
-        new StreamPlan(
-            PlanNode.Join.of(JoinType.INNER, spec.plan().input(), scan, null, null),
+        StreamPlan.ofChain(
+            PlanNode.Join.of(JoinType.INNER, spec.plan().getStage(0).transform(), scan, null, null),
             null,
             spec.plan().context());
     StreamOutput output =

@@ -10,6 +10,7 @@ import io.crossdock.plan.stream.StateKey;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
@@ -51,7 +52,7 @@ final class SimulatedWorkers {
       this.deploy = deploy;
       this.master = master;
       for (StreamCommand.OutputState output : deploy.outputs()) {
-        offsets.put(output.spec().outputId(), output.offsets());
+        offsets.put(output.spec().outputId(), output.offsets().get(deploy.job().jobId()));
         output
             .state()
             .files()
@@ -129,6 +130,7 @@ final class SimulatedWorkers {
     tasks.triggeredId = checkpointId;
     tasks.snapshotted.clear();
     List<StreamReport.OutputProgress> results = new ArrayList<>();
+    List<StreamReport.AppendedFiles> appends = new ArrayList<>();
     for (StreamCommand.OutputState output : tasks.deploy.outputs()) {
       OutputSpec spec = output.spec();
       List<Long> eventIds = new ArrayList<>();
@@ -158,7 +160,8 @@ final class SimulatedWorkers {
               : List.of(
                   tables.writeFile(
                       spec.getSourceDirectory(spec.table().directory(), checkpointId), eventIds));
-      results.add(new StreamReport.OutputProgress(spec.outputId(), offsets, files, List.of()));
+      results.add(new StreamReport.OutputProgress(spec.outputId(), spec.jobId(), offsets));
+      appends.add(new StreamReport.AppendedFiles(spec.outputId(), files, List.of()));
     }
     tasks.master.accept(
         new StreamReport.SourceCheckpointed(
@@ -166,6 +169,7 @@ final class SimulatedWorkers {
             checkpointId,
             tasks.deploy.workerIndex(),
             results,
+            appends,
             Long.MAX_VALUE,
             recordMillis,
             Long.MAX_VALUE,
@@ -181,8 +185,9 @@ final class SimulatedWorkers {
               List.of());
       if (inputs.size() == tasks.deploy.workers().size()
           && tasks.snapshotted.add(output.spec().outputId())) {
-        for (int keyGroup = 0; keyGroup < output.keyGroupWorkers().size(); keyGroup++) {
-          if (output.keyGroupWorkers().get(keyGroup) == tasks.deploy.workerIndex()) {
+        List<Integer> workerIndexes = output.keyGroupWorkers().getOrDefault(1, List.of());
+        for (int keyGroup = 0; keyGroup < workerIndexes.size(); keyGroup++) {
+          if (workerIndexes.get(keyGroup) == tasks.deploy.workerIndex()) {
             writeKeyGroup(tasks, output.spec(), keyGroup, inputs);
           }
         }
@@ -227,6 +232,7 @@ final class SimulatedWorkers {
             new StateFileManifest.Segment(
                 Integer.toString(keyGroup),
                 location,
+                1,
                 0,
                 0,
                 eventIds.size(),
@@ -250,8 +256,7 @@ final class SimulatedWorkers {
         new StreamReport.KeyGroupCheckpointed(
             tasks.deploy.job(),
             tasks.triggeredId,
-            spec.outputId(),
-            keyGroup,
+            new KeyGroupId(spec.outputId(), 1, keyGroup),
             new StreamReport.StateChanges(
                 List.of(stateFile),
                 List.of(),
@@ -260,6 +265,7 @@ final class SimulatedWorkers {
                 changes,
                 FileChanges.NONE,
                 0),
+            List.of(),
             0,
             0,
             0,

@@ -7,7 +7,6 @@ import io.crossdock.exchange.channel.OutputChannel;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.plan.EvaluationContext;
-import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
@@ -42,6 +41,7 @@ final class DeployedJob {
   private final WorkerContext worker;
   private final StreamCommand.Deploy deploy;
   private final Connection master;
+  private final JobGraph graph;
   private final List<StreamTask> tasks = new ArrayList<>();
   private final Set<TaskHandle> handles = ConcurrentHashMap.newKeySet();
   private final AtomicInteger contextCount = new AtomicInteger();
@@ -51,6 +51,7 @@ final class DeployedJob {
     this.worker = worker;
     this.deploy = deploy;
     this.master = master;
+    graph = new JobGraph(deploy);
   }
 
   WorkerContext getWorker() {
@@ -69,26 +70,23 @@ final class DeployedJob {
     return master.equals(connection);
   }
 
-  /** Numbers the key groups of all outputs consecutively. */
-  GateId getGateId(String outputId, int keyGroup) {
-    int firstIndex =
-        deploy.outputs().stream()
-            .map(StreamCommand.OutputState::spec)
-            .takeWhile(spec -> !spec.outputId().equals(outputId))
-            .mapToInt(OutputSpec::keyGroupCount)
-            .sum();
-    return new GateId(getEpoch().jobId(), getEpoch().epoch(), firstIndex + keyGroup);
+  JobGraph getGraph() {
+    return graph;
   }
 
-  /** Opens this worker's channel to each key group of {@code output}. */
-  List<OutputChannel> openChannels(StreamCommand.OutputState output, List<DataType> types) {
+  boolean isLocalPartition(String sourceId, int partitionId) {
+    return deploy.getReaderIndex(sourceId, partitionId) == deploy.workerIndex();
+  }
+
+  /** Opens a channel to each key group of {@code target}. */
+  List<OutputChannel> openChannels(JobGraph.Node target, int senderIndex, List<DataType> types) {
     List<OutputChannel> channels = new ArrayList<>();
-    for (int receiverIndex : output.keyGroupWorkers()) {
-      GateId gate = getGateId(output.spec().outputId(), channels.size());
+    for (int receiverIndex : target.getKeyGroupWorkers()) {
+      GateId gate = graph.getGateId(target.getKeyGroupId(channels.size()));
       channels.add(
           worker
               .channels()
-              .openChannel(gate, deploy.workerIndex(), deploy.workers().get(receiverIndex), types));
+              .openChannel(gate, senderIndex, deploy.workers().get(receiverIndex), types));
     }
     return channels;
   }
@@ -107,10 +105,10 @@ final class DeployedJob {
   void startTasks(StateBudget budget) {
     deleteUnreferencedSegments();
     tasks.add(new SourceTask(this));
-    for (StreamCommand.OutputState output : deploy.outputs()) {
-      for (int keyGroup = 0; keyGroup < output.keyGroupWorkers().size(); keyGroup++) {
-        if (output.keyGroupWorkers().get(keyGroup) == deploy.workerIndex()) {
-          tasks.add(new KeyedTask(this, output, keyGroup, budget));
+    for (JobGraph.Node node : graph.getNodes()) {
+      for (int keyGroup = 0; keyGroup < node.getKeyGroupWorkers().size(); keyGroup++) {
+        if (node.getKeyGroupWorkers().get(keyGroup) == deploy.workerIndex()) {
+          tasks.add(new KeyedTask(this, node, keyGroup, budget));
         }
       }
     }
@@ -156,6 +154,15 @@ final class DeployedJob {
     if (!isStopped) {
       master.send(Lane.CONTROL, report);
     }
+  }
+
+  /** Returns a future that follows {@code work}, after reporting its failure against the output. */
+  <T> CompletableFuture<T> watchFailure(String outputId, CompletableFuture<T> work) {
+    return work.whenComplete((_, failure) -> {
+      if (failure != null) {
+        reportFailure(List.of(outputId), failure);
+      }
+    });
   }
 
   void reportFailure(List<String> outputIds, Throwable failure) {

@@ -2,6 +2,7 @@ package io.crossdock.worker.stream;
 
 import io.crossdock.connectors.kafka.RecordChunk;
 import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.table.WriteTarget;
@@ -12,42 +13,53 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.text.Utf8;
+import io.crossdock.worker.context.WorkerContext;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Appends rows to new files of an error table. Not thread-safe. */
 final class ErrorAppender implements AutoCloseable {
   private static final int MAX_BUFFERED_BYTES = 1 << 20;
   private static final String HEX_PREFIX = "\\x";
 
-  private final ScalarValue topic;
   private final FileAppender files;
   private final RowBuffer rows =
       new RowBuffer(OutputSpec.ERROR_FIELDS.stream().map(DataType.Field::type).toList());
   private long bufferedBytes;
 
-  ErrorAppender(DeployedJob job, WriteTarget target) {
-    topic = getTopic(job);
-    files = new FileAppender(job.getWorker(), target);
+  ErrorAppender(WorkerContext worker, WriteTarget target) {
+    files = new FileAppender(worker, target);
   }
 
-  void addEventError(RecordChunk chunk, int recordIndex, String reason) {
+  void addEventError(SourceDefinition source, RecordChunk chunk, int recordIndex, String reason) {
     BytesVector payloads = chunk.getPayloads();
+    String payload = payloads.isNull(recordIndex) ? null : formatPayload(payloads, recordIndex);
     addRow(
-        new ScalarValue.LongValue(chunk.getPartitionId()),
-        new ScalarValue.LongValue(chunk.getOffset(recordIndex)),
-        payloads.isNull(recordIndex) ? null : formatPayload(payloads, recordIndex),
-        reason);
+        List.of(
+            getTopic(source),
+            new ScalarValue.LongValue(chunk.getPartitionId()),
+            new ScalarValue.LongValue(chunk.getOffset(recordIndex)),
+            payload == null ? ScalarValue.ofNull() : toText(payload),
+            toText(reason)),
+        (payload == null ? 0 : payload.length()) + reason.length());
   }
 
-  /** Returns the row of a group whose output fails. */
-  static List<ScalarValue> buildGroupRow(DeployedJob job, String keys, String reason) {
+  void addRowError(OutputSpec spec, String values, String reason) {
+    addRow(buildGroupRow(spec, values, reason), values.length() + reason.length());
+  }
+
+  /** Returns the error of a group or a derived row. It has a topic if the output has one source. */
+  static List<ScalarValue> buildGroupRow(OutputSpec spec, String keys, String reason) {
+    List<SourceDefinition> sources = spec.plan().listSources();
     return List.of(
-        getTopic(job), ScalarValue.ofNull(), ScalarValue.ofNull(), toText(keys), toText(reason));
+        sources.size() == 1 ? getTopic(sources.getFirst()) : ScalarValue.ofNull(),
+        ScalarValue.ofNull(),
+        ScalarValue.ofNull(),
+        toText(keys),
+        toText(reason));
   }
 
   void addWaitStep(StepQueue steps) {
@@ -65,16 +77,9 @@ final class ErrorAppender implements AutoCloseable {
     files.close();
   }
 
-  private void addRow(
-      ScalarValue partitionId, ScalarValue offset, @Nullable String payload, String reason) {
-    rows.appendValues(
-        List.of(
-            topic,
-            partitionId,
-            offset,
-            payload == null ? ScalarValue.ofNull() : toText(payload),
-            toText(reason)));
-    bufferedBytes += (payload == null ? 0 : payload.length()) + reason.length();
+  private void addRow(List<ScalarValue> values, int byteCount) {
+    rows.appendValues(values);
+    bufferedBytes += byteCount;
     if (rows.getRowCount() == RowBatch.MAX_ROW_COUNT || bufferedBytes > MAX_BUFFERED_BYTES) {
       flushRows();
     }
@@ -95,8 +100,8 @@ final class ErrorAppender implements AutoCloseable {
     return isPlainText ? text : HEX_PREFIX + HexFormat.of().formatHex(bytes);
   }
 
-  private static ScalarValue getTopic(DeployedJob job) {
-    return ScalarValue.ofText(KafkaSettings.getTopic(job.getDeploy().source()));
+  private static ScalarValue getTopic(SourceDefinition source) {
+    return ScalarValue.ofText(KafkaSettings.getTopic(source));
   }
 
   private void flushRows() {

@@ -1,183 +1,220 @@
 package io.crossdock.worker.stream;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.exchange.channel.GateEvent;
 import io.crossdock.exchange.channel.InputGate;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.state.KeyedAggregation;
+import io.crossdock.execution.state.KeyedOperator;
+import io.crossdock.execution.state.KeyedOperators;
 import io.crossdock.execution.state.StateContext;
 import io.crossdock.execution.state.StateSnapshot;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StateFileManifest.Table;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.protocol.stream.StoredState;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.worker.context.TaskContext;
-import io.crossdock.worker.context.WorkerContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maintains one key group of a view. It takes no input while it writes state, so a backlog stays in
- * the log.
+ * Drives the operator of one key group and the pipelines after it. It takes no input while they
+ * have work, so a backlog stays in the log. It forwards a barrier when the step's output is
+ * complete, and continues while the snapshot becomes durable.
  */
 final class KeyedTask extends StreamTask {
-  private static final long PROGRESS_REPORT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Most steps handle one small block, which takes no longer than measuring the memory. */
-  private static final int STEPS_PER_RESERVATION = 16;
+  /** Most polls handle one small block, which takes no longer than measuring the memory. */
+  private static final int POLLS_PER_RESERVATION = 16;
 
   private final DeployedJob job;
-  private final StreamCommand.OutputState output;
-  private final int keyGroup;
+  private final JobGraph.Node node;
+  private final KeyGroupId id;
+  private final List<String> outputIds;
+  private final List<Integer> senderInputs;
   private final StateBudget budget;
   private final StepQueue steps = new StepQueue();
   private final ViewWriter viewWriter;
+  private final PipelineGroup pipelines;
+  private final ProgressReporter progress;
   private @Nullable OpenState state;
+  private @Nullable StagePipeline pipeline;
+  private @Nullable RangeMigration migration;
   private GateEvent.@Nullable AlignedBarrier barrier;
-  private long lastReportNanos = System.nanoTime();
-  private @Nullable CompletableFuture<Boolean> blockedTimer;
-  private int stepCount;
+  private @Nullable FinishingStep finishing;
+  private int pollCount;
   private boolean hasUnspilledInput;
   private boolean hasFinishedRewrite;
 
   private record OpenState(
-      InputGate gate,
-      KeyedAggregation aggregation,
-      RangeMigration migration,
-      MemoryReservation memory,
-      TaskContext context) {}
+      InputGate gate, KeyedOperator operator, MemoryReservation memory, TaskContext context) {}
 
-  KeyedTask(DeployedJob job, StreamCommand.OutputState output, int keyGroup, StateBudget budget) {
+  /** A step whose output is not complete yet. */
+  private record FinishingStep(
+      GateEvent.AlignedBarrier barrier,
+      CheckpointInterval next,
+      CompletableFuture<StateSnapshot> snapshot,
+      long startNanos) {}
+
+  KeyedTask(DeployedJob job, JobGraph.Node node, int keyGroup, StateBudget budget) {
     this.job = job;
-    this.output = output;
-    this.keyGroup = keyGroup;
+    this.node = node;
     this.budget = budget;
-    viewWriter = new ViewWriter(job, output.spec());
+    id = node.getKeyGroupId(keyGroup);
+    outputIds = List.of(id.outputId());
+    senderInputs = job.getGraph().getSenderInputs(node);
+    viewWriter = new ViewWriter(job, node.getSpec());
+    pipelines = new PipelineGroup(job, this);
+    progress = new ProgressReporter(job, id);
   }
 
   @Override
   void open() {
-    WorkerContext worker = job.getWorker();
-    OutputSpec spec = output.spec();
-    StoredState stored = output.state().selectKeyGroups(spec, candidate -> candidate == keyGroup);
-    StateContext stateContext =
-        new StateContext(
-            spec, keyGroup, worker.segmentStore(), viewWriter, steps, budget::getTaskBytes);
-    TaskContext context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
-    CheckpointInterval interval = job.getDeploy().interval();
-    KeyedAggregation aggregation =
-        new KeyedAggregation(
-            stateContext, context, stored.files(), interval.checkpointId(), interval.nowMicros());
-    RangeMigration migration = new RangeMigration(stateContext, aggregation);
-    stored.ranges().forEach(migration::addMigrationSteps);
-    if (requireNonNull(spec.plan().aggregation()).isGlobal() && stored.files().isEmpty()) {
-      aggregation.addEmptyGroup();
+    OutputSpec spec = node.getSpec();
+    if (!spec.maintainsTable(node.stage()) || !job.getGraph().getEdges(node).isEmpty()) {
+      pipeline = pipelines.addPipeline(node, id.keyGroup());
     }
+    startInterval(job.getDeploy().interval());
+    TaskContext context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
+    KeyedOperator operator =
+        node.stage().head() instanceof StageHead.Keyed
+            ? restoreOperator(context)
+            : new ViewScanOperator(job.getWorker(), node, context);
+    List<List<DataType>> inputTypes =
+        IntStream.range(0, node.stage().getInputs().size())
+            .mapToObj(
+                index -> KeyedOperators.createChannelFormat(spec, node.stage(), index).types())
+            .toList();
     InputGate gate =
-        worker
+        job.getWorker()
             .channels()
             .openGate(
-                job.getGateId(spec.outputId(), keyGroup),
-                job.getDeploy().workers().size(),
-                aggregation.getInputTypes());
-    state = new OpenState(gate, aggregation, migration, context.createReservation(), context);
+                job.getGraph().getGateId(id), senderInputs.stream().map(inputTypes::get).toList());
+    state = new OpenState(gate, operator, context.createReservation(), context);
     state.memory().setRevocationListener(this::wakeUp);
     budget.addTask();
-    if (output.isRewriting()) {
-      OpenState open = state;
-      steps.addAction(() ->
-          addCheckpointSteps(
-              open, new GateEvent.AlignedBarrier(interval.checkpointId(), 0, 0), interval));
+  }
+
+  private KeyedOperator restoreOperator(TaskContext context) {
+    StoredState stored =
+        node.output()
+            .state()
+            .selectKeyGroups(node.getSpec(), node.stage(), keyGroup -> keyGroup == id.keyGroup());
+    StateContext stateContext =
+        new StateContext(
+            node.getSpec(),
+            node.stage(),
+            id.keyGroup(),
+            pipeline != null,
+            job.getWorker().segmentStore(),
+            viewWriter,
+            new StepQueue(),
+            budget::getTaskBytes);
+    CheckpointInterval interval = job.getDeploy().interval();
+    KeyedOperator operator =
+        KeyedOperators.createOperator(
+            stateContext, context, stored.files(), interval.checkpointId(), interval.nowMicros());
+    if (!stored.ranges().isEmpty()) {
+      migration = new RangeMigration(stateContext, (KeyedAggregation) operator);
+      stored.ranges().forEach(migration::addMigrationSteps);
     }
+    return operator;
   }
 
   @Override
   boolean makeProgress(List<CompletableFuture<?>> blockers) {
     OpenState open = requireNonNull(state);
-    if (steps.isEmpty() || ++stepCount % STEPS_PER_RESERVATION == 0) {
-      open.memory().forceResize(open.aggregation().getRetainedBytes());
+    if (!steps.isEmpty()) {
+      return runStep(steps, blockers);
+    }
+    if (pipelines.isLoading()) {
+      return reportProgress(pipelines.continueLoad(), blockers);
+    }
+    setActiveOutputIds(outputIds);
+    KeyedOperator operator = open.operator();
+    if (operator.needsInput() || ++pollCount % POLLS_PER_RESERVATION == 0) {
+      open.memory().forceResize(operator.getRetainedBytes());
+    }
+    if (!operator.needsInput()) {
+      return reportProgress(pollOperator(operator), blockers);
+    }
+    if (finishing != null) {
+      forwardBarrier(operator, finishing);
+      finishing = null;
+      return true;
     }
     if (hasFinishedRewrite) {
-      // No checkpoint would commit the merges that follow.
       return false;
-    }
-    if (!steps.isEmpty()) {
-      return continueSteps(blockers);
     }
     if (hasUnspilledInput && open.memory().isRevocationRequested()) {
       hasUnspilledInput = false;
-      open.aggregation().addSpillSteps();
+      operator.startSpill();
       return true;
     }
-    if (barrier == null) {
-      return readInput(open, blockers);
-    }
-    // The barrier can overtake the trigger, which has the values of the next interval.
-    StreamCommand.TriggerCheckpoint trigger = takeTrigger();
-    if (trigger != null) {
-      addCheckpoint(open, barrier, trigger);
-      barrier = null;
-    }
-    return trigger != null;
-  }
-
-  @Override
-  List<String> getActiveOutputIds() {
-    return List.of(output.spec().outputId());
+    return (barrier == null && !senderInputs.isEmpty())
+        ? readInput(open, blockers)
+        : finishStep(operator);
   }
 
   @Override
   public void close() {
-    if (state != null) {
-      budget.removeTask();
-      Resources.closeAll(
-          state.gate(), state.migration(), state.aggregation(), state.memory(), state.context());
-    }
+    Resources.closeAll(
+        pipelines,
+        migration,
+        () -> {
+          if (state != null) {
+            budget.removeTask();
+            Resources.closeAll(state.gate(), state.operator(), state.memory(), state.context());
+          }
+        });
   }
 
-  private boolean continueSteps(List<CompletableFuture<?>> blockers) {
-    boolean madeProgress = runStep(steps, blockers);
-    if (!madeProgress) {
-      reportLongWait(blockers);
-    } else if (blockedTimer != null) {
-      blockedTimer.complete(true);
-      blockedTimer = null;
-    }
-    if (madeProgress && System.nanoTime() - lastReportNanos > PROGRESS_REPORT_NANOS) {
-      lastReportNanos = System.nanoTime();
-      job.sendReport(
-          new StreamReport.CheckpointProgressed(
-              job.getEpoch(), output.spec().outputId(), keyGroup));
-    }
-    return madeProgress;
+  private void startInterval(CheckpointInterval interval) {
+    pipelines.startInterval(interval);
+    pipelines.startLoad();
+    setActiveOutputIds(outputIds);
   }
 
-  /** Sends a report if one is due, and adds the timer of the next one to {@code blockers}. */
-  private void reportLongWait(List<CompletableFuture<?>> blockers) {
-    if (blockedTimer != null && blockedTimer.isDone()) {
-      job.sendReport(
-          new StreamReport.KeyGroupBlocked(job.getEpoch(), output.spec().outputId(), keyGroup));
-      blockedTimer = null;
+  /** Returns a future instead if the operator is blocked. */
+  private @Nullable CompletableFuture<?> pollOperator(KeyedOperator operator) {
+    CompletableFuture<?> blocker = operator.getBlockingFuture();
+    if (blocker != null && blocker.state() != Future.State.SUCCESS) {
+      return blocker;
     }
-    if (blockedTimer == null) {
-      blockedTimer =
-          new CompletableFuture<Boolean>()
-              .completeOnTimeout(true, PROGRESS_REPORT_NANOS, TimeUnit.NANOSECONDS);
+    RowBatch changes = operator.pollOutput();
+    if (changes != null && pipeline != null) {
+      pipeline.addChanges(changes);
+      pipelines.addFlushSteps(steps);
     }
-    blockers.add(blockedTimer);
+    return null;
+  }
+
+  /** Returns true if there is no {@code blocker}. */
+  private boolean reportProgress(
+      @Nullable CompletableFuture<?> blocker, List<CompletableFuture<?>> blockers) {
+    if (addBlocker(blocker, blockers)) {
+      blockers.add(progress.recordWait());
+      return false;
+    }
+    progress.recordProgress();
+    return true;
   }
 
   private boolean readInput(OpenState open, List<CompletableFuture<?>> blockers) {
@@ -188,45 +225,78 @@ final class KeyedTask extends StreamTask {
       case GateEvent.AlignedBarrier aligned -> barrier = aligned;
       case GateEvent.Rows rows -> {
         hasUnspilledInput = true;
-        open.aggregation().addInputSteps(rows.batch());
+        open.operator().addInput(senderInputs.get(rows.senderIndex()), rows.batch());
       }
     }
     return true;
   }
 
-  private void addCheckpoint(
-      OpenState open, GateEvent.AlignedBarrier aligned, StreamCommand.TriggerCheckpoint trigger) {
+  /**
+   * Returns false if the barrier has overtaken the trigger, which has the values of the next
+   * interval.
+   */
+  private boolean finishStep(KeyedOperator operator) {
+    CheckpointInterval first = job.getDeploy().interval();
+    StreamCommand.TriggerCheckpoint trigger =
+        node.output().isRewriting()
+            ? new StreamCommand.TriggerCheckpoint(job.getEpoch(), first.checkpointId(), first)
+            : takeTrigger();
+    if (trigger == null) {
+      return false;
+    }
+    GateEvent.AlignedBarrier aligned =
+        requireNonNullElse(barrier, new GateEvent.AlignedBarrier(trigger.checkpointId(), 0, 0));
     if (aligned.checkpointId() != trigger.checkpointId()) {
       throw new IllegalStateException(
           "barrier %d does not match the trigger of checkpoint %d"
               .formatted(aligned.checkpointId(), trigger.checkpointId()));
     }
-    addCheckpointSteps(open, aligned, trigger.nextInterval());
+    barrier = null;
+    CheckpointInterval next = trigger.nextInterval();
+    finishing =
+        new FinishingStep(
+            aligned,
+            next,
+            operator.finishStep(next.nowMicros(), next.watermarkMicros()),
+            System.nanoTime());
+    return true;
   }
 
-  private void addCheckpointSteps(
-      OpenState open, GateEvent.AlignedBarrier aligned, CheckpointInterval next) {
-    long startNanos = System.nanoTime();
-    Consumer<StateSnapshot> listener =
-        snapshot -> {
-          hasFinishedRewrite = output.isRewriting();
-          job.sendReport(
-              new StreamReport.KeyGroupCheckpointed(
-                  job.getEpoch(),
-                  aligned.checkpointId(),
-                  output.spec().outputId(),
-                  keyGroup,
-                  collectChanges(snapshot, open.migration().takeRemovedRanges()),
-                  aligned.alignmentNanos(),
-                  aligned.maxBufferedBytes(),
-                  System.nanoTime() - startNanos,
-                  takeCpuNanos()));
-        };
-    open.aggregation().addCheckpointSteps(next.nowMicros(), next.watermarkMicros(), listener);
+  private void forwardBarrier(KeyedOperator operator, FinishingStep step) {
+    long checkpointId = step.barrier().checkpointId();
+    long cpuNanos = takeCpuNanos();
+    List<RangeManifest> ranges = migration == null ? List.of() : migration.takeRemovedRanges();
+    var _ =
+        job.watchFailure(
+                id.outputId(),
+                step.snapshot()
+                    .thenApply(snapshot -> collectChanges(checkpointId, snapshot, ranges)))
+            .thenAcceptBoth(
+                pipelines.endInterval(steps),
+                (changes, appends) ->
+                    job.sendReport(
+                        new StreamReport.KeyGroupCheckpointed(
+                            job.getEpoch(),
+                            checkpointId,
+                            id,
+                            changes,
+                            appends,
+                            step.barrier().alignmentNanos(),
+                            step.barrier().maxBufferedBytes(),
+                            System.nanoTime() - step.startNanos(),
+                            cpuNanos)));
+    // No checkpoint would commit the merges that follow a rewrite.
+    hasFinishedRewrite = node.output().isRewriting();
+    if (!hasFinishedRewrite) {
+      steps.addAction(() -> {
+        startInterval(step.next());
+        operator.startMerges();
+      });
+    }
   }
 
   private StreamReport.StateChanges collectChanges(
-      StateSnapshot snapshot, List<RangeManifest> migratedRanges) {
+      long checkpointId, StateSnapshot snapshot, List<RangeManifest> migratedRanges) {
     List<String> obsoletePaths = new ArrayList<>();
     snapshot.removedSegments().forEach(segment -> obsoletePaths.add(segment.blobLocation()));
     for (RangeManifest range : migratedRanges) {
@@ -234,8 +304,8 @@ final class KeyedTask extends StreamTask {
           .getSegments()
           .forEach(segment -> obsoletePaths.add(requireNonNull(segment.blobLocation())));
     }
-    FileChanges dataChanges = viewWriter.takeChanges(Table.DATA, obsoletePaths);
-    FileChanges errorChanges = viewWriter.takeChanges(Table.ERRORS, obsoletePaths);
+    FileChanges dataChanges = viewWriter.takeChanges(Table.DATA, checkpointId, obsoletePaths);
+    FileChanges errorChanges = viewWriter.takeChanges(Table.ERRORS, checkpointId, obsoletePaths);
     return new StreamReport.StateChanges(
         snapshot.updatedFiles(),
         snapshot.removedSegments().stream().map(StateFileManifest.Segment::name).toList(),

@@ -47,7 +47,7 @@ final class RangeMigration implements AutoCloseable {
     this.context = context;
     this.aggregation = aggregation;
     segments = context.segmentStore().getClient();
-    plan = requireNonNull(context.spec().plan().aggregation());
+    plan = requireNonNull(context.stage().findAggregation());
     selector = new RowSelector(aggregation.getInputTypes());
   }
 
@@ -62,7 +62,7 @@ final class RangeMigration implements AutoCloseable {
     }
     range.deltas().forEach(delta -> addReadSteps(range, delta, layout));
     // After a rescale several key groups read a range, and the first of them removes it.
-    if (range.getFirstKeyGroup(context.spec().keyGroupCount()) == context.keyGroup()) {
+    if (range.getFirstKeyGroup(context.getKeyGroupCount()) == context.keyGroup()) {
       removedRanges.add(range);
       range.dataFiles().forEach(path -> context.sink().removeFile(Table.DATA, path));
       range.errorFiles().forEach(path -> context.sink().removeFile(Table.ERRORS, path));
@@ -106,14 +106,14 @@ final class RangeMigration implements AutoCloseable {
     List<ColumnVector> columns = new ArrayList<>(states.columns());
     columns.set(
         0, ConstantVector.of(DataType.BIGINT, new ScalarValue.LongValue(0), states.rowCount()));
-    aggregation.addInputSteps(new RowBatch(columns, states.rowCount()));
+    aggregation.addInput(0, new RowBatch(columns, states.rowCount()));
   }
 
   private RowBatch selectKeyGroup(RowBatch states) {
     long[] hashes = new long[states.rowCount()];
     hasher.hashRows(
         states.columns().subList(1, 1 + plan.groupKeys().size()), hashes.length, hashes);
-    int keyGroupCount = context.spec().keyGroupCount();
+    int keyGroupCount = context.getKeyGroupCount();
     int[] rows =
         IntStream.range(0, hashes.length)
             .filter(

@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.connectors.kafka.RecordChunk;
@@ -8,7 +10,6 @@ import io.crossdock.execution.operator.Resources;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
-import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
@@ -74,10 +75,11 @@ final class SharedReader implements AutoCloseable {
   /** A bounded reader returns only the records that the topic has now. */
   SharedReader(DeployedJob job, List<EventPipeline> pipelines, boolean isBounded) {
     this.isBounded = isBounded;
-    StreamCommand.Deploy deploy = job.getDeploy();
+
     memory = job.getWorker().memoryPool().createReservation(MemoryClass.STREAM);
     this.pipelines = pipelines;
-    source = deploy.source();
+    String sourceId = pipelines.getFirst().getSourceId();
+    source = requireNonNull(job.getDeploy().sources().get(sourceId));
     outputIds = pipelines.stream().map(EventPipeline::getOutputId).toList();
     groups =
         pipelines.stream()
@@ -112,7 +114,7 @@ final class SharedReader implements AutoCloseable {
         new TopicReader(
             new SecretCipher(job.getWorker().config().nodeSecret()).decryptOptions(source),
             topicId,
-            partitionId -> isLocalPartition(deploy, partitionId),
+            partitionId -> job.isLocalPartition(sourceId, partitionId),
             startPositions,
             isBounded);
     startFuture =
@@ -170,10 +172,6 @@ final class SharedReader implements AutoCloseable {
             .distinct()
             .toList();
     return new DecodingGroup(members, columnNames, JsonDecoder.forSource(declared, columnNames));
-  }
-
-  static boolean isLocalPartition(StreamCommand.Deploy deploy, int partitionId) {
-    return partitionId % deploy.workers().size() == deploy.workerIndex();
   }
 
   List<EventPipeline> getPipelines() {
@@ -240,6 +238,7 @@ final class SharedReader implements AutoCloseable {
     OffsetTracker.ReadPosition position = pipelines.getFirst().getReadPosition();
     return !isBounded
         && !other.isBounded
+        && pipelines.getFirst().getSourceId().equals(other.pipelines.getFirst().getSourceId())
         && Stream.concat(pipelines.stream(), other.pipelines.stream())
             .allMatch(
                 pipeline -> pipeline.getReadPosition().getDistance(position) <= MAX_MERGE_DISTANCE);

@@ -40,7 +40,7 @@ final class SourceTask extends StreamTask {
   private final StepQueue steps = new StepQueue();
   private final List<EventPipeline> pipelines = new ArrayList<>();
   private final List<SharedReader> readers = new ArrayList<>();
-  private List<String> activeOutputIds = List.of();
+
   private long checkpointId;
   private long eventCount;
   private long recordMillis = -1;
@@ -53,20 +53,24 @@ final class SourceTask extends StreamTask {
 
   @Override
   void open() {
-    Map<OffsetTracker.ReadPosition, List<EventPipeline>> pipelinesByOffsets = new LinkedHashMap<>();
+    Map<Map.Entry<String, OffsetTracker.ReadPosition>, List<EventPipeline>> pipelinesByOffsets =
+        new LinkedHashMap<>();
     for (StreamCommand.OutputState output : job.getDeploy().outputs()) {
       if (output.isRewriting()) {
         continue;
       }
-      activeOutputIds = List.of(output.spec().outputId());
-      EventPipeline pipeline = new EventPipeline(job, output);
-      pipelines.add(pipeline);
-      pipelinesByOffsets
-          .computeIfAbsent(pipeline.getReadPosition(), _ -> new ArrayList<>())
-          .add(pipeline);
+      setActiveOutputIds(List.of(output.spec().outputId()));
+      for (String sourceId : output.spec().sourceIds()) {
+        EventPipeline pipeline = new EventPipeline(job, this, output, sourceId);
+        pipelines.add(pipeline);
+        pipelinesByOffsets
+            .computeIfAbsent(
+                Map.entry(sourceId, pipeline.getReadPosition()), _ -> new ArrayList<>())
+            .add(pipeline);
+      }
     }
     for (List<EventPipeline> members : pipelinesByOffsets.values()) {
-      activeOutputIds = members.stream().map(EventPipeline::getOutputId).toList();
+      setActiveOutputIds(members.stream().map(EventPipeline::getOutputId).toList());
       readers.add(new SharedReader(job, members, false));
     }
     addIntervalStart(job.getDeploy().interval());
@@ -93,30 +97,25 @@ final class SourceTask extends StreamTask {
   }
 
   @Override
-  List<String> getActiveOutputIds() {
-    return activeOutputIds;
-  }
-
-  @Override
   public void close() {
     Resources.closeAll(() -> Resources.closeAll(readers), () -> Resources.closeAll(pipelines));
   }
 
   private boolean readChunk(SharedReader reader, List<CompletableFuture<?>> blockers) {
-    activeOutputIds = reader.getOutputIds();
-    JoinTables joinTables = reader.getPipelines().getFirst().getJoinTables();
-    if (joinTables.isLoading()) {
-      return !addBlocker(joinTables.continueLoad(), blockers);
+    setActiveOutputIds(reader.getOutputIds());
+    PipelineGroup stages = reader.getPipelines().getFirst().getStages();
+    if (stages.isLoading()) {
+      return !addBlocker(stages.continueLoad(), blockers);
     }
     if (reader.isFinished()) {
       Resources.closeAll(
           readers.set(
               readers.indexOf(reader),
-              joinTables.hasNewTables()
+              stages.hasNewTables()
                   ? createBoundedReader(reader.getPipelines())
                   : new SharedReader(job, reader.getPipelines(), false)));
-      if (joinTables.hasNewTables()) {
-        reader.getPipelines().getFirst().startLoad();
+      if (stages.hasNewTables()) {
+        stages.startLoad();
       }
       return true;
     }
@@ -124,7 +123,7 @@ final class SourceTask extends StreamTask {
     try {
       decoded = reader.pollEvents();
     } catch (MissingOffsetsException e) {
-      activeOutputIds = reader.listOutputsAtPosition(e.getPartitionIds());
+      setActiveOutputIds(reader.listOutputsAtPosition(e.getPartitionIds()));
       throw e;
     }
     if (decoded.isEmpty()) {
@@ -144,20 +143,16 @@ final class SourceTask extends StreamTask {
           "the trigger of checkpoint %d arrived in the interval of checkpoint %d"
               .formatted(trigger.checkpointId(), checkpointId));
     }
-    List<CompletableFuture<StreamReport.OutputProgress>> results = new ArrayList<>();
+    List<CompletableFuture<List<StreamReport.AppendedFiles>>> results = new ArrayList<>();
+    List<StreamReport.OutputProgress> offsets =
+        pipelines.stream()
+            .map(pipeline ->
+                new StreamReport.OutputProgress(
+                    pipeline.getOutputId(), pipeline.getSourceId(), pipeline.getOffsets()))
+            .toList();
     long watermarkMicros =
-        readers.stream().mapToLong(SharedReader::takeWatermarkMicros).min().orElseThrow();
-    addForEach(
-        pipelines,
-        pipeline ->
-            results.add(
-                pipeline
-                    .endInterval(steps)
-                    .whenComplete((_, failure) -> {
-                      if (failure != null) {
-                        job.reportFailure(List.of(pipeline.getOutputId()), failure);
-                      }
-                    })));
+        readers.stream().mapToLong(SharedReader::takeWatermarkMicros).min().orElse(Long.MAX_VALUE);
+    addForEach(pipelines, pipeline -> results.add(pipeline.getStages().endInterval(steps)));
     steps.addAction(() -> {
       long cpuNanos = takeCpuNanos();
       long intervalEventCount = eventCount;
@@ -166,9 +161,9 @@ final class SourceTask extends StreamTask {
       recordMillis = -1;
       long firstUnloadedId =
           pipelines.stream()
-              .mapToLong(pipeline -> pipeline.getJoinTables().getFirstUnloadedId())
+              .mapToLong(pipeline -> pipeline.getStages().getFirstUnloadedId())
               .min()
-              .orElseThrow();
+              .orElse(Long.MAX_VALUE);
       // The next interval starts while the files of this one become durable.
       CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
           .thenRun(() ->
@@ -177,7 +172,8 @@ final class SourceTask extends StreamTask {
                       job.getEpoch(),
                       trigger.checkpointId(),
                       job.getDeploy().workerIndex(),
-                      results.stream().map(CompletableFuture::join).toList(),
+                      offsets,
+                      results.stream().flatMap(files -> files.join().stream()).toList(),
                       watermarkMicros,
                       intervalRecordMillis,
                       firstUnloadedId,
@@ -187,7 +183,7 @@ final class SourceTask extends StreamTask {
             job.reportFailure(List.of(), failure);
             return null;
           });
-      activeOutputIds = List.of();
+      setActiveOutputIds(List.of());
       mergeReaders();
     });
     addIntervalStart(trigger.nextInterval());
@@ -199,15 +195,15 @@ final class SourceTask extends StreamTask {
     addForEach(
         pipelines,
         pipeline -> {
-          pipeline.startInterval(interval);
-          if (!pipeline.getJoinTables().hasNewTables()) {
+          pipeline.getStages().startInterval(interval);
+          if (!pipeline.getStages().hasNewTables()) {
             return;
           }
           SharedReader reader = findReader(pipeline);
           if (reader.isBounded()) {
             reader.cancelUnlessStarted();
           } else {
-            pipeline.startLoad();
+            pipeline.getStages().startLoad();
             steps.addStep(new LoadWait(pipeline, startNanos));
           }
         });
@@ -251,7 +247,7 @@ final class SourceTask extends StreamTask {
   private void addForEach(List<EventPipeline> targets, Consumer<EventPipeline> action) {
     for (EventPipeline pipeline : targets) {
       steps.addAction(() -> {
-        activeOutputIds = List.of(pipeline.getOutputId());
+        setActiveOutputIds(List.of(pipeline.getOutputId()));
         action.accept(pipeline);
       });
     }
@@ -290,9 +286,9 @@ final class SourceTask extends StreamTask {
 
     @Override
     public boolean runOnce() {
-      if (pipeline.getJoinTables().isLoading()) {
+      if (pipeline.getStages().isLoading()) {
         if (!timer.isDone()) {
-          blocker = pipeline.getJoinTables().continueLoad();
+          blocker = pipeline.getStages().continueLoad();
           return false;
         }
         moveToBoundedReader(pipeline);

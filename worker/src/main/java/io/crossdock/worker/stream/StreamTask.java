@@ -18,6 +18,7 @@ abstract class StreamTask implements CooperativeTask {
   private final AtomicReference<CompletableFuture<Void>> wakeup =
       new AtomicReference<>(new CompletableFuture<>());
   private volatile boolean isInQuantum;
+  private List<String> activeOutputIds = List.of();
   private boolean isOpen;
   private long cpuNanos;
 
@@ -31,7 +32,13 @@ abstract class StreamTask implements CooperativeTask {
   abstract boolean makeProgress(List<CompletableFuture<?>> blockers);
 
   /** Returns the outputs to which a failure of the latest work is attributed. */
-  abstract List<String> getActiveOutputIds();
+  final List<String> getActiveOutputIds() {
+    return activeOutputIds;
+  }
+
+  final void setActiveOutputIds(List<String> outputIds) {
+    activeOutputIds = outputIds;
+  }
 
   /** Thread-safe. */
   final void postTrigger(StreamCommand.TriggerCheckpoint command) {

@@ -21,7 +21,7 @@ import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.worker.context.WorkerContext;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,15 +35,19 @@ import org.roaringbitmap.BitSetUtil;
 
 /** Writes the files of one key group to its view and error table, and collects their changes. */
 final class ViewWriter implements ViewSink {
-  private final DeployedJob job;
+
   private final WorkerContext worker;
   private final OutputSpec spec;
-  private final Map<Table, FileChanges> changesByTable = new EnumMap<>(Table.class);
+  private final Map<Commit, FileChanges> changesByCommit = new HashMap<>();
+  private long firstUnreportedId;
+
+  private record Commit(Table table, long checkpointId) {}
 
   ViewWriter(DeployedJob job, OutputSpec spec) {
-    this.job = job;
+
     this.spec = spec;
     worker = job.getWorker();
+    firstUnreportedId = job.getDeploy().interval().checkpointId();
   }
 
   @Override
@@ -51,7 +55,7 @@ final class ViewWriter implements ViewSink {
     WriteTarget target = getTarget(table, checkpointId);
     // S3 bandwidth is scarcer than the CPU time to compress a file that is soon replaced.
     return new ParquetWriter(
-        table,
+        new Commit(table, checkpointId),
         isCompressed || BlobStores.isRemote(target.directory())
             ? target
             : new WriteTarget(
@@ -64,13 +68,14 @@ final class ViewWriter implements ViewSink {
   }
 
   @Override
-  public void removeFile(Table table, String path) {
-    updateChanges(table, changes -> changes.removedFiles().add(path));
+  public synchronized void removeFile(Table table, String path) {
+    updateChanges(
+        new Commit(table, firstUnreportedId), changes -> changes.removedFiles().add(path));
   }
 
   @Override
   public List<ScalarValue> buildErrorRow(String keys, String reason) {
-    return ErrorAppender.buildGroupRow(job, keys, reason);
+    return ErrorAppender.buildGroupRow(spec, keys, reason);
   }
 
   @Override
@@ -95,7 +100,9 @@ final class ViewWriter implements ViewSink {
                   worker.connectors().getDiskCache(),
                   getTarget(table, checkpointId).directory(),
                   Maps.transformValues(positionsByPath, BitSetUtil::bitmapOf));
-          updateChanges(table, changes -> changes.deletionVectors().addAll(vectors));
+          updateChanges(
+              new Commit(table, checkpointId),
+              changes -> changes.deletionVectors().addAll(vectors));
           return vectors;
         };
     return worker
@@ -104,13 +111,15 @@ final class ViewWriter implements ViewSink {
   }
 
   /**
-   * Returns the changes since the previous call. Requires that all writes have completed.
+   * Returns the changes of a checkpoint. Requires that all its writes have completed.
    *
    * @param obsoletePaths receives the files that were both added and removed
    */
-  synchronized FileChanges takeChanges(Table table, List<String> obsoletePaths) {
+  synchronized FileChanges takeChanges(Table table, long checkpointId, List<String> obsoletePaths) {
+    firstUnreportedId = checkpointId + 1;
     FileChanges changes =
-        Objects.requireNonNullElse(changesByTable.remove(table), FileChanges.NONE);
+        Objects.requireNonNullElse(
+            changesByCommit.remove(new Commit(table, checkpointId)), FileChanges.NONE);
     Set<String> removedPaths = new LinkedHashSet<>(changes.removedFiles());
     List<WrittenFile> addedFiles = new ArrayList<>();
     for (WrittenFile file : changes.addedFiles()) {
@@ -124,10 +133,10 @@ final class ViewWriter implements ViewSink {
   }
 
   /** Writes complete on I/O threads. */
-  private synchronized void updateChanges(Table table, Consumer<FileChanges> update) {
+  private synchronized void updateChanges(Commit commit, Consumer<FileChanges> update) {
     update.accept(
-        changesByTable.computeIfAbsent(
-            table, _ -> new FileChanges(new ArrayList<>(), new ArrayList<>(), new ArrayList<>())));
+        changesByCommit.computeIfAbsent(
+            commit, _ -> new FileChanges(new ArrayList<>(), new ArrayList<>(), new ArrayList<>())));
   }
 
   private WriteTarget getTarget(Table table, long checkpointId) {
@@ -136,13 +145,13 @@ final class ViewWriter implements ViewSink {
   }
 
   private final class ParquetWriter implements RowFileWriter {
-    private final Table table;
+    private final Commit commit;
     private final DataFileWriter writer;
     private final MemoryReservation memory =
         worker.memoryPool().createReservation(MemoryClass.STREAM);
 
-    ParquetWriter(Table table, WriteTarget target) {
-      this.table = table;
+    ParquetWriter(Commit commit, WriteTarget target) {
+      this.commit = commit;
       writer =
           new DataFileWriter(
               target,
@@ -179,7 +188,7 @@ final class ViewWriter implements ViewSink {
     public CompletableFuture<?> finish() {
       return writer
           .finish()
-          .thenAccept(file -> updateChanges(table, changes -> changes.addedFiles().add(file)))
+          .thenAccept(file -> updateChanges(commit, changes -> changes.addedFiles().add(file)))
           .whenComplete((_, _) -> close());
     }
 

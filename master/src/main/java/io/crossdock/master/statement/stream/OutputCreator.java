@@ -9,8 +9,10 @@ import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.stream.Dependency;
+import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.EvaluationContext;
@@ -110,12 +112,13 @@ final class OutputCreator {
         Set.of(StreamOptions.RETENTION, StreamOptions.PARALLELISM, StreamOptions.UPDATE_MODE));
     LogicalPlan logical = createPlanner().planQuery(statement.query(), List.of());
     StreamPlan plan = planStream(logical);
-    AggregationPlan aggregation = plan.aggregation();
+    AggregationPlan aggregation = plan.findFinalAggregation();
     Duration retention = StreamOptions.getRetention(statement.options());
     if (!retention.isZero()
         && (aggregation == null
             || aggregation.window() == null
-            || StreamPlan.listSteps(plan.input()).stream()
+            || plan.stages().stream()
+                .flatMap(stage -> StreamPlan.listSteps(stage.transform()).stream())
                 .anyMatch(step ->
                     step instanceof PlanNode.TimeWindow window
                         && window.slideMicros() < window.sizeMicros()))) {
@@ -124,13 +127,13 @@ final class OutputCreator {
     }
     int keyGroupCount =
         StreamOptions.getKeyGroupCount(
-            statement.options(), aggregation, master.membership().getLiveWorkers().size());
+            statement.options(), plan, master.membership().getLiveWorkers().size());
     // Every check precedes the first file.
     StreamOptions.isCopyOnWrite(statement.options());
     Relations.checkNameAvailable(
         transaction, requireNonNull(name.schema()), getErrorTableName(name.name()));
     String outputId = staged.getNewObjectId();
-    history.startOutput(outputId, plan);
+    history.startOutput(listInputs(outputId, plan));
     Relation table =
         createTable(
             name,
@@ -151,7 +154,8 @@ final class OutputCreator {
   StreamOutput createSink(QualifiedName name, Statement.CreateSink statement, Relation table) {
     StreamPlan plan = planSink(statement, table);
     String outputId = staged.getNewObjectId();
-    history.startSink(outputId, name.name(), plan, table, statement.options());
+    history.startSink(
+        outputId, name.name(), plan, listInputs(outputId, plan), table, statement.options());
     return createOutput(outputId, name, plan, table, createErrorTable(name, plan), 0, Map.of());
   }
 
@@ -160,7 +164,10 @@ final class OutputCreator {
       StreamOutput previous, Statement.CreateSink statement, Relation table, Relation errorTable) {
     ownerName = errorTable.ownerName();
     StreamPlan plan = planSink(statement, table);
-    if (!findJobId(plan).equals(previous.spec().jobId())) {
+    for (StreamPlan checked : List.of(previous.spec().plan(), plan)) {
+      StartOffsetValidator.requireStateless(checked, "CREATE OR REPLACE");
+    }
+    if (!listSourceIds(plan).equals(previous.spec().sourceIds())) {
       throw QueryException.createUnsupported("CREATE OR REPLACE SINK with another source");
     }
     if (listJoinedTables(plan).values().stream()
@@ -194,9 +201,9 @@ final class OutputCreator {
                     loadTable(table).getColumns(),
                     statement.columnNames(),
                     List.of()));
-    if (plan.aggregation() != null) {
+    if (!plan.isAppendOnly()) {
       throw QueryException.createUnsupported(
-          "an aggregation in a sink, which only appends; use a materialized view");
+          "an aggregation or another query that revises its rows in a sink, which only appends; use a materialized view");
     }
     if (!allowsDuplicates
         && dependencies.stream()
@@ -274,6 +281,7 @@ final class OutputCreator {
         new OutputSpec(
             outputId,
             findJobId(plan),
+            listSourceIds(plan),
             plan,
             createTarget(table),
             createTarget(errorTable),
@@ -337,7 +345,24 @@ final class OutputCreator {
   }
 
   private String findJobId(StreamPlan plan) {
-    return StreamCatalog.findJobId(transaction, plan.getSource());
+    List<String> sourceIds = listSourceIds(plan);
+    return sourceIds.isEmpty()
+        ? transaction
+            .get(StreamCatalog.OUTPUTS, plan.listViewIds().getFirst())
+            .orElseThrow()
+            .spec()
+            .jobId()
+        : StreamJobs.findJobId(transaction, sourceIds.getFirst());
+  }
+
+  private List<String> listSourceIds(StreamPlan plan) {
+    return plan.listSources().stream()
+        .map(source -> StreamCatalog.findSourceId(transaction, source))
+        .toList();
+  }
+
+  private List<SourceInput> listInputs(String outputId, StreamPlan plan) {
+    return SourceInput.listInputs(outputId, listSourceIds(plan), plan);
   }
 
   private Relation findRelation(String qualifiedName) {

@@ -11,12 +11,15 @@ import io.crossdock.metastore.stream.DroppedSink;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.RelationIndex;
 import io.crossdock.metastore.stream.SinkFilters;
+import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.Statement;
@@ -27,6 +30,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -52,25 +56,29 @@ final class StartOffsetValidator {
    * Starts a new output at the first events of its source. Throws 42704 if the topic does not
    * exist, 58030 if Kafka does not answer, and 0A000 if it has no topic ids.
    */
-  void startOutput(String outputId, StreamPlan plan) {
-    StreamCatalog.putStartOffsets(transaction, outputId, readStartOffsets(plan));
+  void startOutput(List<SourceInput> inputs) {
+    for (SourceInput input : inputs) {
+      StreamCatalog.putStartOffsets(transaction, input, readStartOffsets(input));
+    }
   }
 
   /** Throws 55000 if the first output of a source would continue a consumer group after a gap. */
-  private SourceOffsets readStartOffsets(StreamPlan plan) {
-    SourceOffsets start = staged.readStartOffsets(plan.getSource());
+  private SourceOffsets readStartOffsets(SourceInput input) {
+    SourceOffsets start = staged.readStartOffsets(input.definition());
     // A partition without a startup offset starts at its first record.
-    SourceOffsets startup = StartupOptions.getOffsets(plan.getSource());
+    SourceOffsets startup = StartupOptions.getOffsets(input.definition());
     if (!start.isPast(start.mergeWith(startup))) {
       return start;
     }
     String problem =
         "Kafka has deleted events that follow the startup offsets of source %s"
-            .formatted(plan.getSource().name());
-    if (StartupOffsets.continuesConsumerGroup(plan.getSource())
+            .formatted(input.definition().name());
+    if (StartupOffsets.continuesConsumerGroup(input.definition())
         && transaction
             .getSnapshot()
-            .get(StreamCatalog.PROGRESS, StreamCatalog.findJobId(transaction, plan.getSource()))
+            .get(
+                StreamCatalog.PROGRESS,
+                StreamJobs.findJobId(transaction.getSnapshot(), input.sourceId()))
             .map(JobProgress::lastCheckpoint)
             .isEmpty()) {
       throw new QueryException(
@@ -85,8 +93,45 @@ final class StartOffsetValidator {
    * Starts a new sink. Throws 55000 if it would repeat another sink's events without permission.
    */
   void startSink(
-      String outputId, String name, StreamPlan plan, Relation table, Map<String, String> options) {
+      String outputId,
+      String name,
+      StreamPlan plan,
+      List<SourceInput> inputs,
+      Relation table,
+      Map<String, String> options) {
+    if (StreamOptions.isResumed(options)) {
+      requireStateless(plan, "startup_mode 'resume'");
+    }
     String filter = SinkFilters.computeFingerprint(plan);
+    for (SourceInput input : inputs) {
+      StreamCatalog.putStartOffsets(
+          transaction, input, chooseSinkOffsets(outputId, name, filter, input, table, options));
+    }
+    for (String viewId : plan.listViewIds()) {
+      for (SourceInput input :
+          StreamCatalog.listAllInputs(
+              transaction, transaction.get(StreamCatalog.OUTPUTS, viewId).orElseThrow())) {
+        chooseSinkOffsets(outputId, name, filter, input, table, options);
+      }
+    }
+  }
+
+  /** Offsets alone do not let a sink continue if it has state or reads a view. */
+  static void requireStateless(StreamPlan plan, String featureName) {
+    if (plan.listStages(StageHead.SourceEvents.class).size() < plan.stages().size()) {
+      throw QueryException.createUnsupported(
+          featureName + " for a sink that has state or reads the changes of a view");
+    }
+  }
+
+  /** For the input of a view, returns the offsets at which that view began. */
+  private SourceOffsets chooseSinkOffsets(
+      String outputId,
+      String name,
+      String filter,
+      SourceInput input,
+      Relation table,
+      Map<String, String> options) {
     List<DroppedSink> droppedSinks = listDroppedSinks(table, filter);
     List<StreamOutput> otherSinks = listOverlappingSinks(outputId, table, filter);
     boolean isResumed = StreamOptions.isResumed(options);
@@ -94,12 +139,12 @@ final class StartOffsetValidator {
       markEmpty(table);
       droppedSinks = List.of();
     }
-    if (!isResumed && droppedSinks.isEmpty() && otherSinks.isEmpty()) {
-      startOutput(outputId, plan);
-      return;
+    SourceOffsets start;
+    if (input.outputId().equals(outputId)) {
+      start = isResumed ? staged.readStartOffsets(input.definition()) : readStartOffsets(input);
+    } else {
+      start = StreamCatalog.getStartOffsets(transaction, input);
     }
-    SourceOffsets start =
-        isResumed ? staged.readStartOffsets(plan.getSource()) : readStartOffsets(plan);
     if (isResumed) {
       String topicId = requireNonNull(start.topicId());
       // Without a topic id, only the sink's name relates its offsets to this topic.
@@ -125,9 +170,9 @@ final class StartOffsetValidator {
               .filter(dropped -> !isResumed || SinkFilters.canOverlap(filter, dropped.filter())),
           start,
           table);
-      checkOtherSinks(otherSinks.stream(), plan, start, table);
+      checkOtherSinks(otherSinks.stream(), _ -> true, input, start, table);
     }
-    StreamCatalog.putStartOffsets(transaction, outputId, start);
+    return start;
   }
 
   /**
@@ -143,8 +188,9 @@ final class StartOffsetValidator {
     boolean isMoved = !previous.tableId().equals(table.id());
     String filter = SinkFilters.computeFingerprint(plan);
     String previousFilter = computeFilter(previous);
-    if (!StreamOptions.allowsDuplicates(options)) {
-      SourceOffsets start = StreamCatalog.getOffsets(transaction, previous.getId());
+    for (SourceInput input :
+        StreamOptions.allowsDuplicates(options) ? List.<SourceInput>of() : previous.listInputs()) {
+      SourceOffsets start = StreamCatalog.getOffsets(transaction, input);
       checkDroppedSinks(
           listDroppedSinks(table, filter).stream()
               .filter(dropped ->
@@ -154,7 +200,8 @@ final class StartOffsetValidator {
           start,
           table);
       for (StreamOutput other : listOverlappingSinks(previous.getId(), table, filter)) {
-        if (hasSameTopic(other, plan, start)
+        if (StreamCatalog.listAllInputs(transaction, other).stream()
+                .anyMatch(otherInput -> hasSameTopic(otherInput, input, start))
             && (isMoved || !SinkFilters.canOverlap(previousFilter, computeFilter(other)))) {
           throw createOverlapError(table, other);
         }
@@ -220,13 +267,25 @@ final class StartOffsetValidator {
     if (tableName == null) {
       return;
     }
+    List<SourceInput> inputs = StreamCatalog.listAllInputs(transaction, sink);
+    for (int i = 0; i < inputs.size(); i++) {
+      recordRange(sink, inputs.get(i), tableName, isReplaced, i == 0 ? "" : "/" + i);
+    }
+  }
+
+  private void recordRange(
+      StreamOutput sink,
+      SourceInput input,
+      String tableName,
+      boolean isReplaced,
+      String keySuffix) {
     DroppedSink range =
         new DroppedSink(
             requireNonNull(sink.sinkName()).name(),
             sink.tableId(),
             tableName,
-            StreamCatalog.getOffsets(transaction, sink.getId()),
-            StreamCatalog.getStartOffsets(transaction, sink),
+            StreamCatalog.getOffsets(transaction, input),
+            StreamCatalog.getStartOffsets(transaction, input),
             computeFilter(sink),
             allowsDuplicates(sink),
             isReplaced,
@@ -242,7 +301,7 @@ final class StartOffsetValidator {
         });
     transaction.put(
         StreamCatalog.DROPPED_SINKS,
-        sink.getId() + "/" + sink.tableId() + (isReplaced ? "/" + range.filter() : ""),
+        sink.getId() + "/" + sink.tableId() + (isReplaced ? "/" + range.filter() : "") + keySuffix,
         range);
   }
 
@@ -266,8 +325,12 @@ final class StartOffsetValidator {
 
   /** Checks the sinks that were accepted because they start where {@code sink} has stopped. */
   private void checkSuccessors(StreamOutput sink, StreamPlan plan, Relation table) {
-    String filter = SinkFilters.computeFingerprint(plan);
-    SourceOffsets start = StreamCatalog.getOffsets(transaction, sink.getId());
+    sink.listInputs()
+        .forEach(input -> checkSuccessors(input, SinkFilters.computeFingerprint(plan), table));
+  }
+
+  private void checkSuccessors(SourceInput input, String filter, Relation table) {
+    SourceOffsets start = StreamCatalog.getOffsets(transaction, input);
     checkDroppedSinks(
         listDroppedSinks(table, filter).stream()
             .filter(dropped ->
@@ -277,11 +340,10 @@ final class StartOffsetValidator {
         start,
         table);
     checkOtherSinks(
-        listOverlappingSinks(sink.getId(), table, filter).stream()
-            .filter(other ->
-                !allowsDuplicates(other)
-                    && isAtOrAfter(StreamCatalog.getStartOffsets(transaction, other), start)),
-        plan,
+        listOverlappingSinks(input.outputId(), table, filter).stream()
+            .filter(other -> !allowsDuplicates(other)),
+        other -> isAtOrAfter(StreamCatalog.getStartOffsets(transaction, other), start),
+        input,
         start,
         table);
   }
@@ -343,23 +405,30 @@ final class StartOffsetValidator {
   }
 
   private void checkOtherSinks(
-      Stream<StreamOutput> otherSinks, StreamPlan plan, SourceOffsets start, Relation table) {
+      Stream<StreamOutput> otherSinks,
+      Predicate<SourceInput> isSelected,
+      SourceInput input,
+      SourceOffsets start,
+      Relation table) {
     otherSinks.forEach(other -> {
-      if (other.isRunning()
-          ? hasSameTopic(other, plan, start)
-          : StreamCatalog.getCommittedOffsets(transaction, other).isPast(start)) {
+      if (StreamCatalog.listAllInputs(transaction, other).stream()
+          .filter(isSelected)
+          .anyMatch(otherInput ->
+              other.isRunning()
+                  ? hasSameTopic(otherInput, input, start)
+                  : StreamCatalog.getCommittedOffsets(transaction, otherInput).isPast(start))) {
         throw createOverlapError(table, other);
       }
     });
   }
 
   /** A sink of an earlier release can have only the name of its topic. */
-  private boolean hasSameTopic(StreamOutput other, StreamPlan plan, SourceOffsets start) {
+  private boolean hasSameTopic(SourceInput other, SourceInput input, SourceOffsets start) {
     SourceOffsets committed = StreamCatalog.getCommittedOffsets(transaction, other);
     return Stream.of(committed, start)
             .anyMatch(offsets -> offsets.topicId() == null || offsets.hasZeroTopicId())
-        ? KafkaSettings.getTopic(other.spec().plan().getSource())
-            .equals(KafkaSettings.getTopic(plan.getSource()))
+        ? KafkaSettings.getTopic(other.definition())
+            .equals(KafkaSettings.getTopic(input.definition()))
         : committed.hasSameTopic(start);
   }
 

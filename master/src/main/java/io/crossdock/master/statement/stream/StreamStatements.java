@@ -14,7 +14,9 @@ import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.JobProgress;
+import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.EventFormat;
@@ -37,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Stages one statement about a source, materialized view or sink. A statement that changes what a
@@ -72,6 +75,7 @@ final class StreamStatements {
           putOutput(
               new OutputCreator(master, staged, context, history, parsed.sql())
                   .createView(name, create));
+          StreamJobs.regroupOutputs(transaction);
         }
         yield "CREATE MATERIALIZED VIEW";
       }
@@ -125,7 +129,7 @@ final class StreamStatements {
           history.resumeSink(output);
         }
         if (resume.skipsMissingOffsets()) {
-          skipMissingOffsets(output);
+          output.listInputs().forEach(this::skipMissingOffsets);
         }
         putOutput(output.withStatus(StreamOutput.Status.RUNNING, null));
         yield "RESUME JOB";
@@ -207,6 +211,7 @@ final class StreamStatements {
             transaction, context.resolveSchema(create.table()), create.table().name());
     if (previous == null) {
       putOutput(creator.createSink(name, create, table));
+      StreamJobs.regroupOutputs(transaction);
     } else {
       StreamOutput sink =
           creator.replaceSink(previous, create, table, getTable(previous.errorTableId()));
@@ -217,27 +222,25 @@ final class StreamStatements {
   }
 
   private void addSourceColumn(QualifiedName name, Statement.ColumnDefinition column) {
-    String jobId = getRelation(name, ObjectKind.SOURCE).id();
-    SourceDefinition source = transaction.get(StreamCatalog.SOURCES, jobId).orElseThrow();
+    String sourceId = getRelation(name, ObjectKind.SOURCE).id();
+    SourceDefinition source = transaction.get(StreamCatalog.SOURCES, sourceId).orElseThrow();
     if (source.columns().stream().anyMatch(existing -> existing.name().equals(column.name()))) {
       throw new QueryException(
           SqlState.DUPLICATE_COLUMN,
           "column \"%s\" specified more than once".formatted(column.name()));
     }
-    transaction.put(
-        StreamCatalog.SOURCES,
-        jobId,
+    StreamJobs.updateSource(
+        transaction,
+        sourceId,
         source.withAddedColumn(
             new DataType.Field(column.name(), column.type()), column.isNotNull()));
-    advanceEpoch(jobId);
   }
 
   private void setSourceOptions(QualifiedName name, Map<String, String> changes) {
-    String jobId = getRelation(name, ObjectKind.SOURCE).id();
-    SourceDefinition source = transaction.get(StreamCatalog.SOURCES, jobId).orElseThrow();
-    transaction.put(
-        StreamCatalog.SOURCES, jobId, StreamOptions.alterSourceOptions(source, changes));
-    advanceEpoch(jobId);
+    String sourceId = getRelation(name, ObjectKind.SOURCE).id();
+    SourceDefinition source = transaction.get(StreamCatalog.SOURCES, sourceId).orElseThrow();
+    StreamJobs.updateSource(
+        transaction, sourceId, StreamOptions.alterSourceOptions(source, changes));
   }
 
   /** The view's next checkpoint repartitions its state. */
@@ -245,8 +248,7 @@ final class StreamStatements {
     StreamOptions.checkOptionNames(changes, Set.of(StreamOptions.PARALLELISM));
     StreamOutput output = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
     OutputSpec spec = output.spec();
-    int keyGroupCount =
-        StreamOptions.getKeyGroupCount(changes, spec.plan().aggregation(), spec.keyGroupCount());
+    int keyGroupCount = StreamOptions.getKeyGroupCount(changes, spec.plan(), spec.keyGroupCount());
     putOutput(output.withSpec(spec.withKeyGroupCount(keyGroupCount)));
   }
 
@@ -264,20 +266,14 @@ final class StreamStatements {
               .filter(sink ->
                   drop.kind() == ObjectKind.SINK
                       && createAccessControl().canActAs(getTable(sink.tableId()).ownerName()))
-              .orElseGet(() -> getOutput(name, drop.kind())));
+              .orElseGet(() -> getOutput(name, drop.kind())),
+          drop.isCascade());
     }
   }
 
   private void dropSource(Relation source, boolean isCascade) {
-    for (StreamOutput output : StreamCatalog.listOutputs(transaction, source.id())) {
-      if (!isCascade) {
-        throw new QueryException(
-            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop source %s because %s depends on it; use CASCADE"
-                .formatted(source.name(), StreamCatalog.getOutputName(transaction, output)));
-      }
-      dropOutput(output);
-    }
+    dropReaders(
+        "source " + source.name(), spec -> spec.sourceIds().contains(source.id()), isCascade);
     Relations.dropRelation(transaction, source);
     transaction.remove(StreamCatalog.SOURCES, source.id());
     transaction.remove(StreamCatalog.PROGRESS, source.id());
@@ -296,7 +292,35 @@ final class StreamStatements {
         transaction.get(StreamCatalog.PROGRESS, output.spec().jobId()).orElseThrow());
   }
 
-  private void dropOutput(StreamOutput output) {
+  /** Each drop can move the remaining outputs to another job, so they are listed again. */
+  private void dropReaders(String description, Predicate<OutputSpec> isReader, boolean isCascade) {
+    while (true) {
+      StreamOutput reader =
+          transaction.list(StreamCatalog.OUTPUTS).values().stream()
+              .filter(output -> isReader.test(output.spec()))
+              .findFirst()
+              .orElse(null);
+      if (reader == null) {
+        return;
+      }
+      if (!isCascade) {
+        throw new QueryException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop %s because %s depends on it; use CASCADE"
+                .formatted(description, StreamCatalog.getOutputName(transaction, reader)));
+      }
+      dropOutput(reader, true);
+    }
+  }
+
+  private void dropOutput(StreamOutput target, boolean isCascade) {
+    if (target.sinkName() == null) {
+      dropReaders(
+          "materialized view " + getTable(target.tableId()).name(),
+          spec -> spec.plan().listViewIds().contains(target.getId()),
+          isCascade);
+    }
+    StreamOutput output = transaction.get(StreamCatalog.OUTPUTS, target.getId()).orElseThrow();
     discardUncommittedFiles(output);
 
     for (Keyspace<?> keyspace : List.of(StreamCatalog.STATE_FILES, StreamCatalog.RANGES)) {
@@ -312,12 +336,15 @@ final class StreamStatements {
       history.recordDroppedSink(output);
     }
     Relations.dropRelation(transaction, getTable(output.errorTableId()));
-    transaction.remove(StreamCatalog.OFFSETS, output.getId());
+    for (SourceInput input : output.listInputs()) {
+      transaction.remove(StreamCatalog.OFFSETS, input.key());
+      transaction.remove(StreamCatalog.START_OFFSETS, input.key());
+      transaction.remove(StreamCatalog.SKIPPED_OFFSETS, input.key());
+    }
     transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
-    transaction.remove(StreamCatalog.START_OFFSETS, output.getId());
-    transaction.remove(StreamCatalog.SKIPPED_OFFSETS, output.getId());
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
-    advanceEpoch(output.spec().jobId());
+    StreamJobs.advanceEpoch(transaction, output.spec().jobId());
+    StreamJobs.regroupOutputs(transaction);
   }
 
   private void renameObject(ObjectKind kind, QualifiedName name, String newName) {
@@ -344,10 +371,13 @@ final class StreamStatements {
     StreamOutput view = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
     StreamOutput other = getOutput(otherName, ObjectKind.MATERIALIZED_VIEW);
     if (!isForced) {
-      ViewCoverage coverage = new ViewCoverage(staged, transaction, view);
-      ViewCoverage otherCoverage = new ViewCoverage(staged, transaction, other);
-      coverage.checkCoveredBy(otherCoverage);
-      otherCoverage.checkCoveredBy(coverage);
+      List<ViewCoverage> otherCoverages = listCoverages(other);
+      for (ViewCoverage coverage : listCoverages(view)) {
+        for (ViewCoverage otherCoverage : otherCoverages) {
+          coverage.checkCoveredBy(otherCoverage);
+          otherCoverage.checkCoveredBy(coverage);
+        }
+      }
     }
     String temporaryName = staged.getNewObjectId();
     renameTables(view, temporaryName);
@@ -362,6 +392,12 @@ final class StreamStatements {
       changeOwner(view, other.ownerName());
       changeOwner(other, view.ownerName());
     }
+  }
+
+  private List<ViewCoverage> listCoverages(StreamOutput view) {
+    return StreamCatalog.listAllInputs(transaction, view).stream()
+        .map(input -> new ViewCoverage(staged, transaction, view, input))
+        .toList();
   }
 
   private void changeOwner(StreamOutput output, String ownerName) {
@@ -388,31 +424,27 @@ final class StreamStatements {
         transaction, getTable(output.errorTableId()), OutputCreator.getErrorTableName(newName));
   }
 
-  private void skipMissingOffsets(StreamOutput output) {
-    SourceOffsets offsets = StreamCatalog.getOffsets(transaction, output.getId());
+  private void skipMissingOffsets(SourceInput input) {
+    SourceOffsets offsets = StreamCatalog.getOffsets(transaction, input);
     SourceDefinition source =
-        transaction.get(StreamCatalog.SOURCES, output.spec().jobId()).orElseThrow();
+        transaction.get(StreamCatalog.SOURCES, input.sourceId()).orElseThrow();
     SourceOffsets next = staged.skipMissingOffsets(source, offsets);
     if (offsets.topicId() == null) {
-      StreamCatalog.putStartOffsets(transaction, output.getId(), next);
+      StreamCatalog.putStartOffsets(transaction, input, next);
       return;
     }
-    transaction.put(StreamCatalog.OFFSETS, output.getId(), next);
+    transaction.put(StreamCatalog.OFFSETS, input.key(), next);
     transaction.put(
         StreamCatalog.SKIPPED_OFFSETS,
-        output.getId(),
-        StreamCatalog.getSkippedOffsets(transaction, output.getId()).withSkip(offsets, next));
+        input.key(),
+        StreamCatalog.getSkippedOffsets(transaction, input).withSkip(offsets, next));
   }
 
   private void putOutput(StreamOutput output) {
     FailedJoins.cancelResume(transaction, output.tableId());
     transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
     transaction.put(StreamCatalog.OUTPUTS, output.getId(), output);
-    advanceEpoch(output.spec().jobId());
-  }
-
-  private void advanceEpoch(String jobId) {
-    transaction.get(JobLease.KEYSPACE, jobId).orElseThrow().advanceEpoch(transaction);
+    StreamJobs.advanceEpoch(transaction, output.spec().jobId());
   }
 
   /**

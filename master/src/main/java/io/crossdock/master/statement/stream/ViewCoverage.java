@@ -5,6 +5,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.stream.SkippedOffsets;
+import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.SourceDefinition;
@@ -15,7 +16,7 @@ import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The offsets that a view has read or will read, which a swap must not hide. */
+/** The offsets of one source that a view has read or will read, which a swap must not hide. */
 final class ViewCoverage {
   /** Offsets of one topic that the view has read without a gap. */
   private record Segment(SourceOffsets start, SourceOffsets end) {
@@ -31,23 +32,28 @@ final class ViewCoverage {
 
   private final MetadataTransaction transaction;
   private final StreamOutput view;
+  private final String sourceId;
 
   /** The view continues the last one. */
   private final List<Segment> segments = new ArrayList<>();
 
   /** Blocks if the view has not started or is not running. */
-  ViewCoverage(StagedStatement staged, MetadataTransaction transaction, StreamOutput view) {
+  ViewCoverage(
+      StagedStatement staged,
+      MetadataTransaction transaction,
+      StreamOutput view,
+      SourceInput input) {
     this.transaction = transaction;
     this.view = view;
-    SourceDefinition source =
-        transaction.get(StreamCatalog.SOURCES, view.spec().jobId()).orElseThrow();
-    SourceOffsets start = StreamCatalog.getStartOffsets(transaction, view);
-    SourceOffsets end = StreamCatalog.getCommittedOffsets(transaction, view);
-    SkippedOffsets skipped = StreamCatalog.getSkippedOffsets(transaction, view.getId());
+    sourceId = input.sourceId();
+    SourceDefinition source = transaction.get(StreamCatalog.SOURCES, sourceId).orElseThrow();
+    SourceOffsets start = StreamCatalog.getStartOffsets(transaction, input);
+    SourceOffsets end = StreamCatalog.getCommittedOffsets(transaction, input);
+    SkippedOffsets skipped = StreamCatalog.getSkippedOffsets(transaction, input);
     if (end.topicId() == null) {
       start = staged.readStartOffsets(source);
       end = start;
-    } else if (!view.isRunning()) {
+    } else if (!input.findOutput(transaction).isRunning()) {
       SourceOffsets readable = findReadableOffsets(staged, source, end);
       skipped = skipped.withSkip(end, readable);
       end = readable;
@@ -87,7 +93,7 @@ final class ViewCoverage {
     for (Segment segment : segments) {
       List<Segment> otherSegments = other.segments.stream().filter(segment::hasSameTopic).toList();
       if (otherSegments.isEmpty()) {
-        if (view.spec().jobId().equals(other.view.spec().jobId())) {
+        if (sourceId.equals(other.sourceId)) {
           throw createError(other, "the events of the topic with id " + segment.end().topicId());
         }
         continue;

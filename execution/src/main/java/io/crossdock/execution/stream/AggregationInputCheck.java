@@ -1,4 +1,4 @@
-package io.crossdock.worker.stream;
+package io.crossdock.execution.stream;
 
 import io.crossdock.execution.operator.TransformOperator;
 import io.crossdock.plan.Column;

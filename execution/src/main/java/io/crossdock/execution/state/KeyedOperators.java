@@ -1,0 +1,49 @@
+package io.crossdock.execution.state;
+
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.stream.ChannelFormat;
+import io.crossdock.execution.stream.PartialAggregation;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StreamStage;
+import java.util.List;
+
+/** Creates the receiving and the sending side of each {@link KeyedFunction}. */
+public final class KeyedOperators {
+  private KeyedOperators() {}
+
+  /**
+   * Restores a key group.
+   *
+   * @param manifests the stage's files that can have keys of the key group
+   * @param checkpointId the next checkpoint; the ids of later ones are consecutive
+   */
+  public static KeyedOperator createOperator(
+      StateContext context,
+      OperatorContext operatorContext,
+      List<StateFileManifest> manifests,
+      long checkpointId,
+      long nowMicros) {
+    return switch (getFunction(context.stage())) {
+      case KeyedFunction.Aggregation _ ->
+          new KeyedAggregation(context, operatorContext, manifests, checkpointId, nowMicros);
+    };
+  }
+
+  /** Returns a format for one task. */
+  public static ChannelFormat createChannelFormat(
+      OutputSpec spec, StreamStage stage, int inputIndex) {
+    List<Column> columns = spec.plan().getColumns(stage.getInputs().get(inputIndex));
+    return switch (getFunction(stage)) {
+      case KeyedFunction.Aggregation aggregation ->
+          new PartialAggregation(spec, aggregation.plan(), columns);
+    };
+  }
+
+  private static KeyedFunction getFunction(StreamStage stage) {
+    return ((StageHead.Keyed) stage.head()).function();
+  }
+}

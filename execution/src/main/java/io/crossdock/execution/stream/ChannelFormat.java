@@ -1,0 +1,42 @@
+package io.crossdock.execution.stream;
+
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a sender does to the rows of one input of a keyed stage, in the order of the methods. */
+public interface ChannelFormat {
+  /** Sends the rows unchanged. */
+  record Rows(List<DataType> types, List<Integer> keyIndexes) implements ChannelFormat {}
+
+  /**
+   * Returns operators that pass their input on, but fail for a row that the function cannot take.
+   */
+  default List<Operator> createChecks() {
+    return List.of();
+  }
+
+  /** Returns true if {@link #findExpiredRows} applies. */
+  default boolean canExpire() {
+    return false;
+  }
+
+  /** Returns the rows that are too old for the state. They go to the error table instead. */
+  default BitSet findExpiredRows(RowBatch rows, long nowMicros) {
+    return new BitSet();
+  }
+
+  default @Nullable Combiner createCombiner(OperatorContext context, long maxTableBytes) {
+    return null;
+  }
+
+  /** Returns the column types in the channels, after the combiner. */
+  List<DataType> types();
+
+  /** Returns the indexes in {@link #types} of the columns whose hash selects the key group. */
+  List<Integer> keyIndexes();
+}

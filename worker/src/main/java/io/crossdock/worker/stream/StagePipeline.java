@@ -1,0 +1,302 @@
+package io.crossdock.worker.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.exchange.channel.OutputChannel;
+import io.crossdock.execution.operator.Operator;
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.state.KeyedOperators;
+import io.crossdock.execution.stream.ChannelFormat;
+import io.crossdock.execution.stream.IsolatingPipeline;
+import io.crossdock.execution.stream.KeyedSender;
+import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.execution.stream.StreamOperators;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.StreamStage;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowSelector;
+import io.crossdock.vector.WorkloadClass;
+import io.crossdock.vector.text.ValueText;
+import io.crossdock.worker.context.TaskContext;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One instance of a stage. It runs the stateless operators, and passes their rows to keyed stages,
+ * or to the table and the views that read it. Rows that fail go to the error table. Not
+ * thread-safe.
+ */
+final class StagePipeline implements AutoCloseable {
+  /** Records a row of the input that has failed. */
+  interface ErrorHandler {
+    void onError(int inputRow, String reason);
+  }
+
+  private record Receiver(ChannelFormat format, KeyedSender sender) {}
+
+  /** The files that one interval appends. */
+  private record IntervalFiles(SinkAppender rows, ErrorAppender errors) {}
+
+  private final DeployedJob job;
+  private final OutputSpec spec;
+  private final PlanNode plan;
+  private final List<Column> inputColumns;
+  private final int[] outputIndexes;
+  private final boolean isWeighted;
+  private final boolean appendsRows;
+  private final boolean canExpire;
+  private final TaskContext context;
+  private final JoinTables joinTables;
+  private final IsolatingPipeline operators;
+  private final List<Receiver> receivers = new ArrayList<>();
+  private final List<Consumer<RowBatch>> viewReaders = new ArrayList<>();
+  private final RowSelector retainedRowSelector;
+  private final IntVector rowIndexes = new IntVector(DataType.INTEGER);
+  private @Nullable IntervalFiles files;
+  private CheckpointInterval interval;
+
+  StagePipeline(DeployedJob job, JobGraph.Node node, int instanceIndex) {
+    this.job = job;
+    spec = node.getSpec();
+    interval = job.getDeploy().interval();
+    StreamStage stage = node.stage();
+    inputColumns = StreamPlan.findLeaf(stage.transform()).getOutputColumns();
+    outputIndexes = IntStream.range(0, stage.transform().getOutputColumns().size()).toArray();
+    isWeighted = stage.hasWeightedHead();
+    appendsRows = spec.plan().isFinal(stage) && !spec.maintainsTable(stage);
+    context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
+    for (JobGraph.Edge edge : job.getGraph().getEdges(node)) {
+      if (edge.target().stage().head() instanceof StageHead.Keyed) {
+        receivers.add(openReceiver(edge, instanceIndex));
+      }
+    }
+    canExpire = receivers.stream().anyMatch(receiver -> receiver.format().canExpire());
+    plan = canExpire ? StreamOperators.addOriginColumn(stage.transform()) : stage.transform();
+    joinTables = new JoinTables(job.getWorker(), plan, context);
+    operators =
+        new IsolatingPipeline(
+            this::createOperators,
+            StreamPlan.findLeaf(plan).getOutputTypes(),
+            plan.getOutputTypes(),
+            StreamOperators.canMultiplyRows(plan));
+    retainedRowSelector = new RowSelector(stage.transform().getOutputTypes());
+  }
+
+  String getOutputId() {
+    return spec.outputId();
+  }
+
+  /** {@code reader} gets each batch of the result, which is valid only during the call. */
+  void addViewReader(Consumer<RowBatch> reader) {
+    viewReaders.add(reader);
+  }
+
+  JoinTables getJoinTables() {
+    return joinTables;
+  }
+
+  ErrorAppender getErrors() {
+    return requireNonNull(files).errors();
+  }
+
+  void startInterval(CheckpointInterval next) {
+    interval = next;
+    files =
+        new IntervalFiles(
+            new SinkAppender(job.getWorker(), getIntervalTarget(spec.table()), context),
+            new ErrorAppender(job.getWorker(), getIntervalTarget(spec.errorTable())));
+    List<CheckpointInterval.JoinedTable> tables =
+        next.changedTables().stream()
+            .filter(table -> table.outputId().equals(getOutputId()))
+            .toList();
+    // A join with constant rows has no table, and loads only in the first interval.
+    if (!tables.isEmpty() || next.checkpointId() == job.getDeploy().interval().checkpointId()) {
+      joinTables.setNewTables(tables, next.checkpointId());
+    }
+  }
+
+  /** Starts to load the new joined tables. The pipeline takes no rows until that ends. */
+  void startLoad() {
+    operators.close();
+    joinTables.startLoad();
+  }
+
+  /**
+   * Processes rows that are not events. The retraction of a row that has failed fails too, and is
+   * dropped.
+   */
+  void addChanges(RowBatch rows) {
+    addRows(
+        rows,
+        0,
+        (row, reason) -> {
+          if (!isWeighted || rows.columns().getLast().getLong(row) > 0) {
+            getErrors().addRowError(spec, describeRow(rows, row), reason);
+          }
+        });
+  }
+
+  /** Processes the rows from {@code firstRow} on. {@link #addFlushSteps} must follow. */
+  void addRows(RowBatch rows, int firstRow, ErrorHandler errorHandler) {
+    RowRouter router = new RowRouter(errorHandler);
+    operators.processBatch(canExpire ? addRowIndexes(rows) : rows, firstRow, router);
+    router.reportExpiredRows();
+  }
+
+  /** Adds the steps that wait until the channels and files can take more rows. */
+  void addFlushSteps(StepQueue steps) {
+    receivers.forEach(receiver -> receiver.sender().addSendStep(steps));
+    requireNonNull(files).rows().addFlushSteps(steps);
+    getErrors().addWaitStep(steps);
+  }
+
+  /**
+   * Adds the steps that send the barrier, and returns a future that completes when the interval's
+   * files are durable.
+   */
+  CompletableFuture<StreamReport.AppendedFiles> endInterval(StepQueue steps) {
+    IntervalFiles output = requireNonNull(files);
+    receivers.forEach(
+        receiver -> receiver.sender().addBarrierSteps(interval.checkpointId(), steps));
+    CompletableFuture<List<WrittenFile>> rowFiles = output.rows().addFinishSteps(steps);
+    steps.addAction(() -> files = null);
+    return rowFiles.thenCombine(
+        output.errors().finish(),
+        (dataFiles, errorFiles) ->
+            new StreamReport.AppendedFiles(getOutputId(), dataFiles, errorFiles));
+  }
+
+  @Override
+  public void close() {
+    Resources.closeAll(
+        operators,
+        joinTables,
+        () -> Resources.closeAll(receivers.stream().map(Receiver::sender).toList()),
+        files == null ? null : files.rows(),
+        files == null ? null : files.errors(),
+        context);
+  }
+
+  private Receiver openReceiver(JobGraph.Edge edge, int instanceIndex) {
+    ChannelFormat format =
+        KeyedOperators.createChannelFormat(spec, edge.target().stage(), edge.inputIndex());
+    long maxTableBytes =
+        Math.clamp(job.getWorker().memoryPool().getCapacityBytes() / 64, 1L << 20, 32L << 20);
+    List<OutputChannel> channels =
+        job.openChannels(edge.target(), edge.firstIndex() + instanceIndex, format.types());
+    return new Receiver(format, new KeyedSender(format, channels, context, maxTableBytes));
+  }
+
+  private WriteTarget getIntervalTarget(WriteTarget table) {
+    return table.withDirectory(spec.getSourceDirectory(table.directory(), interval.checkpointId()));
+  }
+
+  private List<Operator> createOperators() {
+    List<Operator> created =
+        new ArrayList<>(
+            StreamOperators.createOperators(joinTables.getPlan(), joinTables::getTable, context));
+    receivers.forEach(receiver -> created.addAll(receiver.format().createChecks()));
+    if (appendsRows) {
+      created.add(new SinkRowCheck(spec.table()));
+    }
+    return created;
+  }
+
+  private RowBatch addRowIndexes(RowBatch rows) {
+    rowIndexes.reset(rows.rowCount());
+    Arrays.setAll(rowIndexes.getValues(), row -> row);
+    List<ColumnVector> columns = new ArrayList<>(rows.columns());
+    columns.add(rowIndexes);
+    return new RowBatch(columns, rows.rowCount());
+  }
+
+  private String describeRow(RowBatch rows, int row) {
+    return IntStream.range(0, inputColumns.size() - (isWeighted ? 1 : 0))
+        .mapToObj(i ->
+            inputColumns.get(i).name()
+                + "="
+                + (rows.getColumn(i).isNull(row)
+                    ? "NULL"
+                    : ValueText.format(rows.getColumn(i), row, ZoneOffset.UTC)))
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Routes the outcomes of the rows of one input batch. */
+  private final class RowRouter implements IsolatingPipeline.Listener {
+    private final ErrorHandler errorHandler;
+    private final BitSet expiredInputs = new BitSet();
+    private final BitSet retainedInputs = new BitSet();
+
+    RowRouter(ErrorHandler errorHandler) {
+      this.errorHandler = errorHandler;
+    }
+
+    @Override
+    public void onRows(RowBatch batch) {
+      RowBatch rows = canExpire ? batch.selectColumns(outputIndexes) : batch;
+      for (Receiver receiver : receivers) {
+        receiver
+            .sender()
+            .addRows(
+                canExpire
+                    ? removeExpiredRows(receiver.format(), rows, batch.columns().getLast())
+                    : rows);
+      }
+      if (appendsRows) {
+        requireNonNull(files).rows().appendBatch(rows);
+      }
+      viewReaders.forEach(reader -> reader.accept(rows));
+    }
+
+    @Override
+    public void onError(int inputRow, String reason) {
+      errorHandler.onError(inputRow, reason);
+    }
+
+    /** A join or UNNEST can give one event several rows, in different windows. */
+    void reportExpiredRows() {
+      expiredInputs.andNot(retainedInputs);
+      expiredInputs.stream()
+          .forEach(inputRow ->
+              onError(inputRow, "the event's windows are older than the view's retention"));
+    }
+
+    private RowBatch removeExpiredRows(
+        ChannelFormat format, RowBatch rows, ColumnVector inputRows) {
+      BitSet expiredRows =
+          format.canExpire() ? format.findExpiredRows(rows, interval.nowMicros()) : new BitSet();
+      int[] retainedRows = new int[rows.rowCount()];
+      int count = 0;
+      for (int row = 0; row < rows.rowCount(); row++) {
+        if (expiredRows.get(row)) {
+          expiredInputs.set(inputRows.getInt(row));
+        } else {
+          retainedRows[count++] = row;
+          retainedInputs.set(inputRows.getInt(row));
+        }
+      }
+      return count == rows.rowCount()
+          ? rows
+          : retainedRowSelector.selectRows(rows, retainedRows, count);
+    }
+  }
+}
