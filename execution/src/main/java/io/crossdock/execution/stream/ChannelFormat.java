@@ -26,7 +26,7 @@ public interface ChannelFormat {
   }
 
   /** Returns the rows that are too old for the state. They go to the error table instead. */
-  default BitSet findExpiredRows(RowBatch rows, long nowMicros) {
+  default BitSet findExpiredRows(RowBatch rows, long nowMicros, long watermarkMicros) {
     return new BitSet();
   }
 

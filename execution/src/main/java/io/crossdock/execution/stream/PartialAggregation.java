@@ -56,7 +56,7 @@ public final class PartialAggregation implements ChannelFormat {
   }
 
   @Override
-  public BitSet findExpiredRows(RowBatch rows, long nowMicros) {
+  public BitSet findExpiredRows(RowBatch rows, long nowMicros, long watermarkMicros) {
     long firstSlice = plan.getLayout().getFirstSlice(spec.getFirstRetainedWindow(plan, nowMicros));
     long[] rowSlices = computeSlices(rows);
     BitSet expiredRows = new BitSet();

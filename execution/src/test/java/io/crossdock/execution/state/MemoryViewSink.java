@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.crossdock.execution.testing.TestRows;
+import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StateFileManifest.Table;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.WrittenDeletionVector;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -104,6 +107,15 @@ final class MemoryViewSink implements ViewSink {
               path, new DeletionVectorLocation(path, 0, 0, copy.cardinality()), 0));
     });
     return CompletableFuture.completedFuture(vectors);
+  }
+
+  @Override
+  public void addRowError(String payload, String reason) {
+    RowBuffer rows =
+        new RowBuffer(OutputSpec.ERROR_FIELDS.stream().map(DataType.Field::type).toList());
+    rows.appendValues(buildErrorRow(payload, reason));
+    pendingChanges.add(() ->
+        files.put("file-" + fileCount++, new DataFile(Table.ERRORS, List.of(rows.getBatch()))));
   }
 
   void commitChanges(long checkpointId) {

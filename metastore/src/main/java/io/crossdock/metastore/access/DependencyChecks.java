@@ -100,9 +100,16 @@ public final class DependencyChecks {
     RelationIndex relations = new RelationIndex(snapshot);
     for (StreamOutput output : outputs) {
       try {
-        output
-            .dependencies()
-            .forEach(dependency -> checkDependency(snapshot, relations, dependency));
+        List<String> viewTableIds = listViewTableIds(snapshot, output);
+        for (Dependency dependency : output.dependencies()) {
+          // An output follows a view whose changes it reads through every change of its name.
+          checkDependency(
+              snapshot,
+              viewTableIds.contains(dependency.relationId())
+                  ? relations.findById(dependency.relationId())
+                  : relations.findRelation(dependency),
+              dependency);
+        }
       } catch (QueryException e) {
         throw new OutputFailedException(output.getId(), e.getMessage());
       }
@@ -198,8 +205,7 @@ public final class DependencyChecks {
 
   /** A dropped table fails the output only when a checkpoint needs it. */
   private static void checkDependency(
-      MetadataSnapshot snapshot, RelationIndex relations, Dependency dependency) {
-    Optional<Relation> relation = relations.findRelation(dependency);
+      MetadataSnapshot snapshot, Optional<Relation> relation, Dependency dependency) {
     String viewSql = dependency.viewSql();
     if (viewSql != null
         && relation.map(Relation::definitionSql).filter(viewSql::equals).isEmpty()) {
@@ -212,15 +218,18 @@ public final class DependencyChecks {
             .checkRelation(found, dependency.privilege()));
   }
 
+  private static List<String> listViewTableIds(MetadataSnapshot snapshot, StreamOutput output) {
+    return output.spec().plan().listViewIds().stream()
+        .map(viewId -> snapshot.get(StreamCatalog.OUTPUTS, viewId).orElseThrow().tableId())
+        .toList();
+  }
+
   private static void checkInputsSelectable(
       AccessControl access,
       MetadataSnapshot snapshot,
       RelationIndex relations,
       StreamOutput output) {
-    Stream.concat(
-            output.spec().sourceIds().stream(),
-            output.spec().plan().listViewIds().stream()
-                .map(viewId -> snapshot.get(StreamCatalog.OUTPUTS, viewId).orElseThrow().tableId()))
+    Stream.concat(output.spec().sourceIds().stream(), listViewTableIds(snapshot, output).stream())
         .flatMap(relationId -> relations.findById(relationId).stream())
         .forEach(input -> access.checkRelation(input, Privilege.SELECT));
     checkJoinedTablesSelectable(access, relations, output);

@@ -71,6 +71,10 @@ public final class StreamCatalog {
   public static final Keyspace<UncommittedRewrite> REWRITES =
       new Keyspace<>("stream_rewrites", UncommittedRewrite.class);
 
+  /** By output id. */
+  public static final Keyspace<Watermark> WATERMARKS =
+      new Keyspace<>("stream_watermarks", Watermark.class);
+
   private StreamCatalog() {}
 
   public static String buildStateKey(String outputId, String name) {
@@ -202,8 +206,10 @@ public final class StreamCatalog {
     for (String parent :
         List.of(spec.table().directory(), spec.errorTable().directory(), spec.stateDirectory())) {
       directories.add(spec.getCompactionDirectory(parent, progress.nextCompactionId()));
-      rewrite.ifPresent(
-          aborted -> directories.add(spec.getKeyedDirectory(parent, aborted.checkpointId())));
+      rewrite.ifPresent(aborted -> {
+        directories.add(spec.getSourceDirectory(parent, aborted.checkpointId()));
+        directories.add(spec.getKeyedDirectory(parent, aborted.checkpointId()));
+      });
       for (int i = 0; i < JobProgress.UNCOMMITTED_CHECKPOINT_COUNT; i++) {
         directories.add(spec.getSourceDirectory(parent, progress.nextCheckpointId() + i));
         directories.add(spec.getKeyedDirectory(parent, progress.nextCheckpointId() + i));

@@ -1,5 +1,7 @@
 package io.crossdock.plan.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -48,6 +50,17 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
   public static String describeMissingTopicId(String topic) {
     return "the broker reports no id for topic \"%s\", so events would be lost undetected if the topic were created again; upgrade the broker (Kafka 2.8 or later), and then run RESUME JOB if the topic is still the same, or else replace this output"
         .formatted(topic);
+  }
+
+  /** Returns the lower position of each partition that both have. */
+  public SourceOffsets findLowest(SourceOffsets other) {
+    Map<Integer, Position> lowest = new TreeMap<>(positions);
+    lowest.keySet().retainAll(other.positions.keySet());
+    lowest.replaceAll((id, position) ->
+        position.nextOffset() <= other.getNextOffset(id)
+            ? position
+            : requireNonNull(other.positions.get(id)));
+    return new SourceOffsets(topicId, lowest);
   }
 
   public boolean hasZeroTopicId() {

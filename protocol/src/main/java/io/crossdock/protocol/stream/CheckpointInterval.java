@@ -3,17 +3,25 @@ package io.crossdock.protocol.stream;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The values that are fixed from one barrier to the next.
  *
  * @param checkpointId the checkpoint that ends the interval
  * @param nowMicros the clock that retention uses; it never goes back within an epoch
- * @param watermarkMicros windows that end before it may leave memory
+ * @param watermarks by output id, those of the last completed checkpoint
  * @param changedTables the tables of each output that has a joined table with a new snapshot
  */
 public record CheckpointInterval(
-    long checkpointId, long nowMicros, long watermarkMicros, List<JoinedTable> changedTables) {
+    long checkpointId,
+    long nowMicros,
+    Map<String, Long> watermarks,
+    List<JoinedTable> changedTables) {
+  /** Returns {@link Long#MIN_VALUE} if the output has no watermark yet. */
+  public long getWatermarkMicros(String outputId) {
+    return watermarks.getOrDefault(outputId, Long.MIN_VALUE);
+  }
 
   /** A scan of an output's plan, bound to the current snapshot of its table. */
   public record JoinedTable(String outputId, PlanNode.TableScan scan, List<Split> splits) {}

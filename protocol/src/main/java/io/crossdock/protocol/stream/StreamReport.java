@@ -27,8 +27,6 @@ public sealed interface StreamReport {
   /**
    * A source task has sent its barriers and written its files.
    *
-   * @param watermarkMicros the lowest watermark of the partitions that had events in the interval,
-   *     or {@link Long#MAX_VALUE} if none had
    * @param recordMillis the Kafka timestamp of a recent record of the interval, or -1
    * @param firstUnloadedId the first interval whose joined tables are still to be read, or {@link
    *     Long#MAX_VALUE}
@@ -39,15 +37,20 @@ public sealed interface StreamReport {
       int workerIndex,
       List<OutputProgress> outputs,
       List<AppendedFiles> appends,
-      long watermarkMicros,
       long recordMillis,
       long firstUnloadedId,
       long eventCount,
       long cpuNanos)
       implements Acknowledgement {}
 
-  /** The offsets of one output in the task's partitions of one source. */
-  record OutputProgress(String outputId, String sourceId, SourceOffsets offsets) {}
+  /**
+   * The progress of one output in the task's partitions of one source.
+   *
+   * @param watermarkMicros the lowest watermark of the partitions that had events in the interval
+   *     or have unread ones, or {@link Long#MAX_VALUE} if there are none
+   */
+  record OutputProgress(
+      String outputId, String sourceId, SourceOffsets offsets, long watermarkMicros) {}
 
   /** What one stage of one task has appended in an interval. */
   record AppendedFiles(

@@ -125,11 +125,10 @@ public final class CheckpointCoordinator {
   private long deadlineMillis;
   private CheckpointLog.@Nullable EpochStart start;
   private @Nullable Deployment deployment;
-  private CheckpointInterval interval = new CheckpointInterval(0, 0, Long.MIN_VALUE, List.of());
+  private CheckpointInterval interval = new CheckpointInterval(0, 0, Map.of(), List.of());
   private @Nullable PendingCheckpoint pending;
 
   private long nextTriggerMillis;
-  private long watermarkMicros = Long.MIN_VALUE;
 
   public CheckpointCoordinator(
       JobLease lease,
@@ -263,6 +262,7 @@ public final class CheckpointCoordinator {
     List<NodeAddress> workers = Placement.selectWorkers(job.jobId(), usableWorkers, maxWorkerCount);
     Map<KeyGroupId, Integer> keyGroupWorkers =
         Placement.assignTasks(outputs.stream().map(StreamOutput::spec).toList(), workers);
+    keyGroupWorkers.putAll(epochStart.views().assignTasks(workers.size()));
     long intervalMillis =
         StreamJobs.getCheckpointInterval(epochStart.snapshot(), job.jobId()).toMillis();
     deployment =
@@ -280,7 +280,9 @@ public final class CheckpointCoordinator {
                     .toList()),
             new CompactionScheduler(log, tables, job, epochStart),
             new StateRewrites(
-                epochStart.rewrites(), keyGroupWorkers, environment.getMonotonicMillis()));
+                epochStart.rewrites(), keyGroupWorkers, environment.getMonotonicMillis()),
+            epochStart.views());
+    epochStart.views().pinVersions();
     history
         .getRetentionClock()
         .restoreValue(
@@ -335,7 +337,7 @@ public final class CheckpointCoordinator {
     return new CheckpointInterval(
         checkpointId,
         nowMicros,
-        watermarkMicros,
+        Watermarks.readWatermarks(log.getLocalSnapshot(), getDeployment().outputs()),
         getDeployment().joinedTables().findChangedTables(checkpointId));
   }
 
@@ -404,8 +406,7 @@ public final class CheckpointCoordinator {
         () -> checkpoint.buildSummary(environment.getEpochMillis(), null);
     List<String> advancedOutputIds = checkpoint.listAdvancedOutputIds(log.getLocalSnapshot());
     try {
-      checkpointLog.commitCheckpoint(
-          current.outputs(), checkpoint, summary, current.compactions().getFinishedCompaction());
+      checkpointLog.commitCheckpoint(current, checkpoint, summary);
     } catch (QueryException e) {
       if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
         throw e;
@@ -419,12 +420,7 @@ public final class CheckpointCoordinator {
     history.recordCheckpoint(summary.get());
     current.joinedTables().releaseLoadsBefore(checkpoint.getFirstUnloadedId());
     advancedOutputIds.forEach(history::recordOutputProgress);
-    // A task without events does not hold the watermark back, and does not advance it.
-    checkpoint.getSources().stream()
-        .mapToLong(StreamReport.SourceCheckpointed::watermarkMicros)
-        .filter(micros -> micros != Long.MAX_VALUE)
-        .min()
-        .ifPresent(micros -> watermarkMicros = micros);
+
     checkpoint.getSources().stream()
         .mapToLong(StreamReport.SourceCheckpointed::recordMillis)
         .filter(millis -> millis >= 0)
@@ -433,6 +429,9 @@ public final class CheckpointCoordinator {
             history.getRetentionClock().recordKafkaTime(millis, environment.getMonotonicMillis()));
     // A new epoch would repeat a rewrite, whose load also distorts the times of the tasks.
     boolean hasRewrites = !current.rewrites().getOutputIds().isEmpty();
+    if (!hasRewrites) {
+      current.views().close();
+    }
     if (!hasRewrites && FeatureFlag.SLOW_WORKER_AVOIDANCE.isEnabled()) {
       for (int index :
           slowWorkers.findSlowWorkers(checkpoint.listKeyedTimes(), checkpoint.listSourceTimes())) {
@@ -582,6 +581,7 @@ public final class CheckpointCoordinator {
           .workers()
           .forEach(worker -> environment.sendCommand(worker, new StreamCommand.Stop(job, false)));
       deployment.joinedTables().close();
+      deployment.views().close();
     }
     deployment = null;
     pending = null;

@@ -3,6 +3,7 @@ package io.crossdock.streaming.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -59,6 +60,7 @@ final class CheckpointLog {
       Map<String, SourceDefinition> sources,
       List<StreamOutput> outputs,
       Map<String, UncommittedRewrite> rewrites,
+      ViewReaders views,
       JobProgress progress,
       MetadataSnapshot snapshot) {}
 
@@ -104,8 +106,16 @@ final class CheckpointLog {
               previous.lastCheckpoint());
       transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
       outputs.removeIf(output -> !output.isRunning());
+      ViewReaders views = new ViewReaders(snapshot, tables, outputs);
       Map<String, UncommittedRewrite> rewrites =
-          StateRewrites.planRewrites(snapshot, outputs, progress.nextCheckpointId());
+          StateRewrites.planRewrites(snapshot, outputs, views, progress.nextCheckpointId());
+      Set<String> runningIds =
+          outputs.stream().map(StreamOutput::getId).collect(Collectors.toSet());
+      views.detachReaders(
+          transaction,
+          lease.jobId(),
+          Sets.difference(runningIds, rewrites.keySet()),
+          rewrites.keySet());
       rewrites.forEach(
           (outputId, rewrite) -> transaction.put(StreamCatalog.REWRITES, outputId, rewrite));
       return new EpochStart(
@@ -114,6 +124,7 @@ final class CheckpointLog {
               sourceId -> snapshot.get(StreamCatalog.SOURCES, sourceId).orElseThrow()),
           List.copyOf(outputs),
           rewrites,
+          views,
           progress,
           snapshot);
     });
@@ -149,10 +160,10 @@ final class CheckpointLog {
    * changed table. If this throws, the outcome may be unknown, and the epoch must end.
    */
   void commitCheckpoint(
-      List<StreamOutput> outputs,
-      PendingCheckpoint checkpoint,
-      Supplier<CheckpointSummary> summary,
-      @Nullable Compaction compaction) {
+      Deployment deployment, PendingCheckpoint checkpoint, Supplier<CheckpointSummary> summary) {
+    List<StreamOutput> outputs = deployment.listCommittingOutputs();
+    Compaction compaction = deployment.compactions().getFinishedCompaction();
+
     // A view can write state without a row, so the check of its table's files does not cover this.
     tables.checkFilesVisible(
         checkpoint.getKeyGroups().stream()
@@ -183,6 +194,8 @@ final class CheckpointLog {
         Garbage.addDirectory(transaction, compaction.directory());
       }
       writeOffsets(transaction, checkpoint);
+      Watermarks.writeWatermarks(transaction, outputs, checkpoint);
+      deployment.views().advanceCursors(transaction, outputs, deployment.rewrites().getOutputIds());
       writeState(transaction, checkpoint);
       JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
       if (previous.nextCheckpointId() != checkpoint.getId()) {

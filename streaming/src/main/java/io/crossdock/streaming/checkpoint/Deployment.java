@@ -36,7 +36,16 @@ record Deployment(
     long intervalMillis,
     JoinedTableTracker joinedTables,
     CompactionScheduler compactions,
-    StateRewrites rewrites) {
+    StateRewrites rewrites,
+    ViewReaders views) {
+  /** Returns the outputs whose work a checkpoint would commit now. */
+  List<StreamOutput> listCommittingOutputs() {
+    return rewrites.getResults().isEmpty()
+        ? outputs.stream()
+            .filter(output -> !rewrites.getOutputIds().contains(output.getId()))
+            .toList()
+        : outputs;
+  }
 
   /** Returns true if the job should leave a worker, or can use more of {@code usableWorkers}. */
   boolean isOutdated(List<NodeAddress> usableWorkers) {
@@ -86,7 +95,7 @@ record Deployment(
               offsets,
               workersByStage,
               local,
-              List.of(),
+              views.selectScans(output.getId(), i, workers.size()),
               rewrites.getOutputIds().contains(output.getId())));
     }
     return states;

@@ -13,10 +13,12 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.protocol.stream.ViewScan;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -100,6 +102,15 @@ public final class IcebergStreamTables implements StreamTables {
         Stream.concat(commit.unreferencedFiles().stream(), expiry.unreferencedFiles().stream())
             .distinct()
             .toList());
+  }
+
+  @Override
+  public List<ViewScan> planViewScans(
+      StreamStage stage, @Nullable String previousLocation, String currentLocation) {
+    return ViewDifference.planScans(
+        stage,
+        previousLocation == null ? null : store.loadTable(previousLocation),
+        store.loadTable(currentLocation));
   }
 
   private TableChange toTableChange(FileChanges changes) {

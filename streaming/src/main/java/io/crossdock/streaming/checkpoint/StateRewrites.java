@@ -5,8 +5,11 @@ import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.UncommittedRewrite;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
@@ -19,15 +22,18 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The views that rewrite their state beside the checkpoints of an epoch, after a rescale, an
- * erasure or an upgrade. They take no events. The checkpoint after the last rewrite commits all of
- * them and ends the epoch. Not thread-safe.
+ * The outputs that run one long step beside the checkpoints of an epoch: after a rescale, an
+ * erasure or an upgrade, or to scan a view. They take no events. The checkpoint after the last
+ * rewrite commits all of them and ends the epoch. Not thread-safe.
  */
 final class StateRewrites {
   /**
    * A smaller rewrite is part of the first checkpoint, which keeps all outputs at equal offsets.
    */
   private static final long MAX_CHECKPOINT_REWRITE_BYTES = 32L << 20;
+
+  /** The same for a scan, whose files are compressed. */
+  private static final long MAX_CHECKPOINT_SCAN_BYTES = 8L << 20;
 
   private static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(20);
   private static final int MAX_TIMEOUT_DOUBLINGS = 6;
@@ -54,10 +60,13 @@ final class StateRewrites {
 
   /** Returns the rewrites by output id; none unless one of {@code outputs} would otherwise wait. */
   static Map<String, UncommittedRewrite> planRewrites(
-      MetadataSnapshot snapshot, List<StreamOutput> outputs, long checkpointId) {
+      MetadataSnapshot snapshot, List<StreamOutput> outputs, ViewReaders views, long checkpointId) {
     Set<String> selected =
         outputs.stream()
-            .filter(output -> needsLargeRewrite(snapshot, output))
+            .filter(output ->
+                !joinsTablesInKeyedTask(output.spec().plan())
+                    && (needsLargeRewrite(snapshot, output)
+                        || views.countDeferrableBytes(output) > MAX_CHECKPOINT_SCAN_BYTES))
             .map(StreamOutput::getId)
             .collect(Collectors.toSet());
     return selected.size() == outputs.size()
@@ -71,6 +80,14 @@ final class StateRewrites {
                         .get(StreamCatalog.REWRITES, outputId)
                         .map(aborted -> aborted.abortCount() + 1)
                         .orElse(0)));
+  }
+
+  /** The snapshots of joined tables are bound and pinned for one checkpoint interval. */
+  private static boolean joinsTablesInKeyedTask(StreamPlan plan) {
+    return plan.stages().stream()
+        .anyMatch(stage ->
+            !(stage.head() instanceof StageHead.SourceEvents)
+                && !stage.transform().findNodes(PlanNode.TableScan.class).isEmpty());
   }
 
   /** The manifests of the first format version have no sizes. */

@@ -3,9 +3,11 @@ package io.crossdock.streaming.checkpoint;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.protocol.stream.ViewScan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,13 @@ public interface StreamTables {
    */
   CheckpointInterval.JoinedTable bindScan(
       String outputId, PlanNode.TableScan scan, @Nullable Relation table);
+
+  /**
+   * Returns the scans that take {@code stage} from one version of its view, or from none, to
+   * another.
+   */
+  List<ViewScan> planViewScans(
+      StreamStage stage, @Nullable String previousLocation, String currentLocation);
 
   /** See {@link SnapshotPins#acquirePin}. */
   SnapshotPins.Pin acquirePin();

@@ -9,10 +9,12 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
+import io.crossdock.protocol.stream.ViewScan;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.HashMap;
@@ -133,5 +135,11 @@ final class SimulatedTables implements StreamTables {
   @Override
   public SnapshotPins.Pin acquirePin() {
     return new SnapshotPins(new InMemoryMetadataLog()).acquirePin();
+  }
+
+  @Override
+  public List<ViewScan> planViewScans(
+      StreamStage stage, @Nullable String previousLocation, String currentLocation) {
+    throw new UnsupportedOperationException("no simulated output reads a view");
   }
 }

@@ -160,7 +160,8 @@ final class SimulatedWorkers {
               : List.of(
                   tables.writeFile(
                       spec.getSourceDirectory(spec.table().directory(), checkpointId), eventIds));
-      results.add(new StreamReport.OutputProgress(spec.outputId(), spec.jobId(), offsets));
+      results.add(
+          new StreamReport.OutputProgress(spec.outputId(), spec.jobId(), offsets, Long.MAX_VALUE));
       appends.add(new StreamReport.AppendedFiles(spec.outputId(), files, List.of()));
     }
     tasks.master.accept(
@@ -170,7 +171,6 @@ final class SimulatedWorkers {
             tasks.deploy.workerIndex(),
             results,
             appends,
-            Long.MAX_VALUE,
             recordMillis,
             Long.MAX_VALUE,
             0,

@@ -11,7 +11,6 @@ import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
-import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.RowLineage;
 import io.crossdock.plan.table.WriteTarget;
@@ -98,9 +97,7 @@ final class CompactionTask implements CooperativeTask {
             rows.getOutputColumns());
     return SplitOperatorFactory.createSource(
         write,
-        List.of(
-            new SplitOperatorFactory.BoundScan(
-                scan, files.stream().<Split>map(Split.File::new).toList())),
+        List.of(SplitOperatorFactory.BoundScan.ofFiles(scan, files)),
         worker,
         builds,
         context,

@@ -14,6 +14,7 @@ import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -27,6 +28,7 @@ final class EventPipeline implements AutoCloseable {
   private final String sourceId;
   private final SourceDefinition source;
   private final OffsetTracker offsets;
+  private final WatermarkTracker watermarks;
   private final PipelineGroup stages;
   private final List<Scan> scans = new ArrayList<>();
 
@@ -41,6 +43,7 @@ final class EventPipeline implements AutoCloseable {
             KafkaSettings.getTopic(source),
             requireNonNull(output.offsets().get(sourceId)),
             partitionId -> job.isLocalPartition(sourceId, partitionId));
+    watermarks = new WatermarkTracker(source);
     stages = new PipelineGroup(job, task);
     for (StreamStage stage : spec.plan().listStages(StageHead.SourceEvents.class)) {
       if (StreamPlan.getSource(stage).equals(source)) {
@@ -84,6 +87,15 @@ final class EventPipeline implements AutoCloseable {
     return offsets.getReadPosition();
   }
 
+  /** Returns the progress at a barrier. */
+  StreamReport.OutputProgress takeProgress() {
+    return new StreamReport.OutputProgress(
+        outputId,
+        sourceId,
+        getOffsets(),
+        watermarks.takeWatermarkMicros(offsets.getUnreadPartitionIds()));
+  }
+
   PipelineGroup getStages() {
     return stages;
   }
@@ -103,6 +115,9 @@ final class EventPipeline implements AutoCloseable {
     int firstRow = 0;
     while (firstRow < events.rows().rowCount() && events.recordIndexes()[firstRow] < firstRecord) {
       firstRow++;
+    }
+    if (firstRow < events.rows().rowCount()) {
+      watermarks.addEvents(events);
     }
     BitSet failedRows = new BitSet();
     StagePipeline.ErrorHandler errorHandler =

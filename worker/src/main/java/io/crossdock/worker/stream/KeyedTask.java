@@ -80,7 +80,7 @@ final class KeyedTask extends StreamTask {
     id = node.getKeyGroupId(keyGroup);
     outputIds = List.of(id.outputId());
     senderInputs = job.getGraph().getSenderInputs(node);
-    viewWriter = new ViewWriter(job, node.getSpec());
+    viewWriter = new ViewWriter(job, node.getSpec(), () -> requireNonNull(pipeline).getErrors());
     pipelines = new PipelineGroup(job, this);
     progress = new ProgressReporter(job, id);
   }
@@ -88,9 +88,7 @@ final class KeyedTask extends StreamTask {
   @Override
   void open() {
     OutputSpec spec = node.getSpec();
-    if (!spec.maintainsTable(node.stage()) || !job.getGraph().getEdges(node).isEmpty()) {
-      pipeline = pipelines.addPipeline(node, id.keyGroup());
-    }
+    pipeline = pipelines.addPipeline(node, id.keyGroup());
     startInterval(job.getDeploy().interval());
     TaskContext context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
     KeyedOperator operator =
@@ -122,7 +120,8 @@ final class KeyedTask extends StreamTask {
             node.getSpec(),
             node.stage(),
             id.keyGroup(),
-            pipeline != null,
+            !node.getSpec().maintainsTable(node.stage())
+                || !job.getGraph().getEdges(node).isEmpty(),
             job.getWorker().segmentStore(),
             viewWriter,
             new StepQueue(),
@@ -199,8 +198,8 @@ final class KeyedTask extends StreamTask {
       return blocker;
     }
     RowBatch changes = operator.pollOutput();
-    if (changes != null && pipeline != null) {
-      pipeline.addChanges(changes);
+    if (changes != null) {
+      requireNonNull(pipeline).addChanges(changes);
       pipelines.addFlushSteps(steps);
     }
     return null;
@@ -257,7 +256,7 @@ final class KeyedTask extends StreamTask {
         new FinishingStep(
             aligned,
             next,
-            operator.finishStep(next.nowMicros(), next.watermarkMicros()),
+            operator.finishStep(next.nowMicros(), next.getWatermarkMicros(id.outputId())),
             System.nanoTime());
     return true;
   }

@@ -2,6 +2,7 @@ package io.crossdock.worker.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.connectors.kafka.RecordChunk;
@@ -97,6 +98,11 @@ final class OffsetTracker {
     return position == null
         ? new LogPosition(0, -1)
         : new LogPosition(position.nextOffset(), position.leaderEpoch());
+  }
+
+  /** Returns the partitions that are not known to have been read to their end. */
+  Set<Integer> getUnreadPartitionIds() {
+    return Sets.difference(positions.keySet(), exhaustedPartitions);
   }
 
   ReadPosition getReadPosition() {

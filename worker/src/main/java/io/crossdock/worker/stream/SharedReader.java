@@ -60,13 +60,12 @@ final class SharedReader implements AutoCloseable {
   private record DecodingGroup(
       List<EventPipeline> pipelines, List<String> columnNames, JsonDecoder decoder) {}
 
-  private final SourceDefinition source;
   private final List<EventPipeline> pipelines;
   private final List<String> outputIds;
   private final List<DecodingGroup> groups;
   private final TopicReader reader;
   private final MemoryReservation memory;
-  private final Map<Integer, Long> maxEventTimes = new HashMap<>();
+
   private final boolean isBounded;
   private final CompletableFuture<?> startFuture;
   private boolean isCancelled;
@@ -79,7 +78,7 @@ final class SharedReader implements AutoCloseable {
     memory = job.getWorker().memoryPool().createReservation(MemoryClass.STREAM);
     this.pipelines = pipelines;
     String sourceId = pipelines.getFirst().getSourceId();
-    source = requireNonNull(job.getDeploy().sources().get(sourceId));
+    SourceDefinition source = requireNonNull(job.getDeploy().sources().get(sourceId));
     outputIds = pipelines.stream().map(EventPipeline::getOutputId).toList();
     groups =
         pipelines.stream()
@@ -199,11 +198,7 @@ final class SharedReader implements AutoCloseable {
   private Events decodeChunk(DecodingGroup group, RecordChunk chunk) {
     JsonDecoder decoder = group.decoder();
     RowBatch rows = decoder.decodeRecords(chunk.getPayloads());
-    if (source.eventTimeColumn() != null && rows.rowCount() > 0) {
-      // The chunk's last event stands for its maximum. The watermark affects no result.
-      maxEventTimes.merge(
-          chunk.getPartitionId(), rows.getColumn(0).getLong(rows.rowCount() - 1), Math::max);
-    }
+
     return new Events(
         group.pipelines(),
         reader.getTopicId(),
@@ -216,21 +211,6 @@ final class SharedReader implements AutoCloseable {
 
   @Nullable CompletableFuture<?> getBlockingFuture() {
     return reader.getBlockingFuture();
-  }
-
-  /**
-   * Returns the lowest watermark of the partitions that had events since the previous call, or
-   * {@link Long#MAX_VALUE}.
-   */
-  long takeWatermarkMicros() {
-    long watermarkMicros =
-        maxEventTimes.values().stream()
-            .mapToLong(
-                micros -> Math.max(micros, Long.MIN_VALUE / 2) - source.watermarkDelayMicros())
-            .min()
-            .orElse(Long.MAX_VALUE);
-    maxEventTimes.clear();
-    return watermarkMicros;
   }
 
   /** Returns true if one reader could serve the outputs of both without a noticeable delay. */

@@ -145,13 +145,8 @@ final class SourceTask extends StreamTask {
     }
     List<CompletableFuture<List<StreamReport.AppendedFiles>>> results = new ArrayList<>();
     List<StreamReport.OutputProgress> offsets =
-        pipelines.stream()
-            .map(pipeline ->
-                new StreamReport.OutputProgress(
-                    pipeline.getOutputId(), pipeline.getSourceId(), pipeline.getOffsets()))
-            .toList();
-    long watermarkMicros =
-        readers.stream().mapToLong(SharedReader::takeWatermarkMicros).min().orElse(Long.MAX_VALUE);
+        pipelines.stream().map(EventPipeline::takeProgress).toList();
+
     addForEach(pipelines, pipeline -> results.add(pipeline.getStages().endInterval(steps)));
     steps.addAction(() -> {
       long cpuNanos = takeCpuNanos();
@@ -174,7 +169,6 @@ final class SourceTask extends StreamTask {
                       job.getDeploy().workerIndex(),
                       offsets,
                       results.stream().flatMap(files -> files.join().stream()).toList(),
-                      watermarkMicros,
                       intervalRecordMillis,
                       firstUnloadedId,
                       intervalEventCount,

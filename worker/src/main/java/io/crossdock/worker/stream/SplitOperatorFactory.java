@@ -12,6 +12,8 @@ import io.crossdock.execution.pipeline.TaskOperatorFactory;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.worker.context.Connectors;
 import io.crossdock.worker.context.TaskContext;
@@ -24,7 +26,14 @@ import java.util.stream.Collectors;
 /** Runs a plan that has no exchanges in one task, on a fixed list of splits for each scan. */
 final class SplitOperatorFactory implements TaskOperatorFactory {
   /** A scan whose source and columns replace those of the plan's scan with the same id. */
-  record BoundScan(PlanNode.TableScan scan, List<Split> splits) {}
+  record BoundScan(PlanNode.TableScan scan, List<Split> splits) {
+    /** Binds the leaf of {@code root}. */
+    static BoundScan ofFiles(PlanNode root, List<FileSplit> files) {
+      return new BoundScan(
+          (PlanNode.TableScan) StreamPlan.findLeaf(root),
+          files.stream().<Split>map(Split.File::new).toList());
+    }
+  }
 
   private final Connectors connectors;
   private final Map<Integer, BoundScan> scans;

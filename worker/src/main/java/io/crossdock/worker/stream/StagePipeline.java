@@ -283,7 +283,10 @@ final class StagePipeline implements AutoCloseable {
     private RowBatch removeExpiredRows(
         ChannelFormat format, RowBatch rows, ColumnVector inputRows) {
       BitSet expiredRows =
-          format.canExpire() ? format.findExpiredRows(rows, interval.nowMicros()) : new BitSet();
+          format.canExpire()
+              ? format.findExpiredRows(
+                  rows, interval.nowMicros(), interval.getWatermarkMicros(getOutputId()))
+              : new BitSet();
       int[] retainedRows = new int[rows.rowCount()];
       int count = 0;
       for (int row = 0; row < rows.rowCount(); row++) {

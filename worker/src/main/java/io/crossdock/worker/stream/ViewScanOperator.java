@@ -6,17 +6,9 @@ import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.state.KeyedOperator;
 import io.crossdock.execution.state.StateSnapshot;
-import io.crossdock.plan.Column;
-import io.crossdock.plan.Expression;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.stream.StreamPlan;
-import io.crossdock.plan.stream.StreamStage;
-import io.crossdock.protocol.stream.ViewScan;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.WorkerContext;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -39,27 +31,14 @@ final class ViewScanOperator implements KeyedOperator {
                 .<Supplier<SourceOperator>>map(part ->
                     () ->
                         SplitOperatorFactory.createSource(
-                            createPlan(node.stage(), part),
-                            List.of(new SplitOperatorFactory.BoundScan(part.scan(), part.splits())),
+                            part.plan(),
+                            List.of(
+                                SplitOperatorFactory.BoundScan.ofFiles(part.plan(), part.files())),
                             worker,
                             builds,
                             context,
                             _ -> {}))
                 .toList());
-  }
-
-  private static PlanNode createPlan(StreamStage stage, ViewScan part) {
-    List<Column> scanned = part.scan().outputs();
-    if (StreamPlan.findLeaf(stage.transform()).getOutputColumns().size() == scanned.size()) {
-      return part.scan();
-    }
-    List<PlanNode.Assignment> assignments =
-        new ArrayList<>(PlanNode.Project.ofColumns(part.scan(), scanned).assignments());
-    assignments.add(
-        new PlanNode.Assignment(
-            new Column(Integer.MAX_VALUE, "weight", DataType.BIGINT),
-            Expression.Literal.ofLong(DataType.BIGINT, part.weight())));
-    return new PlanNode.Project(part.scan(), assignments);
   }
 
   @Override

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
 
@@ -38,12 +39,14 @@ final class ViewWriter implements ViewSink {
 
   private final WorkerContext worker;
   private final OutputSpec spec;
+  private final Supplier<ErrorAppender> errors;
   private final Map<Commit, FileChanges> changesByCommit = new HashMap<>();
   private long firstUnreportedId;
 
   private record Commit(Table table, long checkpointId) {}
 
-  ViewWriter(DeployedJob job, OutputSpec spec) {
+  ViewWriter(DeployedJob job, OutputSpec spec, Supplier<ErrorAppender> errors) {
+    this.errors = errors;
 
     this.spec = spec;
     worker = job.getWorker();
@@ -76,6 +79,11 @@ final class ViewWriter implements ViewSink {
   @Override
   public List<ScalarValue> buildErrorRow(String keys, String reason) {
     return ErrorAppender.buildGroupRow(spec, keys, reason);
+  }
+
+  @Override
+  public void addRowError(String payload, String reason) {
+    errors.get().addRowError(spec, payload, reason);
   }
 
   @Override

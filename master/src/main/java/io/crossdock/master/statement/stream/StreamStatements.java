@@ -19,6 +19,7 @@ import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.ViewCursor;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
@@ -33,6 +34,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -72,10 +74,9 @@ final class StreamStatements {
       case Statement.CreateMaterializedView create -> {
         QualifiedName name = resolveName(create.name());
         if (claimName(name, create.ifNotExists())) {
-          putOutput(
+          addOutput(
               new OutputCreator(master, staged, context, history, parsed.sql())
                   .createView(name, create));
-          StreamJobs.regroupOutputs(transaction);
         }
         yield "CREATE MATERIALIZED VIEW";
       }
@@ -210,8 +211,7 @@ final class StreamStatements {
         Relations.getRelation(
             transaction, context.resolveSchema(create.table()), create.table().name());
     if (previous == null) {
-      putOutput(creator.createSink(name, create, table));
-      StreamJobs.regroupOutputs(transaction);
+      addOutput(creator.createSink(name, create, table));
     } else {
       StreamOutput sink =
           creator.replaceSink(previous, create, table, getTable(previous.errorTableId()));
@@ -295,11 +295,7 @@ final class StreamStatements {
   /** Each drop can move the remaining outputs to another job, so they are listed again. */
   private void dropReaders(String description, Predicate<OutputSpec> isReader, boolean isCascade) {
     while (true) {
-      StreamOutput reader =
-          transaction.list(StreamCatalog.OUTPUTS).values().stream()
-              .filter(output -> isReader.test(output.spec()))
-              .findFirst()
-              .orElse(null);
+      StreamOutput reader = findOutput(isReader).orElse(null);
       if (reader == null) {
         return;
       }
@@ -342,6 +338,12 @@ final class StreamStatements {
       transaction.remove(StreamCatalog.SKIPPED_OFFSETS, input.key());
     }
     transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
+    output
+        .spec()
+        .plan()
+        .listViewIds()
+        .forEach(viewId -> ViewCursor.removeCursor(transaction, output.getId(), viewId));
+    transaction.remove(StreamCatalog.WATERMARKS, output.getId());
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     StreamJobs.advanceEpoch(transaction, output.spec().jobId());
     StreamJobs.regroupOutputs(transaction);
@@ -371,6 +373,15 @@ final class StreamStatements {
     StreamOutput view = getOutput(name, ObjectKind.MATERIALIZED_VIEW);
     StreamOutput other = getOutput(otherName, ObjectKind.MATERIALIZED_VIEW);
     if (!isForced) {
+      findOutput(spec ->
+              !Collections.disjoint(
+                  spec.plan().listViewIds(), List.of(view.getId(), other.getId())))
+          .ifPresent(reader -> {
+            throw new QueryException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "%s reads one of the views, and would continue to read it under its new name; add FORCE to swap them anyway"
+                    .formatted(StreamCatalog.getOutputName(transaction, reader)));
+          });
       List<ViewCoverage> otherCoverages = listCoverages(other);
       for (ViewCoverage coverage : listCoverages(view)) {
         for (ViewCoverage otherCoverage : otherCoverages) {
@@ -438,6 +449,14 @@ final class StreamStatements {
         StreamCatalog.SKIPPED_OFFSETS,
         input.key(),
         StreamCatalog.getSkippedOffsets(transaction, input).withSkip(offsets, next));
+  }
+
+  private void addOutput(StreamOutput output) {
+    for (String viewId : output.spec().plan().listViewIds()) {
+      ViewCursor.ofStart(transaction, viewId).storeCursor(transaction, output.getId(), viewId);
+    }
+    putOutput(output);
+    StreamJobs.regroupOutputs(transaction);
   }
 
   private void putOutput(StreamOutput output) {
@@ -532,6 +551,12 @@ final class StreamStatements {
 
   private Optional<Relation> findRelation(QualifiedName name) {
     return Relations.findRelation(transaction, requireNonNull(name.schema()), name.name());
+  }
+
+  private Optional<StreamOutput> findOutput(Predicate<OutputSpec> condition) {
+    return transaction.list(StreamCatalog.OUTPUTS).values().stream()
+        .filter(output -> condition.test(output.spec()))
+        .findFirst();
   }
 
   private Optional<StreamOutput> findView(Relation table) {
