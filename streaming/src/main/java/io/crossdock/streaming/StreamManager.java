@@ -247,6 +247,7 @@ public final class StreamManager implements StreamService {
     @Override
     public void onWorkerJoined(LiveWorker worker) {
       drainingWorkers.remove(worker.address());
+      histories.values().forEach(history -> history.getBrokenLinks().removeLinks(worker.address()));
       workers.put(worker.address(), worker);
     }
 

@@ -4,6 +4,7 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class TopicReader implements AutoCloseable {
   private final ChunkQueue queue = new ChunkQueue();
   private final Thread thread;
   private volatile @Nullable String topicId;
+  private volatile @Nullable Boolean isReachable;
 
   /**
    * Starts reading. A partition without a start position starts at offset 0.
@@ -85,6 +87,13 @@ public final class TopicReader implements AutoCloseable {
     return queue.getBlockingFuture();
   }
 
+  /**
+   * Returns whether Kafka answered the latest request for the topic's metadata, if one has ended.
+   */
+  public Optional<Boolean> isReachable() {
+    return Optional.ofNullable(isReachable);
+  }
+
   /** Stops reading without waiting for the thread. */
   @Override
   public void close() {
@@ -93,7 +102,8 @@ public final class TopicReader implements AutoCloseable {
 
   private void fetchUntilInterrupted(
       SourceDefinition source, @Nullable String expectedTopicId, Assignment assignment) {
-    try (TopicWatcher watcher = new TopicWatcher(source, expectedTopicId);
+    try (TopicWatcher watcher =
+            new TopicWatcher(source, expectedTopicId, hasReply -> isReachable = hasReply);
         TopicFetcher fetcher = new TopicFetcher(source, assignment, watcher, queue)) {
       while (!Thread.interrupted()) {
         int partitionCount = watcher.refreshPartitionCount();

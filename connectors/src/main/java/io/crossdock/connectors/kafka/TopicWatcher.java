@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
@@ -30,6 +31,7 @@ final class TopicWatcher implements AutoCloseable {
 
   private final Map<String, Object> properties;
   private final String topic;
+  private final Consumer<Boolean> replyListener;
   private Admin admin;
   private @Nullable String topicId;
   private @Nullable KafkaFuture<TopicDescription> request;
@@ -37,7 +39,12 @@ final class TopicWatcher implements AutoCloseable {
   private int unknownTopicCount;
   private int partitionCount;
 
-  TopicWatcher(SourceDefinition source, @Nullable String expectedTopicId) {
+  /**
+   * {@code replyListener} gets true for each description of the topic, and false for each timeout.
+   */
+  TopicWatcher(
+      SourceDefinition source, @Nullable String expectedTopicId, Consumer<Boolean> replyListener) {
+    this.replyListener = replyListener;
     properties = KafkaSettings.createClientProperties(source);
     properties.put("default.api.timeout.ms", 5_000);
     admin = KafkaClients.createAdmin(properties);
@@ -85,6 +92,7 @@ final class TopicWatcher implements AutoCloseable {
   private boolean readReply(KafkaFuture<TopicDescription> reply) throws InterruptedException {
     try {
       TopicDescription description = reply.get();
+      replyListener.accept(true);
       String currentId = description.topicId().toString();
       if (currentId.equals(SourceOffsets.ZERO_TOPIC_ID)) {
         if (++unknownTopicCount < MAX_UNKNOWN_TOPIC_REPLIES) {
@@ -118,6 +126,7 @@ final class TopicWatcher implements AutoCloseable {
             e);
       }
       if (e.getCause() instanceof TimeoutException) {
+        replyListener.accept(false);
         // The client may keep choosing an unreachable broker. A new one starts with a random one.
         admin.close(Duration.ZERO);
         admin = KafkaClients.createAdmin(properties);

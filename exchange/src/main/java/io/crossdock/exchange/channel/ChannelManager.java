@@ -8,8 +8,6 @@ import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.QueryException;
-import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +44,8 @@ public final class ChannelManager {
       GateId gate, int senderIndex, NodeAddress receiver, List<DataType> types) {
     ChannelId id = new ChannelId(gate, senderIndex);
     Connection connection = transport.getConnection(receiver);
-    OutputChannel channel = new OutputChannel(id, connection, types, () -> outputs.remove(id));
+    OutputChannel channel =
+        new OutputChannel(id, receiver, connection, types, () -> outputs.remove(id));
     outputs.put(id, channel);
     watchConnection(connection);
     return channel;
@@ -93,9 +92,7 @@ public final class ChannelManager {
         .forEach(OutputChannel::wakeSender);
   }
 
-  static QueryException createDisconnected(Connection connection) {
-    return new QueryException(
-        SqlState.CONNECTION_FAILURE,
-        "the stream channel's connection to %s is closed".formatted(connection.getRemoteAddress()));
+  static String describeDisconnection(Object peer) {
+    return "the stream channel's connection to %s is closed".formatted(peer);
   }
 }

@@ -256,7 +256,10 @@ public final class InputGate implements AutoCloseable {
     synchronized (this) {
       if (failure == null
           && channels.values().stream().anyMatch(channel -> channel.connection == connection)) {
-        failure = ChannelManager.createDisconnected(connection);
+        failure =
+            new QueryException(
+                SqlState.CONNECTION_FAILURE,
+                ChannelManager.describeDisconnection(connection.getRemoteAddress()));
       }
     }
     wakeReceiver();

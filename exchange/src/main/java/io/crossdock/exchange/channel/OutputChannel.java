@@ -8,6 +8,7 @@ import io.crossdock.exchange.channel.ChannelMessage.OpenChannel;
 import io.crossdock.exchange.channel.ChannelMessage.RequestCredits;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.encoding.BlockEncoder;
@@ -34,6 +35,7 @@ public final class OutputChannel implements AutoCloseable {
   private record QueuedBarrier(long checkpointId) implements Entry {}
 
   private final ChannelId id;
+  private final NodeAddress receiver;
   private final Connection connection;
   private final Runnable closeListener;
   private final BlockEncoder encoder;
@@ -43,8 +45,14 @@ public final class OutputChannel implements AutoCloseable {
   private int requestedCreditCount;
   private CompletableFuture<Void> writable = CompletableFuture.completedFuture(null);
 
-  OutputChannel(ChannelId id, Connection connection, List<DataType> types, Runnable closeListener) {
+  OutputChannel(
+      ChannelId id,
+      NodeAddress receiver,
+      Connection connection,
+      List<DataType> types,
+      Runnable closeListener) {
     this.id = id;
+    this.receiver = receiver;
     this.connection = connection;
     this.closeListener = closeListener;
     encoder = new BlockEncoder(types);
@@ -134,7 +142,7 @@ public final class OutputChannel implements AutoCloseable {
 
   private void throwIfDisconnected() {
     if (connection.isClosed()) {
-      throw ChannelManager.createDisconnected(connection);
+      throw new ReceiverUnreachableException(receiver);
     }
   }
 

@@ -3,8 +3,10 @@ package io.crossdock.protocol.stream;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,8 @@ public sealed interface StreamReport {
   /**
    * A source task has sent its barriers and written its files.
    *
+   * @param reachability by source id, whether Kafka answered the latest request of the task, if one
+   *     has ended
    * @param recordMillis the Kafka timestamp of a recent record of the interval, or -1
    * @param firstUnloadedId the first interval whose joined tables are still to be read, or {@link
    *     Long#MAX_VALUE}
@@ -37,6 +41,7 @@ public sealed interface StreamReport {
       int workerIndex,
       List<OutputProgress> outputs,
       List<AppendedFiles> appends,
+      Map<String, Boolean> reachability,
       long recordMillis,
       long firstUnloadedId,
       long eventCount,
@@ -105,6 +110,7 @@ public sealed interface StreamReport {
    *
    * @param outputIds the outputs that caused the failure, if known
    * @param loadCheckpointId the interval whose joined tables failed to load, if that is the cause
+   * @param unreachableWorker the receiver of a closed channel, if that is the cause
    */
   record TaskFailed(
       JobEpoch job,
@@ -112,6 +118,7 @@ public sealed interface StreamReport {
       List<String> outputIds,
       SqlState sqlState,
       String message,
-      @Nullable Long loadCheckpointId)
+      @Nullable Long loadCheckpointId,
+      @Nullable NodeAddress unreachableWorker)
       implements StreamReport {}
 }

@@ -21,6 +21,7 @@ import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.streaming.placement.JobHistory;
+import io.crossdock.streaming.placement.KafkaReachability;
 import io.crossdock.streaming.placement.Placement;
 import io.crossdock.streaming.placement.SlowWorkerDetector;
 import io.crossdock.vector.QueryException;
@@ -121,6 +122,7 @@ public final class CheckpointCoordinator {
   private final Map<String, String> outputErrors = new TreeMap<>();
   private final Map<String, JoinedVersions> failedJoins = new TreeMap<>();
   private final SlowWorkerDetector slowWorkers = new SlowWorkerDetector();
+  private final KafkaReachability kafkaReachability = new KafkaReachability();
   private State state = State.STARTING;
   private long deadlineMillis;
   private CheckpointLog.@Nullable EpochStart start;
@@ -439,6 +441,15 @@ public final class CheckpointCoordinator {
         history.excludeSlowWorker(current.workers().get(index), environment.getMonotonicMillis());
       }
     }
+    for (int index :
+        kafkaReachability.findIsolatedWorkers(
+            checkpoint.getSources(), environment.getMonotonicMillis())) {
+      LOGGER.warn(
+          "Stream job {} avoids worker {}, which cannot reach Kafka",
+          job,
+          current.workers().get(index));
+      history.excludeSlowWorker(current.workers().get(index), environment.getMonotonicMillis());
+    }
     if (hasRewrites ? finishRewrites() : resumeFailedJoins()) {
       return;
     }
@@ -502,6 +513,10 @@ public final class CheckpointCoordinator {
             || (failure.sqlState() == SqlState.UNDEFINED_FILE && loadId == null);
     if (failure.sqlState() == SqlState.DISK_FULL || (isIoError && history.getLastError() != null)) {
       history.excludeWorker(worker, environment.getMonotonicMillis());
+    }
+    NodeAddress receiver = failure.unreachableWorker();
+    if (receiver != null && history.getLastError() != null) {
+      history.getBrokenLinks().addLink(worker, receiver, environment.getMonotonicMillis());
     }
     if (loadId != null && failure.sqlState().isDataError()) {
       failedJoins.putAll(

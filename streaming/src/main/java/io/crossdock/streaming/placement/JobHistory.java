@@ -40,6 +40,7 @@ public final class JobHistory {
   private final Map<NodeAddress, Long> exclusionEndMillis = new HashMap<>();
   private final Map<NodeAddress, SlowExclusion> slowExclusions = new HashMap<>();
   private final Map<String, Integer> outputFailureCounts = new HashMap<>();
+  private final BrokenLinks brokenLinks = new BrokenLinks();
   private final RetentionClock retentionClock = new RetentionClock();
   private int consecutiveFailureCount;
   private long consecutiveCheckpointCount;
@@ -49,6 +50,10 @@ public final class JobHistory {
   private long taskCount;
   private long restartedTaskCount;
   private long cpuNanos;
+
+  public BrokenLinks getBrokenLinks() {
+    return brokenLinks;
+  }
 
   public RetentionClock getRetentionClock() {
     return retentionClock;
@@ -135,13 +140,15 @@ public final class JobHistory {
 
   /**
    * Returns the workers that are not excluded, or all of them if that would leave only a minority.
+   * No two of the result have a broken link.
    */
   public synchronized List<NodeAddress> filterUsableWorkers(
       List<NodeAddress> workers, long nowMillis) {
     exclusionEndMillis.values().removeIf(endMillis -> endMillis <= nowMillis);
     List<NodeAddress> healthy =
         workers.stream().filter(worker -> !exclusionEndMillis.containsKey(worker)).toList();
-    return healthy.size() * 2 >= workers.size() ? healthy : workers;
+    return brokenLinks.selectConnectedWorkers(
+        healthy.size() * 2 >= workers.size() ? healthy : workers, nowMillis);
   }
 
   public synchronized Duration getCheckpointTimeout() {

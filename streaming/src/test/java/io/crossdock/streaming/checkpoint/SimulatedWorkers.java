@@ -94,6 +94,7 @@ final class SimulatedWorkers {
               List.of("view"),
               sqlState,
               "injected",
+              null,
               null));
     }
   }
@@ -171,6 +172,7 @@ final class SimulatedWorkers {
             tasks.deploy.workerIndex(),
             results,
             appends,
+            Map.of(),
             recordMillis,
             Long.MAX_VALUE,
             0,
@@ -208,6 +210,7 @@ final class SimulatedWorkers {
               List.of(spec.outputId()),
               SqlState.UNDEFINED_FILE,
               "a superseded epoch's segment is missing",
+              null,
               null));
       return;
     }

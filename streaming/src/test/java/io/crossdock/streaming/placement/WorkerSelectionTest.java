@@ -2,6 +2,8 @@ package io.crossdock.streaming.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.protocol.stream.JobEpoch;
+import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.streaming.placement.SlowWorkerDetector.TaskTime;
 import java.time.Duration;
@@ -81,5 +83,44 @@ class WorkerSelectionTest {
       Collections.sort(indexes);
       assertThat(indexes).containsExactly(0, 1, 2, 3, 4);
     }
+  }
+
+  @Test
+  void avoidsOneEndOfABrokenLinkAndOnlyTheWorkerThatHasSeveral() {
+    JobHistory history = new JobHistory();
+    history.getBrokenLinks().addLink(WORKERS.get(0), WORKERS.get(1), 0);
+    assertThat(history.filterUsableWorkers(WORKERS, 0))
+        .hasSize(WORKERS.size() - 1)
+        .doesNotContain(WORKERS.get(1));
+    history.getBrokenLinks().addLink(WORKERS.get(2), WORKERS.get(0), 0);
+    assertThat(history.filterUsableWorkers(WORKERS, 0))
+        .isEqualTo(WORKERS.subList(1, WORKERS.size()));
+    history.getBrokenLinks().removeLinks(WORKERS.get(0));
+    assertThat(history.filterUsableWorkers(WORKERS, 0)).isEqualTo(WORKERS);
+  }
+
+  @Test
+  void avoidsAWorkerWithoutKafkaOnlyWhileAnotherReachesIt() {
+    KafkaReachability detector = new KafkaReachability();
+    assertThat(detector.findIsolatedWorkers(createReports(false, false), 0)).isEmpty();
+    assertThat(detector.findIsolatedWorkers(createReports(true, false), 60_000)).isEmpty();
+    assertThat(detector.findIsolatedWorkers(createReports(true, false), 70_000)).containsExactly(1);
+  }
+
+  private static List<StreamReport.SourceCheckpointed> createReports(boolean... reachesKafka) {
+    return IntStream.range(0, reachesKafka.length)
+        .mapToObj(i ->
+            new StreamReport.SourceCheckpointed(
+                new JobEpoch("job", 1),
+                1,
+                i,
+                List.of(),
+                List.of(),
+                Map.of("source", reachesKafka[i]),
+                -1,
+                Long.MAX_VALUE,
+                0,
+                0))
+        .toList();
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.channel.GateId;
 import io.crossdock.exchange.channel.OutputChannel;
+import io.crossdock.exchange.channel.ReceiverUnreachableException;
 import io.crossdock.execution.scheduler.CooperativeTask;
 import io.crossdock.execution.scheduler.TaskHandle;
 import io.crossdock.plan.EvaluationContext;
@@ -183,7 +184,10 @@ final class DeployedJob {
               outputIds,
               error.getSqlState(),
               error.getMessage(),
-              error instanceof JoinLoadException load ? load.getCheckpointId() : null));
+              error instanceof JoinLoadException load ? load.getCheckpointId() : null,
+              error instanceof ReceiverUnreachableException channel
+                  ? channel.getReceiver()
+                  : null));
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -119,6 +120,11 @@ final class SharedReader implements AutoCloseable {
     startFuture =
         Objects.requireNonNullElse(
             reader.getBlockingFuture(), CompletableFuture.completedFuture(true));
+  }
+
+  /** See {@link TopicReader#isReachable}. */
+  Optional<Boolean> isReachable() {
+    return reader.isReachable();
   }
 
   boolean isBounded() {

@@ -9,6 +9,7 @@ import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +151,16 @@ final class SourceTask extends StreamTask {
     addForEach(pipelines, pipeline -> results.add(pipeline.getStages().endInterval(steps)));
     steps.addAction(() -> {
       long cpuNanos = takeCpuNanos();
+      Map<String, Boolean> reachability = new HashMap<>();
+      for (SharedReader reader : readers) {
+        reader
+            .isReachable()
+            .ifPresent(isReachable ->
+                reachability.merge(
+                    reader.getPipelines().getFirst().getSourceId(),
+                    isReachable,
+                    Boolean::logicalAnd));
+      }
       long intervalEventCount = eventCount;
       eventCount = 0;
       long intervalRecordMillis = recordMillis;
@@ -169,6 +180,7 @@ final class SourceTask extends StreamTask {
                       job.getDeploy().workerIndex(),
                       offsets,
                       results.stream().flatMap(files -> files.join().stream()).toList(),
+                      reachability,
                       intervalRecordMillis,
                       firstUnloadedId,
                       intervalEventCount,
