@@ -15,5 +15,8 @@ or by [name](bugs/path-errors-rejected-events-of-upgraded-streams.md). Their new
 A wrong guess: the stored `isStream` seemed to mark newer plans, but it is false in all of them. The upgrade instead decodes the
 stored bytes with the earlier components.
 
+**No conversion repairs the other keys.** The stored group `500` of `to_char(span, 'MS')` holds the events of 0.5 s and of -0.5 s, which today
+are two groups. Its state does not show how they divide, and Kafka may have deleted the events.
+
 **Open.** The text of `CHAR` and conditional `NUMERIC` values comes from the planner. Correcting it needs a new plan of the stored SQL,
 whose search path was not stored and whose plain views may have been replaced.

@@ -10,5 +10,6 @@
 already sort and prune correctly. Output, `isfinite` and casts between dates and timestamps preserve them. `FunctionTable` makes every function with a date or timestamp
 parameter refuse them, at the cost of one pass over each such argument. Text input stays 0A000, which keeps them out of event times and watermarks.
 In nanoseconds the same integers are pandas' finite `Timestamp.max` and `min`, so there the footer's writer decides.
+Refusing every function was too strict, because `date(valid_until) > current_date` had been right before. Shifts and truncations now preserve infinity, as in PostgreSQL.
 
 **Test.** `ExistingDataTest.keepsInfiniteDatesAndTimestamps`.

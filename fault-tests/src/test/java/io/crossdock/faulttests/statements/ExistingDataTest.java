@@ -214,12 +214,19 @@ class ExistingDataTest {
               .containsExactly("2026", "2026");
           for (String expression :
               List.of(
-                  "extract(year FROM %s)",
                   "%s - INTERVAL '1 year'",
-                  "%1$s - %1$s",
-                  "to_char(%s, 'YYYY')",
-                  "date_trunc('year', %s)",
-                  "%s::timestamp::time")) {
+                  "30 + date(%s)", "date_trunc('year', %s)", "%s AT TIME ZONE 'Asia/Tokyo'")) {
+            assertThat(
+                    queryRows(
+                        connection,
+                        "SELECT %1$s FROM %2$s WHERE %1$s NOT BETWEEN '2020-01-01' AND '2030-01-01'"
+                            .formatted(expression.formatted(column), table)))
+                .containsExactly(value, value);
+          }
+          for (String expression :
+              List.of(
+                  "extract(year FROM %s)",
+                  "%1$s - %1$s", "to_char(%s, 'YYYY')", "%s::timestamp::time")) {
             assertThatThrownBy(() ->
                     queryRows(
                         connection,

@@ -51,7 +51,7 @@ public final class FunctionTable {
         String signature, @Nullable ResultRule rule, KernelFactory factory, Trait... traits) {
       KernelFactory checkedFactory =
           DATE_PARAMETER.matcher(signature).find() && !Set.of(traits).contains(Trait.INFALLIBLE)
-              ? InfiniteDates.requireFinite('"' + names.getFirst() + '"', factory)
+              ? InfiniteDates.adaptFunction(names.getFirst(), factory)
               : factory;
       Overload overload =
           new Overload(new Signature(signature), rule, checkedFactory, Set.of(traits));

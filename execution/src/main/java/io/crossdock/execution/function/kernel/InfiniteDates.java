@@ -7,9 +7,14 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.Dates;
+import java.util.Set;
 
 /** Keeps the infinite dates and timestamps of Parquet files out of calendar arithmetic. */
 public final class InfiniteDates {
+  /** As in PostgreSQL, shifting or truncating an infinite value does not change it. */
+  private static final Set<String> PRESERVING_FUNCTIONS =
+      Set.of("+", "-", "date", "date_trunc", "timezone");
+
   private InfiniteDates() {}
 
   public static boolean canBeInfinite(DataType type) {
@@ -43,12 +48,28 @@ public final class InfiniteDates {
     };
   }
 
-  /** Extends {@code cast}, which converts between dates and timestamps, to infinite values. */
-  public static KernelFactory preserveInfinity(KernelFactory cast) {
+  /** Returns a factory that preserves or refuses an infinite argument of {@code functionName}. */
+  public static KernelFactory adaptFunction(String functionName, KernelFactory factory) {
+    return site ->
+        (PRESERVING_FUNCTIONS.contains(functionName) && canBeInfinite(site.resultType())
+                ? preserveInfinity(factory)
+                : requireFinite('"' + functionName + '"', factory))
+            .createKernel(site);
+  }
+
+  /**
+   * Extends {@code factory} to infinite values. Its result and exactly one argument are dates or
+   * timestamps.
+   */
+  public static KernelFactory preserveInfinity(KernelFactory factory) {
     return site -> {
-      Kernel kernel = cast.createKernel(site);
+      Kernel kernel = factory.createKernel(site);
       return (arguments, rowCount, result) -> {
-        FlatVector input = arguments[0];
+        int inputIndex = 0;
+        while (!canBeInfinite(arguments[inputIndex].getType())) {
+          inputIndex++;
+        }
+        FlatVector input = arguments[inputIndex];
         if (!containsInfinity(input, rowCount)) {
           kernel.apply(arguments, rowCount, result);
           return;
@@ -57,7 +78,9 @@ public final class InfiniteDates {
         for (int i = 0; i < rowCount; i++) {
           Kernels.appendInteger(isInfinite(input, i) ? 0 : input.getLong(i), finiteInput);
         }
-        kernel.apply(new FlatVector[] {finiteInput}, rowCount, result);
+        FlatVector[] finiteArguments = arguments.clone();
+        finiteArguments[inputIndex] = finiteInput;
+        kernel.apply(finiteArguments, rowCount, result);
         for (int i = 0; i < rowCount; i++) {
           if (isInfinite(input, i)) {
             setInfinity(result, i, Long.signum(input.getLong(i)));
