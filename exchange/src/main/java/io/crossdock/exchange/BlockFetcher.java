@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Prefetches and verifies the blocks of a list of segments. One request covers many segments of one
  * source. All copies of a segment have the same frames in the same order, so after a failure the
- * next copy continues at the same frame, and each block is returned exactly once.
+ * next copy continues at the same frame, and each block is returned exactly once. A segment
+ * without a readable copy waits for a replacement from the feed, while the others are read.
  */
 final class BlockFetcher {
   /** A page stays below half of G1's smallest region, so that it is not a humongous object. */
@@ -34,27 +35,31 @@ final class BlockFetcher {
 
   /** The progress in one segment. */
   private static final class Cursor {
-    final SegmentId id;
-    final Deque<BlockSource> sources;
+    final SegmentRef segment;
+ final Deque<BlockSource> sources;
     final List<String> errors = new ArrayList<>(0);
     int frameCount;
 
-    Cursor(SegmentId id, List<BlockSource> sources) {
-      this.id = id;
+    Cursor(SegmentRef segment, List<BlockSource> sources) {
+ this.segment = segment;
       this.sources = new ArrayDeque<>(sources);
     }
   }
 
-  private final ReadOptions options;
+  private final SegmentFeed feed;
+ private final Function<SegmentRef, List<BlockSource>> sourceLister;
+ private final ReadOptions options;
   private final int pageBytes;
 
   /** Many holders each have little, so the first requests are smaller and more of them overlap. */
-  private final int firstPageBytes;
+  private int firstPageBytes;
 
   /** Each queue has at most one request in flight, during which it is not in this list. */
   private final Deque<Deque<Cursor>> idleQueues = new ArrayDeque<>();
 
-  private final Deque<Block> readyBlocks = new ArrayDeque<>();
+  private final Map<Cursor, SegmentLostException> unreadableCursors = new LinkedHashMap<>();
+ private final Deque<Block> readyBlocks = new ArrayDeque<>();
+ private CompletableFuture<?> feedChange;
   private long readyBytes;
   private long requestedBytes;
   private int unrequestedQueueCount;
@@ -64,36 +69,71 @@ final class BlockFetcher {
   private boolean isClosed;
 
   BlockFetcher(
-      List<SegmentRef> segments,
-      Function<SegmentRef, List<BlockSource>> sourceLister,
-      ReadOptions options) {
+      SegmentFeed feed, Function<SegmentRef, List<BlockSource>> sourceLister, ReadOptions options) {
+    this.feed = feed;
+    this.sourceLister = sourceLister;
     this.options = options;
     pageBytes = Math.min(MAX_PAGE_BYTES, options.prefetchBytes() / 2);
+    feedChange = feed.getChangeFuture();
+    startRequests();
+  }
+
+  private boolean needsFeed() {
+    return !feed.isExhausted() || !unreadableCursors.isEmpty();
+  }
+
+  /** Takes new segments and replacements from the feed, and returns whether there were any. */
+  private boolean pollFeed() {
+    feedChange = feed.getChangeFuture();
+    List<Cursor> cursors = new ArrayList<>();
+    for (SegmentRef segment : feed.pollSegments()) {
+      cursors.add(new Cursor(segment, sourceLister.apply(segment)));
+    }
+    for (Cursor unreadable : List.copyOf(unreadableCursors.keySet())) {
+      SegmentLostException cause = Objects.requireNonNull(unreadableCursors.get(unreadable));
+      SegmentRef replacement = feed.findReplacement(unreadable.segment, cause);
+      if (replacement == null) {
+        continue;
+      }
+      if (unreadable.frameCount > 0 && !replacement.id().equals(unreadable.segment.id())) {
+        // The frames that were returned cannot be identified in the output of a rerun.
+        throw cause;
+      }
+      unreadableCursors.remove(unreadable);
+      cursors.add(new Cursor(replacement, sourceLister.apply(replacement)));
+      cursors.getLast().frameCount = unreadable.frameCount;
+    }
+    addQueues(cursors);
+    return !cursors.isEmpty();
+  }
+
+  private void addQueues(List<Cursor> cursors) {
     Map<Object, Deque<Cursor>> queues = new LinkedHashMap<>();
-    for (SegmentRef segment : segments) {
-      List<BlockSource> sources = sourceLister.apply(segment);
-      if (sources.isEmpty()) {
-        failure = new SegmentLostException(segment.id(), "it has no holder");
+    for (Cursor cursor : cursors) {
+      if (cursor.sources.isEmpty()) {
+        markUnreadable(cursor, "it has no holder");
       } else {
-        Object queueKey = options.isOrdered() ? options : sources.getFirst();
-        queues
-            .computeIfAbsent(queueKey, _ -> new ArrayDeque<>())
-            .add(new Cursor(segment.id(), sources));
+        Object queueKey = options.isOrdered() ? options : cursor.sources.getFirst();
+        queues.computeIfAbsent(queueKey, _ -> new ArrayDeque<>()).add(cursor);
       }
     }
     // Concurrent readers start at different holders.
     List<Deque<Cursor>> shuffledQueues = new ArrayList<>(queues.values());
     Collections.shuffle(shuffledQueues, ThreadLocalRandom.current());
     idleQueues.addAll(shuffledQueues);
-    unrequestedQueueCount = queues.size();
-    firstPageBytes =
-        Math.min(
-            pageBytes,
-            Math.max(MIN_FIRST_PAGE_BYTES, options.prefetchBytes() / Math.max(1, queues.size())));
-    startRequests();
+    unrequestedQueueCount += queues.size();
+    if (!queues.isEmpty()) {
+      firstPageBytes =
+          Math.min(
+              pageBytes,
+              Math.max(MIN_FIRST_PAGE_BYTES, options.prefetchBytes() / unrequestedQueueCount));
+    }
   }
 
   synchronized @Nullable Block pollBlock() {
+    if (feedChange.isDone() && needsFeed()) {
+      startRequests();
+    }
     if (failure != null) {
       throw failure;
     }
@@ -115,12 +155,16 @@ final class BlockFetcher {
   }
 
   synchronized boolean isFinished() {
+    return isIdle() && !needsFeed();
+  }
+
+  private boolean isIdle() {
     return failure == null && readyBlocks.isEmpty() && idleQueues.isEmpty() && requestedBytes == 0;
   }
 
   synchronized @Nullable CompletableFuture<?> getBlockingFuture() {
     if (!isBlocked()) {
-      return null;
+      return isIdle() && !isClosed && needsFeed() && !feedChange.isDone() ? feedChange : null;
     }
     if (blockingFuture == null) {
       blockingFuture = new CompletableFuture<>();
@@ -137,6 +181,16 @@ final class BlockFetcher {
   }
 
   private synchronized void startRequests() {
+    try {
+      do {
+        requestPages();
+      } while (failure == null && !isClosed && needsFeed() && pollFeed());
+    } catch (SegmentLostException e) {
+      failure = e;
+    }
+  }
+
+  private void requestPages() {
     while (!idleQueues.isEmpty()
         && failure == null
         && readyBytes + requestedBytes + getNextPageBytes() <= options.prefetchBytes()) {
@@ -149,7 +203,7 @@ final class BlockFetcher {
               .toList();
       ReadBlocks request =
           new ReadBlocks(
-              cursors.stream().map(cursor -> cursor.id).toList(),
+              cursors.stream().map(cursor -> cursor.segment.id()).toList(),
               cursors.stream().mapToInt(cursor -> cursor.frameCount).toArray(),
               options.firstPartition(),
               options.endPartition(),
@@ -214,8 +268,11 @@ final class BlockFetcher {
     } else {
       acceptPage(queue, cursors, page);
     }
-    if (!queue.isEmpty()) {
-      idleQueues.add(queue);
+    if (!unreadableCursors.isEmpty()) {
+ queue.removeIf(cursor -> cursor.sources.isEmpty());
+ }
+ if (!queue.isEmpty()) {
+ idleQueues.add(queue);
     }
   }
 
@@ -250,9 +307,13 @@ final class BlockFetcher {
     hasFailedCopy = true;
     cursor.errors.add(error);
     cursor.sources.remove();
-    if (cursor.sources.isEmpty() && failure == null) {
-      failure = new SegmentLostException(cursor.id, String.join("; ", cursor.errors));
+    if (cursor.sources.isEmpty()) {
+      markUnreadable(cursor, String.join("; ", cursor.errors));
     }
+  }
+
+  private void markUnreadable(Cursor cursor, String reason) {
+    unreadableCursors.put(cursor, new SegmentLostException(cursor.segment.id(), reason));
   }
 
   void close() {

@@ -68,7 +68,12 @@ public final class SegmentClient {
   /** Returns a reader of rows of {@code types}, which starts to prefetch at once. */
   public SegmentReader openReader(
       List<SegmentRef> segments, List<DataType> types, ReadOptions options) {
-    return new SegmentReader(new BlockFetcher(segments, this::listSources, options), types);
+    return openReader(SegmentFeed.of(segments), types, options);
+  }
+
+  /** Returns a reader of the segments that {@code feed} supplies, in the order of their arrival. */
+  public SegmentReader openReader(SegmentFeed feed, List<DataType> types, ReadOptions options) {
+    return new SegmentReader(new BlockFetcher(feed, this::listSources, options), types);
   }
 
   /** Fails the pending reads from a lost worker, and makes new reads skip it for a while. */

@@ -14,11 +14,27 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentReader implements AutoCloseable {
   private final BlockFetcher fetcher;
   private final BlockDecoder decoder;
-  private int lastBlockBytes;
+  private final List<DataType> types;
+ private final boolean ownsFetcher;
+ private int lastBlockBytes;
 
   SegmentReader(BlockFetcher fetcher, List<DataType> types) {
+    this(fetcher, types, true);
+  }
+
+  private SegmentReader(BlockFetcher fetcher, List<DataType> types, boolean ownsFetcher) {
     this.fetcher = fetcher;
+    this.types = types;
+    this.ownsFetcher = ownsFetcher;
     decoder = new BlockDecoder(types);
+  }
+
+  /**
+   * Returns a reader for another thread. Each block goes to one of the siblings, which must not be
+   * used after this reader is closed.
+   */
+  public SegmentReader createSibling() {
+    return new SegmentReader(fetcher, types, false);
   }
 
   /**
@@ -58,6 +74,8 @@ public final class SegmentReader implements AutoCloseable {
 
   @Override
   public void close() {
-    fetcher.close();
+    if (ownsFetcher) {
+ fetcher.close();
+ }
   }
 }

@@ -8,15 +8,12 @@ import java.util.List;
  * newer files and output all partitions.
  *
  * @param sortColumnIndexes the columns by which a worker sorts a partition before it stores it
- * @param fillOutputCount the number of entries at the start of the stage's commit list that fill
- *     tasks wrote
  */
 public record CachedExchange(
     PartitionCacheKey key,
     List<Integer> sortColumnIndexes,
     List<Integer> shuffledPartitions,
-    int fillTaskCount,
-    int fillOutputCount) {
+    int fillTaskCount) {
   /**
    * The segment name in the report of an attempt whose partition is neither on its worker nor
    * shuffled.

@@ -2,7 +2,7 @@ package io.crossdock.protocol;
 
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentId;
-import io.crossdock.exchange.SegmentRef;
+
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
@@ -48,12 +48,12 @@ public sealed interface MasterMessage {
   record WorkerDisplaced(WorkerInfo successor) implements MasterMessage {}
 
   /**
-   * Precedes a stage's first task on a worker. Sending it again replaces {@code inputs} for the
+   * Precedes a stage's first task on a worker. Sending it again replaces it for the
    * tasks that start later.
    *
    * @param isDurable false if the worker releases the job when this connection closes
    * @param replicatedSplits by scan id, all splits of each replicated scan
-   * @param inputs by input stage id, the committed outputs
+   * @param inputs by input stage id, the commits so far; {@link AddCommits} brings the others
    * @param hasSmallInputs true if the reads of {@code inputs} precede those of other queries
    * @param replication with AWAITED, a task is reported only after its replica exists or no peer
    *     took it
@@ -70,11 +70,16 @@ public sealed interface MasterMessage {
       Stage stage,
       EvaluationContext context,
       Map<Integer, List<Split>> replicatedSplits,
-      Map<Integer, List<SegmentRef>> inputs,
+      Map<Integer, CommitList> inputs,
       boolean hasSmallInputs,
       Replication replication,
       int inlineLimitBytes,
       Map<Integer, CachedExchange> cachedExchanges)
+      implements MasterMessage {}
+
+  /** New commits, new holders and replacements, for the running and later tasks of a stage. */
+  record AddCommits(
+      String jobId, long epoch, int stageId, int inputStageId, List<TaskCommit> commits)
       implements MasterMessage {}
 
   /** Starts attempts. The worker queues those that exceed its task slots for their class. */

@@ -11,7 +11,7 @@ import java.util.Map;
  *     absent
  * @param firstPartition with {@code endPartition} (exclusive), the partitions that it reads from
  *     each input stage that is not replicated; in a stage with key ranges, its ranges
- * @param producerRanges by input stage id, the part of the commit list to read; all of it if absent
+ * @param producerRanges by input stage id, the tasks whose outputs to read; all if absent
  * @param isIsolated whether the worker runs no other attempt at the same time
  * @param driverCount the most threads that may run the attempt. With 1, it reads its input in order
  * @param inputBytes an estimate of the size of its partitions, or 0
@@ -65,6 +65,8 @@ public record TaskAssignment(
         : rangeSplits.get(rangeIndex - firstPartition);
   }
 
-  /** The indexes of a commit list from {@code first} to before {@code end}. */
-  public record ProducerRange(int first, int end) {}
+  /** The task indexes of an input stage from {@code first} to before {@code end}. */
+  public record ProducerRange(int first, int end) {
+    public static final ProducerRange ALL = new ProducerRange(0, Integer.MAX_VALUE);
+  }
 }

@@ -80,6 +80,13 @@ public sealed interface WorkerMessage {
       implements WorkerMessage {}
 
   /**
+   * No holder of {@code segment} could be read. The attempt waits until the coordinator sends
+   * another commit of its producer or cancels the attempt, and reports no other segment meanwhile.
+   */
+  record InputLost(AttemptId attempt, SegmentRef segment, String message)
+      implements WorkerMessage {}
+
+  /**
    * A request, answered by itself, from a worker that exits because its heap is exhausted.
    *
    * @param attempts the attempts of all masters that were running
@@ -91,7 +98,7 @@ public sealed interface WorkerMessage {
   enum FailureKind {
     /** The statement or its data is at fault, so a retry fails too. */
     USER_ERROR,
-    /** Rerun the producer of {@code lostInput}, then this task. */
+    /** The attempt cannot use or await a replacement of an input: retry with complete inputs. */
     LOST_INPUT,
     /**
      * Disk, memory, storage or shutdown of this worker: retry a few times, preferably elsewhere.

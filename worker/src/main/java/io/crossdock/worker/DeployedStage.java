@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import io.crossdock.protocol.WorkerMessage.InputLost;
+import java.util.function.Consumer;
 import io.crossdock.execution.join.SharedJoinBuilds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.protocol.MasterMessage.StartStage;
@@ -17,16 +19,31 @@ final class DeployedStage {
 
   final SharedJoinBuilds joinBuilds;
 
-  /** Replaced when the coordinator sends new commit lists. */
-  volatile StartStage message;
+  /** Has the settings that all deployments share. */
+  final StartStage message;
+
+  private final Consumer<InputLost> reportSender;
+
+  /** Replaced when the coordinator deploys the stage again. */
+  private volatile StageCommits commits;
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  DeployedStage(StartStage message, MemoryPool memoryPool) {
-    this.message = message;
+  DeployedStage(StartStage message, MemoryPool memoryPool, Consumer<InputLost> reportSender) {
+ this.message = message;
+ this.reportSender = reportSender;
+ commits = new StageCommits(message, reportSender);
     root = message.stage().root();
     MemoryClass memoryClass = MemoryClass.of(message.workloadClass());
     joinBuilds = new SharedJoinBuilds(() -> memoryPool.createReservation(memoryClass));
+  }
+
+  void replaceDeployment(StartStage deployment) {
+    commits = new StageCommits(deployment, reportSender);
+  }
+
+  StageCommits getCommits() {
+    return commits;
   }
 
   void retain() {

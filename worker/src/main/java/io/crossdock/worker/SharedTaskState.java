@@ -27,7 +27,8 @@ final class SharedTaskState implements AutoCloseable {
 
   final TaskAssignment assignment;
   final TaskContext context;
-  final TaskMorsels morsels;
+  final ShuffleInputs inputs;
+ final TaskMorsels morsels;
   final DriverGroup drivers;
   final OutputMerger merger;
 
@@ -45,7 +46,8 @@ final class SharedTaskState implements AutoCloseable {
       int maxDriverCount) {
     this.worker = worker;
     this.stage = stage;
-    message = stage.message;
+    inputs = new ShuffleInputs(worker.segmentStore().getClient(), stage.getCommits(), assignment, context);
+ message = inputs.getDeployment();
     this.assignment = assignment;
     this.context = context;
     morsels = new TaskMorsels(stage.root, message, assignment, maxDriverCount);
@@ -85,6 +87,6 @@ final class SharedTaskState implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    Resources.closeAll(merger, output);
+    Resources.closeAll(inputs, merger, output);
   }
 }

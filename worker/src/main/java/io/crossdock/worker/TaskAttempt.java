@@ -61,6 +61,10 @@ final class TaskAttempt {
     return Math.min(assignment.driverCount(), worker.config().coreCount());
   }
 
+  StageCommits getCommits() {
+    return stage.getCommits();
+  }
+
   boolean isIsolated() {
     return assignment.isIsolated();
   }
@@ -182,7 +186,7 @@ final class TaskAttempt {
     return new StallDetector.Sample(
         getId(),
         getWorkloadClass(),
-        started.isBlocked() && (hasHungIo || !worker.memoryPool().hasWaiters()),
+        started.isBlocked() && !getCommits().isAwaitingCommits() && (hasHungIo || !worker.memoryPool().hasWaiters()),
         started.getCpuNanos()
             + worker.segmentStore().getTransferredBytes(getId().getOutputSegmentId())
             + (hasHungIo ? 0 : worker.ioScheduler().getQueueProgress(context.getIoClass())));

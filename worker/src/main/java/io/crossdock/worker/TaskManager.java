@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import io.crossdock.execution.scheduler.TaskGroup;
+import io.crossdock.protocol.MasterMessage.AddCommits;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.scheduler.TaskGroup;
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * output is deleted when it stops.
  */
 final class TaskManager {
+ private static final int MAX_MEMORY_SHORTAGE_CHECKS = 2;
+
   private static final class Job {
     final Map<Integer, DeployedStage> stages = new HashMap<>();
     final Map<AttemptId, TaskAttempt> liveAttempts = new HashMap<>();
@@ -56,11 +60,12 @@ final class TaskManager {
   private final SegmentStore store;
   private final TaskQueue<TaskAttempt> queue;
   private final Map<String, Job> jobs = new HashMap<>();
+ private int memoryShortageCheckCount;
 
   TaskManager(WorkerContext worker) {
     this.worker = worker;
     store = worker.segmentStore();
-    queue = new TaskQueue<>(worker.config().coreCount(), worker.config().memoryBytes());
+    queue = new TaskQueue<>(worker.config().coreCount(), worker.config().memoryBytes(), TaskAttempt::getMaxDriverCount, attempt -> attempt.getCommits().isAwaitingCommits());
     store.setReplicaListener(this::reportReplica);
   }
 
@@ -94,10 +99,58 @@ final class TaskManager {
     Job job = claimJob(message.jobId(), message.epoch(), master);
     if (job != null) {
       job.isDurable = message.isDurable();
-      job.stages.computeIfAbsent(
-                  message.stage().id(), _ -> new DeployedStage(message, worker.memoryPool()))
-              .message =
-          message;
+      DeployedStage deployed = job.stages.get(message.stage().id());
+      if (deployed != null) {
+        deployed.replaceDeployment(message);
+      } else {
+        job.stages.put(
+            message.stage().id(),
+            new DeployedStage(message, worker.memoryPool(), report -> master.send(Lane.CONTROL, report)));
+      }
+    }
+  }
+
+  synchronized void addCommits(AddCommits message) {
+    Job job = jobs.get(message.jobId());
+    DeployedStage stage =
+        job == null || job.epoch != message.epoch() ? null : job.stages.get(message.stageId());
+    if (stage != null) {
+      stage.getCommits().addCommits(message.inputStageId(), message.commits());
+      startQueuedTasks();
+    }
+  }
+
+  /**
+   * Call periodically. Gives the slots of attempts that have begun to wait for a commit to queued
+   * ones. While memory is short, it fails the waiting attempts, because their producers may need it.
+   */
+  synchronized void checkWaitingAttempts() {
+    memoryShortageCheckCount = worker.memoryPool().hasWaiters() ? memoryShortageCheckCount + 1 : 0;
+    if (memoryShortageCheckCount > MAX_MEMORY_SHORTAGE_CHECKS) {
+      listStartedAttempts().stream()
+          .filter(attempt -> attempt.getCommits().isAwaitingCommits())
+          .toList()
+          .forEach(this::failWaitingAttempt);
+    }
+    startQueuedTasks();
+  }
+
+  private void failWaitingAttempt(TaskAttempt attempt) {
+    AttemptId id = attempt.getId();
+    Job job = jobs.get(id.jobId());
+    if (job != null && job.liveAttempts.remove(id, attempt)) {
+      stopAttempt(attempt);
+      Objects.requireNonNull(job.master)
+          .send(
+              Lane.CONTROL,
+              new TaskFailed(
+                  id,
+                  WorkerMessage.FailureKind.LOST_INPUT,
+                  SqlState.OUT_OF_MEMORY,
+                  "worker %s needed the memory of %s, which waited for its input"
+                      .formatted(worker.config().name(), id),
+                  null,
+                  attempt.getMetrics()));
     }
   }
 
@@ -135,10 +188,10 @@ final class TaskManager {
   }
 
   private void startQueuedTasks() {
-    for (TaskAttempt next = queue.pollTask(); next != null; next = queue.pollTask()) {
-      TaskAttempt attempt = next;
+    for (TaskQueue.Grant<TaskAttempt> grant = queue.pollTask(); grant != null; grant = queue.pollTask()) {
+ TaskAttempt attempt = grant.task();
       attempt
-          .submit(attempt.getMaxDriverCount())
+          .submit(grant.driverCount())
           .getCompletion()
           .whenComplete((_, failure) -> finishAttempt(attempt, failure));
     }
@@ -148,6 +201,7 @@ final class TaskManager {
     AttemptId id = attempt.getId();
     SegmentId outputId = id.getOutputSegmentId();
     queue.removeTask(id.jobId(), attempt);
+ attempt.getCommits().removeAttempt(id);
     Job job = jobs.get(id.jobId());
     boolean hasOutput = false;
     if (job != null && job.liveAttempts.remove(id, attempt)) {

@@ -7,6 +7,7 @@ import io.crossdock.execution.operator.ScanMorsel;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.MasterMessage.StartStage;
+import java.util.Collections;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.worker.context.Connectors;
 import java.util.HashMap;
@@ -69,6 +70,10 @@ final class TaskMorsels {
   private static List<PartitionRange> dividePartitions(
       StartStage message, TaskAssignment assignment, int driverCount) {
     int first = assignment.firstPartition();
+    if (!assignment.producerRanges().isEmpty()) {
+      // The drivers of a hot partition's piece share the reader of its probe side.
+      return Collections.nCopies(driverCount, new PartitionRange(first, assignment.endPartition()));
+    }
     long partitionCount = (long) assignment.endPartition() - first;
     boolean requiresSinglePartitions =
         message.stage().ranges() != null

@@ -1,5 +1,10 @@
 package io.crossdock.worker;
 
+import java.util.function.ToIntFunction;
+import java.util.function.Predicate;
+import java.util.HashMap;
+import java.util.Comparator;
+import java.util.ArrayList;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayDeque;
@@ -15,20 +20,28 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the tasks that run at once, because each holds buffers that cannot be spilled. The CPU
+ * Bounds the drivers that run at once, because each holds buffers that cannot be spilled. The CPU
  * scheduler then orders the running ones. Not thread-safe.
  *
- * <p>The next free slot of a class goes to the job with the fewest running tasks. A job with none
- * may exceed the class's slots, so a short query never waits for a task of a long one to end.
+ * <p>A driver takes a slot. The next free slots of a class go to the job that has the fewest. A job
+ * with none may exceed the class's slots, so a short query never waits for a task of a long one to
+ * end.
+ *
+ * <p>A task that waits for a producer's commit starts only in spare slots, and keeps no other task
+ * from starting, because that task could be the producer.
  *
  * <p>An isolated task starts when the running tasks have ended, and no other starts until it has.
  */
 final class TaskQueue<T> {
+  /** A task that may start, with at most {@code driverCount} drivers. */
+  record Grant<T>(T task, int driverCount) {}
 
   private static final class Job<T> {
     final WorkloadClass workloadClass;
     final Deque<T> queuedTasks = new ArrayDeque<>();
-    final Set<T> runningTasks = new HashSet<>();
+    
+/** The driver count of each running task. */
+ final Map<T, Integer> runningTasks = new HashMap<>();
 
     Job(WorkloadClass workloadClass) {
       this.workloadClass = workloadClass;
@@ -37,19 +50,28 @@ final class TaskQueue<T> {
 
   private final int slotsPerJob;
   private final int[] slotsByClass = new int[WorkloadClass.values().length];
-  private final int[] runningByClass = new int[WorkloadClass.values().length];
+  
+  /** While this many drivers of a class run, a task starts with only one. */
+  private final int[] parallelSlotsByClass;
+
+  private final ToIntFunction<T> driverCounter;
+  private final Predicate<T> isWaiting;
   private final Map<String, Job<T>> jobs = new LinkedHashMap<>();
 
   /** The queued isolated tasks and, as the first entry, the running one. */
   private final SequencedMap<T, Job<T>> isolatedTasks = new LinkedHashMap<>();
 
-  TaskQueue(int coreCount, long memoryBytes) {
+  TaskQueue(int coreCount, long memoryBytes, ToIntFunction<T> driverCounter, Predicate<T> isWaiting) {
+ this.driverCounter = driverCounter;
+ this.isWaiting = isWaiting;
     int memorySlots = WorkerInfo.countMemorySlots(memoryBytes);
     // The extra task keeps the cores busy while another waits for I/O.
     slotsPerJob = coreCount + 1;
     Arrays.fill(slotsByClass, Math.min(memorySlots, 8 * coreCount));
-    slotsByClass[WorkloadClass.BATCH.ordinal()] =
-        Math.min(WorkerInfo.countBatchMemorySlots(memoryBytes), slotsPerJob);
+    parallelSlotsByClass = slotsByClass.clone();
+    int batchMemorySlots = WorkerInfo.countBatchMemorySlots(memoryBytes);
+    slotsByClass[WorkloadClass.BATCH.ordinal()] = Math.min(batchMemorySlots, slotsPerJob);
+    parallelSlotsByClass[WorkloadClass.BATCH.ordinal()] = Math.min(batchMemorySlots, 2 * coreCount);
   }
 
   void addTask(String jobId, WorkloadClass workloadClass, T task) {
@@ -63,50 +85,75 @@ final class TaskQueue<T> {
 
   /** Returns the tasks that occupy a slot. */
   List<T> listRunningTasks() {
-    return jobs.values().stream().flatMap(job -> job.runningTasks.stream()).toList();
+    return jobs.values().stream().flatMap(job -> job.runningTasks.keySet().stream()).toList();
   }
 
-  /** Returns a task that may start, which now occupies a slot, or null if there is none. */
-  @Nullable T pollTask() {
+  /** Returns a task that may start, which now occupies its slots, or null if there is none. */
+  @Nullable Grant<T> pollTask() {
     Map.Entry<T, Job<T>> isolated = isolatedTasks.firstEntry();
     if (isolated != null) {
-      return listRunningTasks().isEmpty()
-          ? startTask(isolated.getValue(), isolated.getKey())
+      return !isolated.getValue().runningTasks.containsKey(isolated.getKey())
+              && listRunningTasks().stream().allMatch(isWaiting)
+          ? startTask(isolated.getValue(), new Grant<>(isolated.getKey(), 1))
           : null;
     }
-    Job<T> selected = null;
+    int[] activeByClass = new int[slotsByClass.length];
+    int[] waitingByClass = new int[slotsByClass.length];
+    List<Job<T>> candidates = new ArrayList<>();
     for (Job<T> job : jobs.values()) {
-      if (canStartTask(job)
-          && (selected == null || job.runningTasks.size() < selected.runningTasks.size())) {
-        selected = job;
+      activeByClass[job.workloadClass.ordinal()] += countDrivers(job, false);
+      waitingByClass[job.workloadClass.ordinal()] += countDrivers(job, true);
+      if (!job.queuedTasks.isEmpty()) {
+        candidates.add(job);
       }
     }
-    return selected == null ? null : startTask(selected, selected.queuedTasks.getFirst());
+    candidates.sort(Comparator.comparingInt(job -> countDrivers(job, false)));
+    for (Job<T> job : candidates) {
+      int classIndex = job.workloadClass.ordinal();
+      Grant<T> grant = findGrant(job, activeByClass[classIndex], waitingByClass[classIndex]);
+      if (grant != null) {
+        return startTask(job, grant);
+      }
+    }
+    return null;
   }
 
-  private T startTask(Job<T> job, T task) {
-    job.queuedTasks.remove(task);
-    job.runningTasks.add(task);
-    runningByClass[job.workloadClass.ordinal()]++;
-    return task;
+  private int countDrivers(Job<T> job, boolean countsWaiting) {
+    int count = 0;
+    for (Map.Entry<T, Integer> task : job.runningTasks.entrySet()) {
+      count += isWaiting.test(task.getKey()) == countsWaiting ? task.getValue() : 0;
+    }
+    return count;
   }
 
-  private boolean canStartTask(Job<T> job) {
+  /** {@code activeCount} and {@code waitingCount} are the running drivers of the job's class. */
+  private @Nullable Grant<T> findGrant(Job<T> job, int activeCount, int waitingCount) {
     int classIndex = job.workloadClass.ordinal();
-    int slotCount =
-        job.runningTasks.isEmpty() ? 2 * slotsByClass[classIndex] : slotsByClass[classIndex];
-    return !job.queuedTasks.isEmpty()
-        && job.runningTasks.size() < slotsPerJob
-        && runningByClass[classIndex] < slotCount;
+    int freeCount = parallelSlotsByClass[classIndex] - activeCount;
+    T task = job.queuedTasks.stream().filter(isWaiting.negate()).findFirst().orElse(null);
+    if (task == null) {
+      T first = job.queuedTasks.getFirst();
+      int driverCount = driverCounter.applyAsInt(first);
+      return driverCount <= freeCount - waitingCount ? new Grant<>(first, driverCount) : null;
+    }
+    int jobCount = countDrivers(job, false);
+    int slotCount = jobCount == 0 ? 2 * slotsByClass[classIndex] : slotsByClass[classIndex];
+    return jobCount < slotsPerJob && activeCount < slotCount
+        ? new Grant<>(task, Math.clamp(freeCount, 1, driverCounter.applyAsInt(task)))
+        : null;
   }
 
-  /** Removes a queued task, or frees the slot of a running one. */
+  private Grant<T> startTask(Job<T> job, Grant<T> grant) {
+    job.queuedTasks.remove(grant.task());
+    job.runningTasks.put(grant.task(), grant.driverCount());
+    return grant;
+  }
+
+  /** Removes a queued task, or frees the slots of a running one. */
   void removeTask(String jobId, T task) {
     Job<T> job = Objects.requireNonNull(jobs.get(jobId));
     isolatedTasks.remove(task);
-    if (job.runningTasks.remove(task)) {
-      runningByClass[job.workloadClass.ordinal()]--;
-    } else {
+    if (job.runningTasks.remove(task) == null) {
       job.queuedTasks.remove(task);
     }
     if (job.runningTasks.isEmpty() && job.queuedTasks.isEmpty()) {

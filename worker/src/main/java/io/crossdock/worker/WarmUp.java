@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import io.crossdock.exchange.SegmentLostException;
+import io.crossdock.protocol.CommitList;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.exchange.Replication;
@@ -120,7 +122,7 @@ final class WarmUp {
             stage,
             new EvaluationContext(0, 0, "UTC", JOB_ID),
             Map.of(),
-            Map.of(0, inputs),
+            Map.of(0, CommitList.of(inputs)),
             false,
             Replication.NONE,
             16 * 1024,
@@ -139,7 +141,7 @@ final class WarmUp {
             Integer.MAX_VALUE,
             Map.of());
     DeployedStage deployed =
-        new DeployedStage(copyRecord(deployment, StartStage.class), worker.memoryPool());
+        new DeployedStage(copyRecord(deployment, StartStage.class), worker.memoryPool(), report -> { throw new SegmentLostException(report.segment().id(), report.message()); });
     try {
       TaskAttempt attempt =
           new TaskAttempt(worker, deployed, copyRecord(assignment, TaskAssignment.class));

@@ -272,7 +272,8 @@ public final class WorkerServer implements AutoCloseable {
       case WorkerListChange change -> peers.applyChange(master, change);
       case WorkerDisplaced(WorkerInfo successor) -> leaveCluster(successor);
       case StartStage stage -> tasks.startStage(stage, master);
-      case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
+      case MasterMessage.AddCommits commits -> tasks.addCommits(commits);
+ case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
       case CancelTask(AttemptId attempt) -> tasks.cancelTask(attempt, master);
       case FinishStage(String jobId, long epoch, int stageId) ->
           tasks.finishStage(jobId, epoch, stageId);
@@ -325,6 +326,7 @@ public final class WorkerServer implements AutoCloseable {
       memoryBytes.put(workloadClass, pool.getUsedBytes(MemoryClass.of(workloadClass)));
     }
     context.joinInputCache().evictIdleEntries();
+ tasks.checkWaitingAttempts();
     Heartbeat heartbeat =
         new Heartbeat(
             pool.getUsedBytes(),

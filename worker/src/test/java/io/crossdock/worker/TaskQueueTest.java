@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.vector.WorkloadClass;
@@ -10,7 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TaskQueueTest {
-  private final TaskQueue<String> queue = new TaskQueue<>(2, 96 << 20);
+  private final Set<String> waitingTasks = new HashSet<>();
+ private final TaskQueue<String> queue = new TaskQueue<>(2, 96 << 20, task -> task.startsWith("wide") ? 2 : 1, waitingTasks::contains);
 
   private void addTasks(String jobId, WorkloadClass workloadClass, int taskCount) {
     IntStream.range(0, taskCount)
@@ -18,7 +21,7 @@ class TaskQueueTest {
   }
 
   private List<String> pollTasks() {
-    return Stream.generate(queue::pollTask).takeWhile(Objects::nonNull).toList();
+    return Stream.generate(queue::pollTask).takeWhile(Objects::nonNull).map(TaskQueue.Grant::task).toList();
   }
 
   @Test
@@ -40,6 +43,27 @@ class TaskQueueTest {
     queue.removeTask("b", "b1");
     queue.removeTask("a", "a0");
     assertThat(pollTasks()).containsExactly("b2");
+  }
+
+  @Test
+  void grantsFewerDriversWhenSlotsAreTaken() {
+    List.of("wideA", "b", "wideC", "wideD").forEach(jobId -> addTasks(jobId, WorkloadClass.INTERACTIVE, 1));
+    assertThat(Stream.generate(queue::pollTask).limit(4).map(TaskQueue.Grant::driverCount)).containsExactly(2, 1, 1, 1);
+  }
+
+  @Test
+  void waitingTasksTakeOnlySpareSlotsAndDelayNoProducer() {
+    waitingTasks.addAll(List.of("reader0", "reader1", "reader2"));
+    addTasks("reader", WorkloadClass.BATCH, 3);
+    assertThat(pollTasks()).containsExactly("reader0", "reader1");
+    addTasks("producer", WorkloadClass.BATCH, 3);
+    assertThat(pollTasks()).containsExactly("producer0", "producer1");
+
+    List.of("producer0", "producer1", "producer2").forEach(task -> queue.removeTask("producer", task));
+    waitingTasks.clear();
+    assertThat(pollTasks()).isEmpty();
+    queue.removeTask("reader", "reader0");
+    assertThat(pollTasks()).containsExactly("reader2");
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.crossdock.worker;
 
+import io.crossdock.protocol.WorkerMessage.InputLost;
+import io.crossdock.protocol.MasterMessage.AddCommits;
+import io.crossdock.protocol.TaskCommit;
+import io.crossdock.protocol.CommitList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -137,7 +141,7 @@ class WorkerServerTest {
             stage,
             new EvaluationContext(0, 0, "UTC", "user"),
             Map.of(),
-            Map.of(0, inputs),
+            Map.of(0, CommitList.of(inputs)),
             false,
             replication,
             0,
@@ -196,15 +200,19 @@ class WorkerServerTest {
   }
 
   @Test
-  void reportsLostInput() throws Exception {
+  void reportsLostInputAndContinuesWithItsReplacement() throws Exception {
     TestWorker producer = startWorker();
     TaskFinished produced = runProducer(producer, 0, Replication.NONE);
     producer.server().close();
-    startTask(
-        startWorker().connection(), 0, CONSUMER, 0, List.of(produced.output()), Replication.NONE);
-    TaskFailed failure = master.takeReport(TaskFailed.class);
-    assertThat(failure.kind()).isEqualTo(FailureKind.LOST_INPUT);
-    assertThat(failure.lostInput()).isEqualTo(produced.output().id());
+    TestWorker consumer = startWorker();
+    AttemptId reader = startTask(consumer.connection(), 1, CONSUMER, 0, List.of(produced.output()), Replication.NONE);
+    assertThat(master.takeReport(InputLost.class).segment()).isEqualTo(produced.output());
+
+    TaskCommit replacement = new TaskCommit(0, runProducer(consumer, 1, Replication.NONE).output());
+    consumer.connection().send(Lane.CONTROL, new AddCommits(JOB_ID, 1, CONSUMER.id(), PRODUCER.id(), List.of(replacement, replacement)));
+    TaskFinished finished = master.takeReport(TaskFinished.class);
+    assertThat(finished.attempt()).isEqualTo(reader);
+    assertThat(finished.metrics().outputRowCount()).isEqualTo(500_000);
   }
 
   @Test

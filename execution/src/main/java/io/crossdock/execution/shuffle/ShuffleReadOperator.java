@@ -1,5 +1,6 @@
 package io.crossdock.execution.shuffle;
 
+import io.crossdock.exchange.SegmentFeed;
 import io.crossdock.exchange.ReadOptions;
 import io.crossdock.exchange.SegmentClient;
 import io.crossdock.exchange.SegmentReader;
@@ -40,10 +41,15 @@ public final class ShuffleReadOperator implements SourceOperator {
       List<DataType> types,
       ReadOptions options,
       MemoryReservation reservation) {
+    this(client.openReader(segments, types, options), types, options.prefetchBytes(), reservation);
+  }
+
+  /** Takes ownership of {@code reader} and {@code reservation}. */
+  public ShuffleReadOperator(SegmentReader reader, List<DataType> types, int prefetchBytes, MemoryReservation reservation) {
     this.reservation = reservation;
-    reader = client.openReader(segments, types, options);
+    this.reader = reader;
     merged = new RowBuffer(types);
-    reservation.forceResize(options.prefetchBytes());
+    reservation.forceResize(prefetchBytes);
   }
 
   @Override

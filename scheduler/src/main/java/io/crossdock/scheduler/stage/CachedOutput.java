@@ -89,13 +89,12 @@ final class CachedOutput {
     return tasks.isEmpty() ? layout : new StageLayout(tasks);
   }
 
-  CachedExchange describeExchange(int fillOutputCount) {
+  CachedExchange describeExchange() {
     return new CachedExchange(
         key,
         sortColumnIndexes,
         shuffledPartitions.stream().boxed().toList(),
-        fillTaskCount,
-        fillOutputCount);
+        fillTaskCount);
   }
 
   private List<TaskInput> selectSplits(StageLayout layout, Predicate<Split> isSelected) {

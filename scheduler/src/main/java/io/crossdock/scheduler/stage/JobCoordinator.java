@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.protocol.WorkerMessage;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.exchange.SegmentId;
@@ -345,6 +346,14 @@ final class JobCoordinator {
     } else if (task.attempts.size() == 1) {
       stage.markStalled(task);
       needsDispatch = true;
+    }
+  }
+
+  void handleInputLost(WorkerMessage.InputLost report, WorkerSlots sender) {
+    Task task = findRunningTask(report.attempt(), sender);
+    if (task != null) {
+      stages.get(report.attempt().stageId()).sendCancellation(requireNonNull(task.findAttemptOn(sender)));
+      handleTaskFailed(new TaskFailed(report.attempt(), FailureKind.LOST_INPUT, SqlState.IO_ERROR, report.message(), report.segment().id(), new TaskMetrics(0, 0, 0, 0, 0, 0, 0)), sender);
     }
   }
 

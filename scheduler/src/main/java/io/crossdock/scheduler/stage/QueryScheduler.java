@@ -226,7 +226,8 @@ public final class QueryScheduler implements Membership.Listener {
               report.attempt(), worker, job -> job.handleTaskFinished(report, worker));
       case TaskFailed report ->
           handleAttemptEvent(report.attempt(), worker, job -> job.handleTaskFailed(report, worker));
-      case SegmentReplicated report ->
+      case WorkerMessage.InputLost report -> handleAttemptEvent(report.attempt(), worker, job -> job.handleInputLost(report, worker));
+ case SegmentReplicated report ->
           handleAttemptEvent(report.attempt(), null, job -> job.handleSegmentReplicated(report));
       case Heartbeat heartbeat -> handleHeartbeat(heartbeat, worker);
       case WorkerMessage.HeapExhausted(List<AttemptId> attempts, boolean wasIsolated) -> {

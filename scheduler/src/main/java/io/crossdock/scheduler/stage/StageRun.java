@@ -1,5 +1,8 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.metastore.job.StageLayout.ProducerSlice;
+import io.crossdock.protocol.TaskCommit;
+import io.crossdock.protocol.CommitList;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -293,21 +296,8 @@ final class StageRun {
     return inputs.stream().filter(input -> input.stage.id() == stageId).findAny().orElseThrow();
   }
 
-  /** Converts task indexes to indexes of the commit list, which omits the tasks without rows. */
-  private Map<Integer, ProducerRange> getProducerRanges(StageLayout.@Nullable ProducerSlice slice) {
-    if (slice == null) {
-      return Map.of();
-    }
-    StageRun input = getInput(slice.stageId());
-    return Map.of(
-        slice.stageId(),
-        new ProducerRange(
-            input.countOutputsBefore(slice.firstTask()),
-            input.countOutputsBefore(slice.endTask())));
-  }
-
-  private int countOutputsBefore(int taskIndex) {
-    return (int) tasks.stream().limit(taskIndex).filter(task -> task.output != null).count();
+  private static Map<Integer, ProducerRange> getProducerRanges(StageLayout.@Nullable ProducerSlice slice) {
+    return slice == null ? Map.of() : Map.of(slice.stageId(), new ProducerRange(slice.firstTask(), slice.endTask()));
   }
 
   void createTasks(StageLayout layout) {
@@ -618,11 +608,11 @@ final class StageRun {
     stage.getScans().stream()
         .filter(PlanNode.TableScan::isReplicated)
         .forEach(scan -> replicatedSplits.put(scan.scanId(), job.plan().getSplits(scan.scanId())));
-    Map<Integer, List<SegmentRef>> commitLists = new HashMap<>();
+    Map<Integer, CommitList> commitLists = new HashMap<>();
     for (StageRun input : inputs) {
       commitLists.put(
           input.stage.id(),
-          input.tasks.stream().map(task -> task.output).filter(Objects::nonNull).toList());
+          new CommitList(input.tasks.size(), input.tasks.stream().map(task -> new TaskCommit(task.index, task.output)).toList()));
     }
     StartStage message =
         new StartStage(
@@ -660,7 +650,7 @@ final class StageRun {
       if (output != null) {
         exchanges.put(
             run.stage.id(),
-            output.describeExchange(run.countOutputsBefore(output.getFillTaskCount())));
+            output.describeExchange());
       }
     }
     return exchanges;

@@ -90,7 +90,7 @@ final class CachedStageInputsTest {
     finishTask(scan);
     assertThat(takeTasks(1))
         .extracting(StartedTask::exchange)
-        .containsOnly(new CachedExchange(KEY, List.of(), List.of(), 1, 0));
+        .containsOnly(new CachedExchange(KEY, List.of(), List.of(), 1));
   }
 
   @Test
@@ -124,7 +124,7 @@ final class CachedStageInputsTest {
     assertThat(takeTasks(1))
         .hasSize(2)
         .extracting(StartedTask::exchange)
-        .containsOnly(new CachedExchange(KEY, List.of(), List.of(1, 2), 1, 1));
+        .containsOnly(new CachedExchange(KEY, List.of(), List.of(1, 2), 1));
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.crossdock.scheduler.stage;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import io.crossdock.scheduler.stage.Simulation.Mechanism;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.scheduler.stage.Simulation.Faults;
@@ -55,9 +59,9 @@ class SchedulerSimulationTest {
     assertThat(simulation.succeededJobCount).isPositive();
   }
 
-  private static void runSeeds(Faults faults) {
+  private static void runSeeds(Faults faults, Mechanism... expectedMechanisms) {
     long succeededJobCount = 0;
-    long splitAttemptCount = 0;
+    Multiset<Mechanism> mechanismCounts = HashMultiset.create();
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       Simulation simulation = new Simulation(seed, faults);
       try {
@@ -68,11 +72,11 @@ class SchedulerSimulationTest {
             e);
       }
       succeededJobCount += simulation.succeededJobCount;
-      splitAttemptCount += simulation.splitAttemptCount;
+      mechanismCounts.addAll(simulation.mechanismCounts);
     }
-    assertThat(splitAttemptCount)
-        .as("attempts on pieces of hot partitions")
-        .isGreaterThanOrEqualTo(SEED_COUNT / 20);
+    for (Mechanism mechanism : Lists.asList(Mechanism.SPLIT_PARTITION, expectedMechanisms)) {
+ assertThat(mechanismCounts.count(mechanism)).as("uses of %s", mechanism).isGreaterThanOrEqualTo(SEED_COUNT / 20);
+ }
     assertThat(succeededJobCount).isGreaterThanOrEqualTo(SEED_COUNT / 2);
   }
 }

@@ -1,5 +1,8 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.protocol.CommitList;
+import io.crossdock.protocol.TaskCommit;
+import io.crossdock.scheduler.stage.Simulation.Mechanism;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.exchange.Replication;
@@ -74,7 +77,39 @@ final class SimulatedWorker implements Connection {
     }
   }
 
-  private record RunningAttempt(TaskAssignment assignment, StartStage stage) {}
+  /** A task of an input stage. */
+  private record Producer(int stageId, int taskIndex) {}
+
+  private record Deployment(StartStage message, Map<Producer, TaskCommit> commits) {
+    void addCommits(int stageId, List<TaskCommit> added) {
+      added.forEach(commit -> commits.put(new Producer(stageId, commit.taskIndex()), commit));
+    }
+
+    int countProducers() {
+      return message.inputs().values().stream().mapToInt(CommitList::taskCount).sum();
+    }
+  }
+
+  private static final class RunningAttempt {
+    final TaskAssignment assignment;
+    final Deployment deployment;
+    final Map<Producer, TaskCommit> readCommits = new LinkedHashMap<>();
+    Producer lostProducer;
+    TaskCommit lostCommit;
+
+    RunningAttempt(TaskAssignment assignment, Deployment deployment) {
+      this.assignment = assignment;
+      this.deployment = deployment;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean isWaiting() {
+      return lostProducer != null
+          ? deployment.commits().get(lostProducer) == lostCommit
+          : readCommits.size() == deployment.commits().size()
+              && readCommits.size() < deployment.countProducers();
+    }
+  }
 
   final Queue<MasterMessage> inbox = new ConcurrentLinkedQueue<>();
   final Queue<WorkerMessage> outbox = new ArrayDeque<>();
@@ -92,7 +127,7 @@ final class SimulatedWorker implements Connection {
 
   private final Map<AttemptId, Long> stalledMillis = new HashMap<>();
   private final Simulation simulation;
-  private final Map<String, StartStage> stages = new HashMap<>();
+  private final Map<String, Deployment> stages = new HashMap<>();
   private final Map<AttemptId, RunningAttempt> running = new LinkedHashMap<>();
   private final Map<AttemptId, TaskFinished> finished = new LinkedHashMap<>();
   private final Queue<AttemptId> unreplicated = new ArrayDeque<>();
@@ -122,18 +157,36 @@ final class SimulatedWorker implements Connection {
       steps.add(() -> handleMessage(inbox.remove()));
     }
     if (!isHung) {
-      running.keySet().forEach(attempt -> steps.add(() -> finishAttempt(attempt)));
+      listActiveAttempts().forEach(attempt -> steps.add(() -> advanceAttempt(attempt)));
     }
     if (!unreplicated.isEmpty()) {
       steps.add(() -> replicateOutput(unreplicated.remove()));
     }
   }
 
+  private List<AttemptId> listActiveAttempts() {
+    return running.keySet().stream().filter(id -> !running.get(id).isWaiting()).toList();
+  }
+
+  /** Fails the attempts that wait for a commit, as a worker does when its memory is short. */
+  void failWaitingAttempts() {
+    running.keySet().stream()
+        .filter(id -> running.get(id).isWaiting())
+        .toList()
+        .forEach(id -> failAttempt(id, FailureKind.LOST_INPUT, null));
+  }
+
+  private void failAttempt(AttemptId attempt, FailureKind kind, SegmentId lostInput) {
+    running.remove(attempt);
+    outbox.add(
+        new WorkerMessage.TaskFailed(attempt, kind, SqlState.IO_ERROR, "injected", lostInput, METRICS));
+  }
+
   /** Queues a heartbeat. Stalls age only if {@code advancesTime}. */
   void sendHeartbeat(boolean advancesTime) {
     List<StalledAttempt> stalled = new ArrayList<>();
     if (isHung) {
-      for (AttemptId attempt : running.keySet()) {
+      for (AttemptId attempt : listActiveAttempts()) {
         stalled.add(
             new StalledAttempt(
                 attempt,
@@ -164,7 +217,13 @@ final class SimulatedWorker implements Connection {
 
   private void handleMessage(MasterMessage message) {
     switch (message) {
-      case StartStage start -> stages.put(start.jobId() + "/" + start.stage().id(), start);
+      case StartStage start -> {
+        Deployment deployment = new Deployment(start, new LinkedHashMap<>());
+        start.inputs().forEach((stageId, list) -> deployment.addCommits(stageId, list.commits()));
+        stages.put(start.jobId() + "/" + start.stage().id(), deployment);
+      }
+      case MasterMessage.AddCommits added ->
+          stages.get(added.jobId() + "/" + added.stageId()).addCommits(added.inputStageId(), added.commits());
       case MasterMessage.StartTasks start -> start.tasks().forEach(this::startAttempt);
       case MasterMessage.CancelTask cancel -> {
         running.remove(cancel.attempt());
@@ -203,50 +262,77 @@ final class SimulatedWorker implements Connection {
 
   private void startAttempt(TaskAssignment assignment) {
     AttemptId attempt = assignment.attempt();
-    StartStage stage = stages.get(attempt.jobId() + "/" + attempt.stageId());
+    Deployment stage = stages.get(attempt.jobId() + "/" + attempt.stageId());
     assertThat(stage).as("stage of %s", attempt).isNotNull();
     simulation.recordAttemptStart(attempt);
     running.put(attempt, new RunningAttempt(assignment, stage));
     assertThat(countRunningAttempts(attempt.jobId())).isLessThanOrEqualTo(identity.coreCount());
   }
 
-  private void finishAttempt(AttemptId attempt) {
+  private void advanceAttempt(AttemptId attempt) {
     if (simulation.exhaustsHeap(attempt.jobId())) {
-      boolean isIsolated = running.get(attempt).assignment().isIsolated();
+      boolean isIsolated = running.get(attempt).assignment.isIsolated();
       outbox.add(
           new WorkerMessage.HeapExhausted(
               isIsolated ? List.of(attempt) : List.copyOf(running.keySet()), isIsolated));
       isExiting = true;
       return;
     }
-    RunningAttempt task = running.remove(attempt);
+    RunningAttempt task = running.get(attempt);
     if (simulation.drawWorkerError()) {
-      outbox.add(
-          new WorkerMessage.TaskFailed(
-              attempt, FailureKind.WORKER_ERROR, SqlState.DISK_FULL, "injected", null, METRICS));
-      return;
+      failAttempt(attempt, FailureKind.WORKER_ERROR, null);
+    } else if (readInputs(attempt, task)) {
+      running.remove(attempt);
+      finishAttempt(attempt, task);
     }
-    Lineage lineage = new Lineage(new HashMap<>());
-    for (List<SegmentRef> commitList : new TreeMap<>(task.stage().inputs()).values()) {
-      for (SegmentRef input : commitList) {
-        if (!simulation.isReadable(input)) {
-          outbox.add(
-              new WorkerMessage.TaskFailed(
-                  attempt, FailureKind.LOST_INPUT, SqlState.IO_ERROR, "lost", input.id(), METRICS));
-          return;
-        }
-        lineage.merge(simulation.lineages.get(input.id()));
+  }
+
+  /** Reads the outputs that have been committed, and returns whether those were all. */
+  private boolean readInputs(AttemptId attempt, RunningAttempt task) {
+    if (task.lostProducer != null) {
+      SegmentId lostId = task.lostCommit.output().id();
+      SegmentRef replacement = task.deployment.commits().get(task.lostProducer).output();
+      task.lostProducer = null;
+      boolean isPartlyRead = simulation.random.nextInt(4) == 0;
+      if (replacement == null || (isPartlyRead && !replacement.id().equals(lostId))) {
+        failAttempt(attempt, FailureKind.LOST_INPUT, lostId);
+        return false;
       }
-      Simulation.checkEachInputOnce(commitList.stream().map(SegmentRef::id).toList(), simulation);
+      simulation.mechanismCounts.add(Mechanism.REPLACED_INPUT);
     }
-    Stage stage = task.stage().stage();
-    List<InputKey> keys = listInputKeys(task.assignment(), task.stage());
+    for (Map.Entry<Producer, TaskCommit> entry : task.deployment.commits().entrySet()) {
+      SegmentRef input = entry.getValue().output();
+      if (input != null && !task.readCommits.containsKey(entry.getKey()) && !simulation.isReadable(input)) {
+        task.lostProducer = entry.getKey();
+        task.lostCommit = entry.getValue();
+        outbox.add(new WorkerMessage.InputLost(attempt, input, "lost"));
+        return false;
+      }
+      task.readCommits.putIfAbsent(entry.getKey(), entry.getValue());
+    }
+    return task.readCommits.size() == task.deployment.countProducers();
+  }
+
+  private void finishAttempt(AttemptId attempt, RunningAttempt task) {
+    StartStage message = task.deployment.message();
+    Lineage lineage = new Lineage(new HashMap<>());
+    Map<Integer, List<SegmentId>> inputsByStageId = new TreeMap<>();
+    task.readCommits.forEach((producer, commit) -> {
+      if (commit.output() != null) {
+        lineage.merge(simulation.lineages.get(commit.output().id()));
+        inputsByStageId.computeIfAbsent(producer.stageId(), _ -> new ArrayList<>()).add(commit.output().id());
+      }
+    });
+    assertThat(inputsByStageId).hasSameSizeAs(message.inputs());
+    inputsByStageId.values().forEach(inputs -> Simulation.checkEachInputOnce(inputs, simulation));
+    Stage stage = message.stage();
+    List<InputKey> keys = listInputKeys(task.assignment, message);
     long value = stage.isIndeterminate() ? simulation.random.nextLong() : 0;
     keys.forEach(key -> lineage.values().put(key, value));
     SegmentId id = attempt.getOutputSegmentId();
     simulation.lineages.put(id, lineage);
     simulation.inputKeys.put(id, keys);
-    simulation.taskIndexes.put(id, attempt.taskIndex());
+    
 
     boolean isInline = simulation.random.nextInt(5) == 0;
     long[] partitionBytes = simulation.random.longs(stage.partitionCount(), 1, 200_000).toArray();
@@ -268,7 +354,7 @@ final class SimulatedWorker implements Connection {
     outbox.add(report);
     if (!isInline && !isWrite) {
       segments.add(id);
-      if (task.stage().replication() == Replication.AWAITED) {
+      if (message.replication() == Replication.AWAITED) {
         replicateOutput(attempt);
       } else {
         unreplicated.add(attempt);
@@ -289,18 +375,13 @@ final class SimulatedWorker implements Connection {
     List<Integer> producerIndexes = List.of(-1);
     if (!stage.stage().root().findNodes(PlanNode.Join.class).isEmpty()) {
       int probeStageId = stage.stage().getExchangeReads().getFirst().stageId();
-      List<SegmentRef> producers = stage.inputs().get(probeStageId);
-      simulation.producerCounts.put(stage.jobId() + "/" + stageId, producers.size());
+      int producerCount = stage.inputs().get(probeStageId).taskCount();
+      simulation.producerCounts.put(stage.jobId() + "/" + stageId, producerCount);
       ProducerRange range =
-          assignment
-              .producerRanges()
-              .getOrDefault(probeStageId, new ProducerRange(0, producers.size()));
-      producerIndexes =
-          producers.subList(range.first(), range.end()).stream()
-              .map(producer -> simulation.taskIndexes.get(producer.id()))
-              .toList();
+          assignment.producerRanges().getOrDefault(probeStageId, new ProducerRange(0, producerCount));
+      producerIndexes = IntStream.range(range.first(), range.end()).boxed().toList();
     }
-    simulation.splitAttemptCount += assignment.producerRanges().size();
+    simulation.mechanismCounts.add(Mechanism.SPLIT_PARTITION, assignment.producerRanges().size());
     for (int producerIndex : producerIndexes) {
       IntStream.range(assignment.firstPartition(), assignment.endPartition())
           .forEach(partition -> keys.add(new InputKey(stageId, partition, producerIndex)));

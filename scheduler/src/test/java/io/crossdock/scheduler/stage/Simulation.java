@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.stage;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.exchange.SegmentId;
@@ -63,15 +65,21 @@ final class Simulation {
     ALL
   }
 
+  /** What a run can exercise. The tests check that their seeds do. */
+  enum Mechanism {
+    SPLIT_PARTITION,
+    REPLACED_INPUT
+  }
+
   final Random random;
   final Map<SegmentId, Lineage> lineages = new HashMap<>();
   final Map<SegmentId, List<InputKey>> inputKeys = new HashMap<>();
-  final Map<SegmentId, Integer> taskIndexes = new HashMap<>();
+  
 
   /** By job and stage of a join, the number of producers of its probe side. */
   final Map<String, Integer> producerCounts = new HashMap<>();
 
-  int splitAttemptCount;
+  final Multiset<Mechanism> mechanismCounts = HashMultiset.create();
   int succeededJobCount;
   int rerunCount;
 
@@ -238,8 +246,8 @@ final class Simulation {
       heartbeat
           .stalledAttempts()
           .forEach(stalled -> tasksReportedStalled.add(getTaskKey(stalled.attempt())));
-    } else if (report instanceof WorkerMessage.TaskFailed failed) {
-      unreadableSegments.add(failed.lostInput());
+    } else if (report instanceof WorkerMessage.InputLost lost) {
+ unreadableSegments.add(lost.segment().id());
     } else if (report instanceof WorkerMessage.TaskFinished finished
         && faults == Faults.FAILOVERS) {
       safeOutputs.put(getTaskKey(finished.attempt()), finished.attempt());
