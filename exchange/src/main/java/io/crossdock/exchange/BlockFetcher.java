@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Prefetches and verifies the blocks of a list of segments. One request covers many segments of one
  * source. All copies of a segment have the same frames in the same order, so after a failure the
- * next copy continues at the same frame, and each block is returned exactly once. A segment
- * without a readable copy waits for a replacement from the feed, while the others are read.
+ * next copy continues at the same frame, and each block is returned exactly once. A segment without
+ * a readable copy waits for a replacement from the feed, while the others are read.
  */
 final class BlockFetcher {
   /** A page stays below half of G1's smallest region, so that it is not a humongous object. */
@@ -36,19 +36,19 @@ final class BlockFetcher {
   /** The progress in one segment. */
   private static final class Cursor {
     final SegmentRef segment;
- final Deque<BlockSource> sources;
+    final Deque<BlockSource> sources;
     final List<String> errors = new ArrayList<>(0);
     int frameCount;
 
     Cursor(SegmentRef segment, List<BlockSource> sources) {
- this.segment = segment;
+      this.segment = segment;
       this.sources = new ArrayDeque<>(sources);
     }
   }
 
   private final SegmentFeed feed;
- private final Function<SegmentRef, List<BlockSource>> sourceLister;
- private final ReadOptions options;
+  private final Function<SegmentRef, List<BlockSource>> sourceLister;
+  private final ReadOptions options;
   private final int pageBytes;
 
   /** Many holders each have little, so the first requests are smaller and more of them overlap. */
@@ -58,8 +58,8 @@ final class BlockFetcher {
   private final Deque<Deque<Cursor>> idleQueues = new ArrayDeque<>();
 
   private final Map<Cursor, SegmentLostException> unreadableCursors = new LinkedHashMap<>();
- private final Deque<Block> readyBlocks = new ArrayDeque<>();
- private CompletableFuture<?> feedChange;
+  private final Deque<Block> readyBlocks = new ArrayDeque<>();
+  private CompletableFuture<?> feedChange;
   private long readyBytes;
   private long requestedBytes;
   private int unrequestedQueueCount;
@@ -269,10 +269,10 @@ final class BlockFetcher {
       acceptPage(queue, cursors, page);
     }
     if (!unreadableCursors.isEmpty()) {
- queue.removeIf(cursor -> cursor.sources.isEmpty());
- }
- if (!queue.isEmpty()) {
- idleQueues.add(queue);
+      queue.removeIf(cursor -> cursor.sources.isEmpty());
+    }
+    if (!queue.isEmpty()) {
+      idleQueues.add(queue);
     }
   }
 

@@ -15,8 +15,8 @@ public final class SegmentReader implements AutoCloseable {
   private final BlockFetcher fetcher;
   private final BlockDecoder decoder;
   private final List<DataType> types;
- private final boolean ownsFetcher;
- private int lastBlockBytes;
+  private final boolean ownsFetcher;
+  private int lastBlockBytes;
 
   SegmentReader(BlockFetcher fetcher, List<DataType> types) {
     this(fetcher, types, true);
@@ -75,7 +75,7 @@ public final class SegmentReader implements AutoCloseable {
   @Override
   public void close() {
     if (ownsFetcher) {
- fetcher.close();
- }
+      fetcher.close();
+    }
   }
 }

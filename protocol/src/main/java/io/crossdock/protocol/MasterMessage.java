@@ -2,7 +2,6 @@ package io.crossdock.protocol;
 
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentId;
-
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
@@ -48,8 +47,8 @@ public sealed interface MasterMessage {
   record WorkerDisplaced(WorkerInfo successor) implements MasterMessage {}
 
   /**
-   * Precedes a stage's first task on a worker. Sending it again replaces it for the
-   * tasks that start later.
+   * Precedes a stage's first task on a worker. Sending it again replaces it for the tasks that
+   * start later.
    *
    * @param isDurable false if the worker releases the job when this connection closes
    * @param replicatedSplits by scan id, all splits of each replicated scan
@@ -117,6 +116,9 @@ public sealed interface MasterMessage {
    * @param segments its own outputs, replicas and snapshots
    */
   record JobInventory(List<WorkerMessage.TaskFinished> finishedTasks, List<SegmentId> segments) {}
+
+  /** Asks for a {@link WorkerMessage.ProbeReply}, to learn whether the worker is frozen. */
+  record Probe() implements MasterMessage {}
 
   /** A request for the rows of {@code system.tasks}, answered by {@link RunningTasks}. */
   record ListTasks() implements MasterMessage {}

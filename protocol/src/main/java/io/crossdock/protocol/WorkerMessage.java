@@ -44,6 +44,9 @@ public sealed interface WorkerMessage {
     }
   }
 
+  /** Answers a {@link MasterMessage.Probe}. */
+  record ProbeReply() implements WorkerMessage {}
+
   /** The drain has ended, and the worker exits. A request, whose reply is the same message. */
   record DrainEnded() implements WorkerMessage {}
 

@@ -67,6 +67,23 @@ public enum FeatureFlag {
   /** The files that a worker writes enter the disk caches of their owners. */
   WRITE_THROUGH,
 
+  /** A task is a worker's share of a stage, and has several drivers. */
+  WORKER_TASKS,
+  /** A consumer starts while its producers run. */
+  STAGE_OVERLAP,
+  /** A reader waits for the replacement of a lost segment, and does not restart. */
+  INPUT_REPLACEMENT,
+  /** A stage below a LIMIT starts in waves, and ends when it has enough rows. */
+  EARLY_LIMIT,
+  /** A job keeps the outputs of its finished stages while the workers' disks have room. */
+  OUTPUT_RETENTION,
+  /** The reruns of all jobs share a part of the cores. */
+  RERUN_BUDGET,
+  /** A short query repeats the work that it has on a worker that does not answer. */
+  HEDGING,
+  /** The event loop that receives a small job's report also applies it. */
+  INLINE_REPORTS,
+
   /** A scan moves splits from its most loaded workers to their second owners. */
   SCAN_BALANCING,
   /** The drivers of a task merge their partial aggregates and top-N rows before the exchange. */

@@ -178,7 +178,9 @@ final class CachedInputs {
   private @Nullable PartitionRows findWholePartition(PlanNode.ExchangeRead read) {
     CachedExchange exchange = stage.cachedExchanges().get(read.stageId());
     if (exchange == null
-        || requireNonNull(stage.inputs().get(read.stageId())).commits().stream().anyMatch(commit -> commit.taskIndex() >= exchange.fillTaskCount() && commit.output() != null)) {
+        || requireNonNull(stage.inputs().get(read.stageId())).commits().stream()
+            .anyMatch(commit ->
+                commit.taskIndex() >= exchange.fillTaskCount() && commit.output() != null)) {
       return null;
     }
     PartitionId id = new PartitionId(exchange.key(), partition);

@@ -1,13 +1,13 @@
 package io.crossdock.worker;
 
-import io.crossdock.protocol.WorkerMessage.InputLost;
-import java.util.function.Consumer;
 import io.crossdock.execution.join.SharedJoinBuilds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.protocol.MasterMessage.StartStage;
+import io.crossdock.protocol.WorkerMessage.InputLost;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
  * A stage on this worker: its latest deployment and the join builds that its tasks share. The
@@ -30,9 +30,9 @@ final class DeployedStage {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   DeployedStage(StartStage message, MemoryPool memoryPool, Consumer<InputLost> reportSender) {
- this.message = message;
- this.reportSender = reportSender;
- commits = new StageCommits(message, reportSender);
+    this.message = message;
+    this.reportSender = reportSender;
+    commits = new StageCommits(message, reportSender);
     root = message.stage().root();
     MemoryClass memoryClass = MemoryClass.of(message.workloadClass());
     joinBuilds = new SharedJoinBuilds(() -> memoryPool.createReservation(memoryClass));

@@ -28,7 +28,7 @@ final class SharedTaskState implements AutoCloseable {
   final TaskAssignment assignment;
   final TaskContext context;
   final ShuffleInputs inputs;
- final TaskMorsels morsels;
+  final TaskMorsels morsels;
   final DriverGroup drivers;
   final OutputMerger merger;
 
@@ -46,8 +46,10 @@ final class SharedTaskState implements AutoCloseable {
       int maxDriverCount) {
     this.worker = worker;
     this.stage = stage;
-    inputs = new ShuffleInputs(worker.segmentStore().getClient(), stage.getCommits(), assignment, context);
- message = inputs.getDeployment();
+    inputs =
+        new ShuffleInputs(
+            worker.segmentStore().getClient(), stage.getCommits(), assignment, context);
+    message = inputs.getDeployment();
     this.assignment = assignment;
     this.context = context;
     morsels = new TaskMorsels(stage.root, message, assignment, maxDriverCount);

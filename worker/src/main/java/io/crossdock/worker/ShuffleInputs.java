@@ -1,10 +1,8 @@
 package io.crossdock.worker;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.crossdock.exchange.SegmentReader;
 import io.crossdock.exchange.ReadOptions;
 import io.crossdock.exchange.SegmentClient;
+import io.crossdock.exchange.SegmentReader;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.shuffle.ShuffleReadOperator;
 import io.crossdock.plan.PlanNode.ExchangeRead;
@@ -13,10 +11,12 @@ import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.rpc.Lane;
 import io.crossdock.worker.context.TaskContext;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * Opens the exchange reads of one attempt. A read is blocked while it waits for a producer's commit.
- * Thread-safe.
+ * Opens the exchange reads of one attempt. A read is blocked while it waits for a producer's
+ * commit. Thread-safe.
  */
 final class ShuffleInputs implements AutoCloseable {
   private static final long MAX_PREFETCH_BYTES = 4 << 20;
@@ -30,7 +30,8 @@ final class ShuffleInputs implements AutoCloseable {
   /** By input stage id, the readers whose blocks the drivers divide. */
   private final Map<Integer, SegmentReader> sharedReaders = new HashMap<>();
 
-  ShuffleInputs(SegmentClient client, StageCommits commits, TaskAssignment assignment, TaskContext context) {
+  ShuffleInputs(
+      SegmentClient client, StageCommits commits, TaskAssignment assignment, TaskContext context) {
     this.client = client;
     this.commits = commits;
     this.assignment = assignment;
@@ -43,17 +44,19 @@ final class ShuffleInputs implements AutoCloseable {
   }
 
   /**
-   * Reads {@code partitions}, or everything if {@code read} is replicated. For the probe side of a hot
-   * partition's piece, all calls together return each row once.
+   * Reads {@code partitions}, or everything if {@code read} is replicated. For the probe side of a
+   * hot partition's piece, all calls together return each row once.
    */
   SourceOperator openRead(ExchangeRead read, PartitionRange partitions) {
-    ProducerRange producers = read.isReplicated() ? null : assignment.producerRanges().get(read.stageId());
+    ProducerRange producers =
+        read.isReplicated() ? null : assignment.producerRanges().get(read.stageId());
     if (producers == null) {
       return openRead(read, partitions, ProducerRange.ALL);
     }
     synchronized (this) {
       SegmentReader shared =
-          sharedReaders.computeIfAbsent(read.stageId(), _ -> openReader(read, partitions, producers));
+          sharedReaders.computeIfAbsent(
+              read.stageId(), _ -> openReader(read, partitions, producers));
       return createOperator(read, shared.createSibling());
     }
   }
@@ -63,7 +66,8 @@ final class ShuffleInputs implements AutoCloseable {
     return createOperator(read, openReader(read, partitions, producers));
   }
 
-  private SegmentReader openReader(ExchangeRead read, PartitionRange partitions, ProducerRange producers) {
+  private SegmentReader openReader(
+      ExchangeRead read, PartitionRange partitions, ProducerRange producers) {
     ReadOptions options =
         new ReadOptions(
             read.isReplicated() ? 0 : partitions.first(),
@@ -78,7 +82,8 @@ final class ShuffleInputs implements AutoCloseable {
   }
 
   private SourceOperator createOperator(ExchangeRead read, SegmentReader reader) {
-    return new ShuffleReadOperator(reader, read.getOutputTypes(), prefetchBytes, context.createReservation());
+    return new ShuffleReadOperator(
+        reader, read.getOutputTypes(), prefetchBytes, context.createReservation());
   }
 
   @Override

@@ -57,8 +57,9 @@ final class StageCommits {
   private final Map<Integer, Input> inputs = new HashMap<>();
 
   /**
-   * By attempt, the producer whose output it has reported as lost. An attempt reports one at a time,
-   * so that a reader that is cut off from its peers does not have all their outputs recomputed.
+   * By attempt, the producer whose output it has reported as lost. An attempt reports one at a
+   * time, so that a reader that is cut off from its peers does not have all their outputs
+   * recomputed.
    */
   private final Map<AttemptId, Producer> awaitedProducers = new HashMap<>();
 
@@ -109,7 +110,9 @@ final class StageCommits {
     }
   }
 
-  /** Returns the output of each task of {@code producers} once, for one reader of {@code attempt}. */
+  /**
+   * Returns the output of each task of {@code producers} once, for one reader of {@code attempt}.
+   */
   SegmentFeed openFeed(AttemptId attempt, int inputStageId, ProducerRange producers) {
     return new Feed(attempt, inputStageId, producers);
   }

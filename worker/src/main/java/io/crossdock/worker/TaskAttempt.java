@@ -186,7 +186,9 @@ final class TaskAttempt {
     return new StallDetector.Sample(
         getId(),
         getWorkloadClass(),
-        started.isBlocked() && !getCommits().isAwaitingCommits() && (hasHungIo || !worker.memoryPool().hasWaiters()),
+        started.isBlocked()
+            && !getCommits().isAwaitingCommits()
+            && (hasHungIo || !worker.memoryPool().hasWaiters()),
         started.getCpuNanos()
             + worker.segmentStore().getTransferredBytes(getId().getOutputSegmentId())
             + (hasHungIo ? 0 : worker.ioScheduler().getQueueProgress(context.getIoClass())));

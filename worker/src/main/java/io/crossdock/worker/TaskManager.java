@@ -1,11 +1,10 @@
 package io.crossdock.worker;
 
-import io.crossdock.execution.scheduler.TaskGroup;
-import io.crossdock.protocol.MasterMessage.AddCommits;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.scheduler.TaskGroup;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.MasterMessage.AddCommits;
 import io.crossdock.protocol.MasterMessage.AdoptJob;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.MasterMessage.RunningTask;
@@ -39,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * output is deleted when it stops.
  */
 final class TaskManager {
- private static final int MAX_MEMORY_SHORTAGE_CHECKS = 2;
+  private static final int MAX_MEMORY_SHORTAGE_CHECKS = 2;
 
   private static final class Job {
     final Map<Integer, DeployedStage> stages = new HashMap<>();
@@ -60,12 +59,17 @@ final class TaskManager {
   private final SegmentStore store;
   private final TaskQueue<TaskAttempt> queue;
   private final Map<String, Job> jobs = new HashMap<>();
- private int memoryShortageCheckCount;
+  private int memoryShortageCheckCount;
 
   TaskManager(WorkerContext worker) {
     this.worker = worker;
     store = worker.segmentStore();
-    queue = new TaskQueue<>(worker.config().coreCount(), worker.config().memoryBytes(), TaskAttempt::getMaxDriverCount, attempt -> attempt.getCommits().isAwaitingCommits());
+    queue =
+        new TaskQueue<>(
+            worker.config().coreCount(),
+            worker.config().memoryBytes(),
+            TaskAttempt::getMaxDriverCount,
+            attempt -> attempt.getCommits().isAwaitingCommits());
     store.setReplicaListener(this::reportReplica);
   }
 
@@ -105,7 +109,8 @@ final class TaskManager {
       } else {
         job.stages.put(
             message.stage().id(),
-            new DeployedStage(message, worker.memoryPool(), report -> master.send(Lane.CONTROL, report)));
+            new DeployedStage(
+                message, worker.memoryPool(), report -> master.send(Lane.CONTROL, report)));
       }
     }
   }
@@ -122,7 +127,8 @@ final class TaskManager {
 
   /**
    * Call periodically. Gives the slots of attempts that have begun to wait for a commit to queued
-   * ones. While memory is short, it fails the waiting attempts, because their producers may need it.
+   * ones. While memory is short, it fails the waiting attempts, because their producers may need
+   * it.
    */
   synchronized void checkWaitingAttempts() {
     memoryShortageCheckCount = worker.memoryPool().hasWaiters() ? memoryShortageCheckCount + 1 : 0;
@@ -188,8 +194,10 @@ final class TaskManager {
   }
 
   private void startQueuedTasks() {
-    for (TaskQueue.Grant<TaskAttempt> grant = queue.pollTask(); grant != null; grant = queue.pollTask()) {
- TaskAttempt attempt = grant.task();
+    for (TaskQueue.Grant<TaskAttempt> grant = queue.pollTask();
+        grant != null;
+        grant = queue.pollTask()) {
+      TaskAttempt attempt = grant.task();
       attempt
           .submit(grant.driverCount())
           .getCompletion()
@@ -201,7 +209,7 @@ final class TaskManager {
     AttemptId id = attempt.getId();
     SegmentId outputId = id.getOutputSegmentId();
     queue.removeTask(id.jobId(), attempt);
- attempt.getCommits().removeAttempt(id);
+    attempt.getCommits().removeAttempt(id);
     Job job = jobs.get(id.jobId());
     boolean hasOutput = false;
     if (job != null && job.liveAttempts.remove(id, attempt)) {

@@ -7,9 +7,9 @@ import io.crossdock.execution.operator.ScanMorsel;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.MasterMessage.StartStage;
-import java.util.Collections;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.worker.context.Connectors;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +80,7 @@ final class TaskMorsels {
             || message.cachedExchanges().keySet().stream()
                 .anyMatch(id -> id != message.stage().id());
     long morselsPerDriver =
-        driverCount == 1
+        assignment.driverCount() == 1
             ? 1
             : Math.clamp(
                 assignment.inputBytes() / driverCount / MIN_PARTITION_MORSEL_BYTES,

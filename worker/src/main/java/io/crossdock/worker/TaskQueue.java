@@ -1,22 +1,20 @@
 package io.crossdock.worker;
 
-import java.util.function.ToIntFunction;
-import java.util.function.Predicate;
-import java.util.HashMap;
-import java.util.Comparator;
-import java.util.ArrayList;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +37,9 @@ final class TaskQueue<T> {
   private static final class Job<T> {
     final WorkloadClass workloadClass;
     final Deque<T> queuedTasks = new ArrayDeque<>();
-    
-/** The driver count of each running task. */
- final Map<T, Integer> runningTasks = new HashMap<>();
+
+    /** The driver count of each running task. */
+    final Map<T, Integer> runningTasks = new HashMap<>();
 
     Job(WorkloadClass workloadClass) {
       this.workloadClass = workloadClass;
@@ -50,7 +48,7 @@ final class TaskQueue<T> {
 
   private final int slotsPerJob;
   private final int[] slotsByClass = new int[WorkloadClass.values().length];
-  
+
   /** While this many drivers of a class run, a task starts with only one. */
   private final int[] parallelSlotsByClass;
 
@@ -61,9 +59,10 @@ final class TaskQueue<T> {
   /** The queued isolated tasks and, as the first entry, the running one. */
   private final SequencedMap<T, Job<T>> isolatedTasks = new LinkedHashMap<>();
 
-  TaskQueue(int coreCount, long memoryBytes, ToIntFunction<T> driverCounter, Predicate<T> isWaiting) {
- this.driverCounter = driverCounter;
- this.isWaiting = isWaiting;
+  TaskQueue(
+      int coreCount, long memoryBytes, ToIntFunction<T> driverCounter, Predicate<T> isWaiting) {
+    this.driverCounter = driverCounter;
+    this.isWaiting = isWaiting;
     int memorySlots = WorkerInfo.countMemorySlots(memoryBytes);
     // The extra task keeps the cores busy while another waits for I/O.
     slotsPerJob = coreCount + 1;

@@ -1,10 +1,9 @@
 package io.crossdock.worker;
 
-import io.crossdock.exchange.SegmentLostException;
-import io.crossdock.protocol.CommitList;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.exchange.Replication;
+import io.crossdock.exchange.SegmentLostException;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
@@ -12,6 +11,7 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.CommitList;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
@@ -141,7 +141,12 @@ final class WarmUp {
             Integer.MAX_VALUE,
             Map.of());
     DeployedStage deployed =
-        new DeployedStage(copyRecord(deployment, StartStage.class), worker.memoryPool(), report -> { throw new SegmentLostException(report.segment().id(), report.message()); });
+        new DeployedStage(
+            copyRecord(deployment, StartStage.class),
+            worker.memoryPool(),
+            report -> {
+              throw new SegmentLostException(report.segment().id(), report.message());
+            });
     try {
       TaskAttempt attempt =
           new TaskAttempt(worker, deployed, copyRecord(assignment, TaskAssignment.class));

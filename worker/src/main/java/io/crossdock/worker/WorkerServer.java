@@ -273,7 +273,7 @@ public final class WorkerServer implements AutoCloseable {
       case WorkerDisplaced(WorkerInfo successor) -> leaveCluster(successor);
       case StartStage stage -> tasks.startStage(stage, master);
       case MasterMessage.AddCommits commits -> tasks.addCommits(commits);
- case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
+      case StartTasks(List<TaskAssignment> assignments) -> tasks.startTasks(assignments, master);
       case CancelTask(AttemptId attempt) -> tasks.cancelTask(attempt, master);
       case FinishStage(String jobId, long epoch, int stageId) ->
           tasks.finishStage(jobId, epoch, stageId);
@@ -281,6 +281,7 @@ public final class WorkerServer implements AutoCloseable {
           tasks.releaseStage(jobId, epoch, stageId);
       case ReleaseJob(String jobId, long epoch) -> tasks.releaseJob(jobId, epoch);
       case AdoptJob adoption -> origin.reply(tasks.adoptJob(adoption, master));
+      case MasterMessage.Probe _ -> master.send(Lane.CONTROL, new WorkerMessage.ProbeReply());
       case ListTasks _ -> origin.reply(new RunningTasks(tasks.listRunningTasks()));
     }
   }
@@ -326,7 +327,7 @@ public final class WorkerServer implements AutoCloseable {
       memoryBytes.put(workloadClass, pool.getUsedBytes(MemoryClass.of(workloadClass)));
     }
     context.joinInputCache().evictIdleEntries();
- tasks.checkWaitingAttempts();
+    tasks.checkWaitingAttempts();
     Heartbeat heartbeat =
         new Heartbeat(
             pool.getUsedBytes(),

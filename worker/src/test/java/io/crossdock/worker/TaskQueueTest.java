@@ -1,19 +1,20 @@
 package io.crossdock.worker;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.vector.WorkloadClass;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TaskQueueTest {
   private final Set<String> waitingTasks = new HashSet<>();
- private final TaskQueue<String> queue = new TaskQueue<>(2, 96 << 20, task -> task.startsWith("wide") ? 2 : 1, waitingTasks::contains);
+  private final TaskQueue<String> queue =
+      new TaskQueue<>(2, 96 << 20, task -> task.startsWith("wide") ? 2 : 1, waitingTasks::contains);
 
   private void addTasks(String jobId, WorkloadClass workloadClass, int taskCount) {
     IntStream.range(0, taskCount)
@@ -21,7 +22,10 @@ class TaskQueueTest {
   }
 
   private List<String> pollTasks() {
-    return Stream.generate(queue::pollTask).takeWhile(Objects::nonNull).map(TaskQueue.Grant::task).toList();
+    return Stream.generate(queue::pollTask)
+        .takeWhile(Objects::nonNull)
+        .map(TaskQueue.Grant::task)
+        .toList();
   }
 
   @Test
@@ -47,8 +51,10 @@ class TaskQueueTest {
 
   @Test
   void grantsFewerDriversWhenSlotsAreTaken() {
-    List.of("wideA", "b", "wideC", "wideD").forEach(jobId -> addTasks(jobId, WorkloadClass.INTERACTIVE, 1));
-    assertThat(Stream.generate(queue::pollTask).limit(4).map(TaskQueue.Grant::driverCount)).containsExactly(2, 1, 1, 1);
+    List.of("wideA", "b", "wideC", "wideD")
+        .forEach(jobId -> addTasks(jobId, WorkloadClass.INTERACTIVE, 1));
+    assertThat(Stream.generate(queue::pollTask).limit(4).map(TaskQueue.Grant::driverCount))
+        .containsExactly(2, 1, 1, 1);
   }
 
   @Test
@@ -59,7 +65,8 @@ class TaskQueueTest {
     addTasks("producer", WorkloadClass.BATCH, 3);
     assertThat(pollTasks()).containsExactly("producer0", "producer1");
 
-    List.of("producer0", "producer1", "producer2").forEach(task -> queue.removeTask("producer", task));
+    List.of("producer0", "producer1", "producer2")
+        .forEach(task -> queue.removeTask("producer", task));
     waitingTasks.clear();
     assertThat(pollTasks()).isEmpty();
     queue.removeTask("reader", "reader0");

@@ -1,9 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.protocol.WorkerMessage.InputLost;
-import io.crossdock.protocol.MasterMessage.AddCommits;
-import io.crossdock.protocol.TaskCommit;
-import io.crossdock.protocol.CommitList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +18,8 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.CommitList;
+import io.crossdock.protocol.MasterMessage.AddCommits;
 import io.crossdock.protocol.MasterMessage.AdoptJob;
 import io.crossdock.protocol.MasterMessage.CancelTask;
 import io.crossdock.protocol.MasterMessage.JobInventory;
@@ -31,7 +29,9 @@ import io.crossdock.protocol.MasterMessage.RunningTasks;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.MasterMessage.StartTasks;
 import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.protocol.TaskCommit;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
+import io.crossdock.protocol.WorkerMessage.InputLost;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
@@ -205,11 +205,18 @@ class WorkerServerTest {
     TaskFinished produced = runProducer(producer, 0, Replication.NONE);
     producer.server().close();
     TestWorker consumer = startWorker();
-    AttemptId reader = startTask(consumer.connection(), 1, CONSUMER, 0, List.of(produced.output()), Replication.NONE);
+    AttemptId reader =
+        startTask(
+            consumer.connection(), 1, CONSUMER, 0, List.of(produced.output()), Replication.NONE);
     assertThat(master.takeReport(InputLost.class).segment()).isEqualTo(produced.output());
 
     TaskCommit replacement = new TaskCommit(0, runProducer(consumer, 1, Replication.NONE).output());
-    consumer.connection().send(Lane.CONTROL, new AddCommits(JOB_ID, 1, CONSUMER.id(), PRODUCER.id(), List.of(replacement, replacement)));
+    consumer
+        .connection()
+        .send(
+            Lane.CONTROL,
+            new AddCommits(
+                JOB_ID, 1, CONSUMER.id(), PRODUCER.id(), List.of(replacement, replacement)));
     TaskFinished finished = master.takeReport(TaskFinished.class);
     assertThat(finished.attempt()).isEqualTo(reader);
     assertThat(finished.metrics().outputRowCount()).isEqualTo(500_000);

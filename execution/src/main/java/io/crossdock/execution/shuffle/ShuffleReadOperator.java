@@ -1,6 +1,5 @@
 package io.crossdock.execution.shuffle;
 
-import io.crossdock.exchange.SegmentFeed;
 import io.crossdock.exchange.ReadOptions;
 import io.crossdock.exchange.SegmentClient;
 import io.crossdock.exchange.SegmentReader;
@@ -45,7 +44,11 @@ public final class ShuffleReadOperator implements SourceOperator {
   }
 
   /** Takes ownership of {@code reader} and {@code reservation}. */
-  public ShuffleReadOperator(SegmentReader reader, List<DataType> types, int prefetchBytes, MemoryReservation reservation) {
+  public ShuffleReadOperator(
+      SegmentReader reader,
+      List<DataType> types,
+      int prefetchBytes,
+      MemoryReservation reservation) {
     this.reservation = reservation;
     this.reader = reader;
     merged = new RowBuffer(types);

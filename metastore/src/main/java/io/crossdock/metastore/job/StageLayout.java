@@ -18,11 +18,30 @@ public record StageLayout(List<TaskInput> tasks) {
    * @param preferredWorker the worker that probably has the input cached or on its disk
    * @param producerSlice for a piece of a hot partition, the only outputs of that input stage that
    *     the task reads
+   * @param driverCount the most threads that run the task; absent from the layouts of earlier
+   *     releases
+   * @param inputBytes an estimate of the size of the partitions
    */
   public record TaskInput(
       List<SplitReference> splits,
       int startPartition,
       int endPartition,
       @Nullable String preferredWorker,
-      @Nullable ProducerSlice producerSlice) {}
+      @Nullable ProducerSlice producerSlice,
+      int driverCount,
+      long inputBytes) {
+    public TaskInput {
+      driverCount = Math.max(1, driverCount);
+    }
+
+    /** Creates the input of a task with one driver. */
+    public TaskInput(
+        List<SplitReference> splits,
+        int startPartition,
+        int endPartition,
+        @Nullable String preferredWorker,
+        @Nullable ProducerSlice producerSlice) {
+      this(splits, startPartition, endPartition, preferredWorker, producerSlice, 1, 0);
+    }
+  }
 }

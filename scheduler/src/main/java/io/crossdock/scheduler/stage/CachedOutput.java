@@ -91,10 +91,7 @@ final class CachedOutput {
 
   CachedExchange describeExchange() {
     return new CachedExchange(
-        key,
-        sortColumnIndexes,
-        shuffledPartitions.stream().boxed().toList(),
-        fillTaskCount);
+        key, sortColumnIndexes, shuffledPartitions.stream().boxed().toList(), fillTaskCount);
   }
 
   private List<TaskInput> selectSplits(StageLayout layout, Predicate<Split> isSelected) {
@@ -107,7 +104,9 @@ final class CachedOutput {
                 0,
                 0,
                 task.preferredWorker(),
-                null))
+                null,
+                task.driverCount(),
+                0))
         .filter(task -> !task.splits().isEmpty())
         .toList();
   }

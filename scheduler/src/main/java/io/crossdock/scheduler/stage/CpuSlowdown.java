@@ -3,6 +3,7 @@ package io.crossdock.scheduler.stage;
 import io.crossdock.protocol.ClassUsage;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * How much of its CPU one worker really gets: the elapsed time of its quanta, divided by their CPU
@@ -27,7 +28,10 @@ final class CpuSlowdown {
   private ClassUsage previousUsage = ClassUsage.NONE;
   private double elapsedNanos;
   private double cpuNanos;
-  private int remainingHeartbeatCount;
+
+  /** Jobs read it without a lock. */
+  private final AtomicInteger remainingHeartbeatCount = new AtomicInteger();
+
   private int avoidanceHeartbeatCount = MIN_AVOIDANCE_HEARTBEAT_COUNT;
 
   CpuSlowdown(int coreCount) {
@@ -58,18 +62,18 @@ final class CpuSlowdown {
   }
 
   private void startAvoidance() {
-    remainingHeartbeatCount = avoidanceHeartbeatCount;
+    remainingHeartbeatCount.set(avoidanceHeartbeatCount);
     avoidanceHeartbeatCount = Math.min(2 * avoidanceHeartbeatCount, MAX_AVOIDANCE_HEARTBEAT_COUNT);
     elapsedNanos = 0;
     cpuNanos = 0;
   }
 
   void endAvoidance() {
-    remainingHeartbeatCount = 0;
+    remainingHeartbeatCount.set(0);
   }
 
   boolean isAvoided() {
-    return remainingHeartbeatCount > 0;
+    return remainingHeartbeatCount.get() > 0;
   }
 
   /** Returns whether the heartbeat ends an avoidance. */
@@ -77,7 +81,7 @@ final class CpuSlowdown {
     ClassUsage previous = previousUsage;
     previousUsage = usage;
     if (isAvoided()) {
-      return --remainingHeartbeatCount == 0;
+      return remainingHeartbeatCount.decrementAndGet() == 0;
     }
     double retainedFraction = elapsedNanos > sampleNanos ? sampleNanos / elapsedNanos : 1;
     elapsedNanos =

@@ -1,14 +1,11 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.protocol.WorkerMessage;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
-import io.crossdock.metastore.job.JobCounters;
-import io.crossdock.metastore.job.JobState;
 import io.crossdock.metastore.job.StageLayout;
-import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
@@ -17,36 +14,36 @@ import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
+import io.crossdock.protocol.WorkerMessage.InputLost;
 import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
 import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of one query or batch job. It performs no I/O besides sending messages and
- * reads no clock; {@link QueryScheduler} serializes its events.
+ * reads no clock; its {@link JobMailbox} serializes its events.
  *
- * <p>Scheduling is driven by demand. After each event, {@link #updateStages} derives which stages
- * are needed: the root while it is incomplete, and each incomplete input of a needed stage. A lost
- * output only makes its task pending, so it reruns exactly if something still needs it.
+ * <p>Scheduling is driven by demand. After each batch of events, {@link #updateStages} derives
+ * which stages are needed: the root while it is incomplete, and each incomplete input of a needed
+ * stage. A lost output only makes its task pending, so it reruns exactly if something still needs
+ * it.
  */
 final class JobCoordinator {
   private static final int MAX_WORKER_ERRORS_PER_TASK = 5;
@@ -55,65 +52,36 @@ final class JobCoordinator {
   /** Longer than the timeouts of reads and writes, whose errors name the cause. */
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
-  static final int NO_TASK_LIMIT = Integer.MAX_VALUE;
+  /** Up to these sizes, the layout and deployment of a stage take under about a millisecond. */
+  private static final int MAX_SPLITS_FOR_CHEAP_EVENTS = 1024;
 
-  /** Bounds the result segments that wait for a slow client. */
-  private static final int RESULT_TASKS_AHEAD_PER_CORE = 4;
-
-  private static final long RESULT_BYTES_AHEAD = 64 << 20;
-
-  /**
-   * 10 s. The first tasks start before the size of a result is known. Those beyond the window are
-   * discarded once the client has spent this long on one segment.
-   */
-  private static final int CLIENT_IDLE_TICK_COUNT = 100;
+  private static final int MAX_WORKERS_FOR_CHEAP_EVENTS = 32;
 
   private final JobSpec spec;
-  private final Map<NodeAddress, WorkerSlots> workers;
+  private final JobWorkers workers;
   private final Consumer<Runnable> eventSink;
   private final List<StageRun> stages = new ArrayList<>();
-  private final StageRun root;
-  private final boolean isWrite;
-  private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
+  private final ResultDelivery result;
+  private final TaskDispatcher dispatcher;
+  private final Hedging hedging;
+  private final JobStatistics statistics;
   private final CompletableFuture<WriteResult> completion = new CompletableFuture<>();
-  private final CompletableFuture<Boolean> firstClientWait = new CompletableFuture<>();
-  private final List<StageMetrics> stageMetrics = new ArrayList<>();
-  private final long[] stageElapsedNanos;
 
-  /** From heartbeats. They count if the job ends before the attempt's own report. */
-  private final Map<AttemptId, TaskMetrics> runningMetrics = new HashMap<>();
-
-  private @Nullable StageRun failedStage;
-  private List<StageRun> runnableStages = List.of();
-  private @Nullable CompletableFuture<Optional<SegmentRef>> outputRequest;
+  /** Set when the job ends, also if it has succeeded. */
   private @Nullable QueryException failure;
-  private @Nullable SegmentRef lastDeliveredOutput;
-  private int deliveredTaskCount;
-  private int maxResultWindow = 1;
-  private long clientIdleTickCount;
-  private int taskLimit = NO_TASK_LIMIT;
-  private Task.@Nullable Commit lastDeliveredCommit;
+
+  private volatile boolean hasCheapEvents;
   private boolean mayHaveOrphanedReplicas;
-  private boolean needsDispatch;
-  private boolean isEnded;
+  private boolean retainsOutputs = FeatureFlag.OUTPUT_RETENTION.isEnabled();
 
-  private long cpuNanos;
-  private long lastEventNanos;
-
-  /**
-   * Creates the state machine.
-   *
-   * @param workers the live workers, which the caller keeps current
-   * @param eventSink runs an action as an event of this job; any thread may call it
-   */
-  JobCoordinator(
-      JobSpec spec, Map<NodeAddress, WorkerSlots> workers, Consumer<Runnable> eventSink) {
+  /** {@code eventSink} runs an action as an event of this job; any thread may call it. */
+  JobCoordinator(JobSpec spec, RetryBudgets budgets, Consumer<Runnable> eventSink) {
     this.spec = spec;
-    this.workers = workers;
     this.eventSink = eventSink;
+    workers = new JobWorkers(spec, budgets);
     for (Stage stage : spec.plan().plan().stages()) {
-      StageRun run = new StageRun(spec, stage);
-      stage.getExchangeReads().stream()
+      StageRun run = new StageRun(spec, stage, workers);
+      run.reads.stream()
           .map(read -> stages.get(read.stageId()))
           .distinct()
           .forEach(input -> {
@@ -121,11 +89,22 @@ final class JobCoordinator {
             input.consumers.add(run);
           });
       stages.add(run);
-      stageMetrics.add(StageMetrics.ZERO);
     }
-    stageElapsedNanos = new long[stages.size()];
-    root = stages.getLast();
-    isWrite = !root.stage.root().findNodes(PlanNode.TableWrite.class).isEmpty();
+    stages.forEach(stage -> stage.rowLimit = RowLimit.findLimit(stage));
+    result = new ResultDelivery(stages.getLast());
+    dispatcher = new TaskDispatcher(spec, workers, stages, result);
+    hedging = new Hedging(spec, workers, stages, budgets);
+    statistics = new JobStatistics(spec, stages);
+  }
+
+  /** The first event. */
+  void startJob(Map<NodeAddress, WorkerSlots> liveWorkers) {
+    workers.setLiveWorkers(liveWorkers);
+    hasCheapEvents =
+        FeatureFlag.INLINE_REPORTS.isEnabled()
+            && liveWorkers.size() <= MAX_WORKERS_FOR_CHEAP_EVENTS
+            && spec.plan().splitsByScanId().values().stream().mapToLong(List::size).sum()
+                <= MAX_SPLITS_FOR_CHEAP_EVENTS;
     if (spec.durability() != null) {
       adoptEarlierEpochs(spec.durability());
     }
@@ -136,7 +115,9 @@ final class JobCoordinator {
    */
   private void adoptEarlierEpochs(JobSpec.Durability durability) {
     mayHaveOrphanedReplicas = !durability.savedLayouts().isEmpty();
-    durability.savedLayouts().forEach((stageId, layout) -> stages.get(stageId).createTasks(layout));
+    durability
+        .savedLayouts()
+        .forEach((stageId, layout) -> stages.get(stageId).createTasks(layout, false));
     Set<StageRun> indeterminate = new HashSet<>();
     for (StageRun stage : stages) {
       if (stage.stage.isIndeterminate()
@@ -148,7 +129,7 @@ final class JobCoordinator {
     durability
         .inventories()
         .forEach((address, inventory) -> {
-          if (workers.containsKey(address)) {
+          if (workers.findWorker(address) != null) {
             inventory
                 .segments()
                 .forEach(id -> holders.computeIfAbsent(id, _ -> new ArrayList<>()).add(address));
@@ -177,22 +158,24 @@ final class JobCoordinator {
     return spec;
   }
 
-  long getCpuNanos() {
-    return cpuNanos;
+  ResultDelivery getResult() {
+    return result;
   }
 
-  /** Returns and clears whether attempts were cancelled, which frees slots on any worker. */
-  boolean takeCancelledSlots() {
-    boolean hasCancelled = false;
-    for (StageRun stage : stages) {
-      hasCancelled |= stage.hasCancelledAttempts;
-      stage.hasCancelledAttempts = false;
-    }
-    return hasCancelled;
+  TaskDispatcher getDispatcher() {
+    return dispatcher;
+  }
+
+  JobStatistics getStatistics() {
+    return statistics;
+  }
+
+  boolean hasCheapEvents() {
+    return hasCheapEvents;
   }
 
   boolean isEnded() {
-    return isEnded;
+    return failure != null;
   }
 
   /** Returns whether the job ended here to continue in another epoch. */
@@ -204,88 +187,8 @@ final class JobCoordinator {
     return completion;
   }
 
-  CompletableFuture<?> getFirstClientWait() {
-    return firstClientWait;
-  }
-
-  /** Bounds the running attempts; speculative ones may exceed it. Returns whether it changed. */
-  boolean setTaskLimit(int limit) {
-    boolean isChanged = limit != taskLimit;
-    taskLimit = limit;
-    needsDispatch |= isChanged;
-    return isChanged;
-  }
-
-  List<StageMetrics> getStageMetrics() {
-    return List.copyOf(stageMetrics);
-  }
-
   List<StageSummary> summarizeStages() {
-    return stages.stream().map(this::summarizeStage).toList();
-  }
-
-  private StageSummary summarizeStage(StageRun stage) {
-    StageMetrics metrics = stageMetrics.get(stage.stage.id());
-    return new StageSummary(
-        spec.jobId(),
-        stage.stage.id(),
-        stage.inputs.stream()
-            .map(input -> String.valueOf(input.stage.id()))
-            .collect(Collectors.joining(",")),
-        getStageState(stage),
-        stage.tasks.size(),
-        countFinishedTasks(stage),
-        stage.retriedTaskCount,
-        metrics.inputRowCount(),
-        metrics.maxInputRowCount(),
-        metrics.outputRowCount(),
-        metrics.outputBytes(),
-        metrics.spilledBytes(),
-        TimeUnit.NANOSECONDS.toMillis(metrics.cpuNanos()),
-        TimeUnit.NANOSECONDS.toMillis(stageElapsedNanos[stage.stage.id()]),
-        spec.userName(),
-        StageSummary.formatOperators(stage.stage),
-        StageSummary.formatTableNames(stage.stage),
-        spec.roleId(),
-        spec.plan().plan().hasHiddenCounters());
-  }
-
-  private JobState getStageState(StageRun stage) {
-    if (!stage.isNeeded) {
-      return JobState.SUCCEEDED;
-    }
-    if (stage.hasCompleteInputs() && (failedStage == null || failedStage == stage)) {
-      return isEnded ? JobState.ofOutcome(failure) : JobState.RUNNING;
-    }
-    return isEnded ? JobState.CANCELLED : JobState.QUEUED;
-  }
-
-  private static long countFinishedTasks(StageRun stage) {
-    return stage.isNeeded ? stage.getCommittedCount() : stage.tasks.size();
-  }
-
-  /** Adds the time since the previous call to the running stages. It affects only metrics. */
-  void recordElapsedTime(long nowNanos) {
-    long elapsedNanos = lastEventNanos == 0 ? 0 : nowNanos - lastEventNanos;
-    for (StageRun stage : stages) {
-      if (stage.isNeeded && stage.hasChosenLayout) {
-        stageElapsedNanos[stage.stage.id()] += elapsedNanos;
-      }
-    }
-    lastEventNanos = nowNanos;
-  }
-
-  JobCounters getCounters() {
-    return new JobCounters(
-        stages.stream().mapToLong(stage -> stage.tasks.size()).sum(),
-        stages.stream().mapToLong(JobCoordinator::countFinishedTasks).sum(),
-        stages.stream().mapToLong(stage -> stage.retriedTaskCount).sum(),
-        stages.stream().mapToLong(stage -> stage.lostOutputCount).sum(),
-        stages.stream().mapToLong(stage -> stage.recomputedTaskCount).sum(),
-        stageMetrics.stream().limit(root.stage.id()).mapToLong(StageMetrics::outputBytes).sum(),
-        stageMetrics.stream().mapToLong(StageMetrics::spilledBytes).sum(),
-        TimeUnit.NANOSECONDS.toMillis(cpuNanos),
-        spec.plan().plan().hasHiddenCounters());
+    return statistics.summarizeStages(failure);
   }
 
   void handleTaskFinished(TaskFinished report, WorkerSlots sender) {
@@ -295,29 +198,22 @@ final class JobCoordinator {
     }
     Task.Attempt oldest = task.attempts.getFirst();
     if (oldest.worker() != sender && oldest.isStalled()) {
-      excludeWorker(oldest.worker());
+      workers.excludeWorker(oldest.worker());
     }
-    recordMetrics(report.attempt(), report.metrics());
-    stages
-        .get(report.attempt().stageId())
-        .commitAttempt(task, requireNonNull(task.findAttemptOn(sender)), report);
+    statistics.recordMetrics(report.attempt(), report.metrics());
+    StageRun stage = stages.get(report.attempt().stageId());
+    int endTaskIndex = stage.getEndTaskIndex();
+    stage.commitAttempt(task, requireNonNull(task.findAttemptOn(sender)), report);
+    if (stage.getEndTaskIndex() != endTaskIndex) {
+      dispatcher.requestDispatch();
+    }
   }
 
   /** Affects only metrics. */
   void recordProgress(MasterMessage.RunningTask task, WorkerSlots sender) {
     if (findRunningTask(task.attempt(), sender) != null) {
-      runningMetrics.put(task.attempt(), task.metrics());
+      statistics.recordProgress(task.attempt(), task.metrics());
     }
-  }
-
-  private void recordRunningMetrics() {
-    Map.copyOf(runningMetrics)
-        .forEach((id, metrics) -> {
-          Task task = findTask(id);
-          if (task != null && task.attempts.stream().anyMatch(attempt -> attempt.id().equals(id))) {
-            recordMetrics(id, metrics);
-          }
-        });
   }
 
   /** Requests a speculative attempt, or fails the attempt once it has stalled for too long. */
@@ -328,41 +224,45 @@ final class JobCoordinator {
     }
     StageRun stage = stages.get(report.attempt().stageId());
     if (report.stalledMillis() >= STALL_TIMEOUT.toMillis()) {
-      stage.sendCancellation(requireNonNull(task.findAttemptOn(sender)));
-      handleTaskFailed(
-          new TaskFailed(
-              report.attempt(),
-              FailureKind.WORKER_ERROR,
-              SqlState.IO_ERROR,
-              "task %d of stage %d made no progress on worker %s for %d ms"
-                  .formatted(
-                      task.index,
-                      stage.stage.id(),
-                      sender.getWorker().name(),
-                      report.stalledMillis()),
-              null,
-              new TaskMetrics(0, 0, 0, 0, 0, 0, 0)),
-          sender);
+      cancelAndFailAttempt(
+          report.attempt(),
+          sender,
+          FailureKind.WORKER_ERROR,
+          "task %d of stage %d made no progress on worker %s for %d ms"
+              .formatted(
+                  task.index, stage.stage.id(), sender.getWorker().name(), report.stalledMillis()));
     } else if (task.attempts.size() == 1) {
       stage.markStalled(task);
-      needsDispatch = true;
+      dispatcher.requestDispatch();
     }
   }
 
-  void handleInputLost(WorkerMessage.InputLost report, WorkerSlots sender) {
+  private void cancelAndFailAttempt(
+      AttemptId attempt, WorkerSlots worker, FailureKind kind, String message) {
+    worker.sendMessage(new MasterMessage.CancelTask(attempt));
+    handleTaskFailed(
+        new TaskFailed(
+            attempt, kind, SqlState.IO_ERROR, message, null, new TaskMetrics(0, 0, 0, 0, 0, 0, 0)),
+        worker);
+  }
+
+  /**
+   * Provides another copy of the segment or reruns its producer, while the reader waits. A reader
+   * that causes a second rerun moves to another worker, because its own may be cut off.
+   */
+  void handleInputLost(InputLost report, WorkerSlots sender) {
     Task task = findRunningTask(report.attempt(), sender);
-    if (task != null) {
-      stages.get(report.attempt().stageId()).sendCancellation(requireNonNull(task.findAttemptOn(sender)));
-      handleTaskFailed(new TaskFailed(report.attempt(), FailureKind.LOST_INPUT, SqlState.IO_ERROR, report.message(), report.segment().id(), new TaskMetrics(0, 0, 0, 0, 0, 0, 0)), sender);
+    if (task == null) {
+      return;
     }
-  }
-
-  /** At least half of the workers stay available, in case the stalls have another cause. */
-  private void excludeWorker(WorkerSlots worker) {
-    long availableCount = workers.values().stream().filter(WorkerSlots::isAvailable).count();
-    if (worker.isAvailable() && 2 * (availableCount - 1) >= workers.size()) {
-      worker.startExclusion();
+    int producerStageId = AttemptId.findProducer(report.segment().id()).orElseThrow().stageId();
+    boolean causesRerun = stages.get(producerStageId).handleUnreadableSegment(report.segment());
+    dispatcher.requestDispatch();
+    if ((causesRerun && task.hasCausedRerun)
+        || !stages.get(report.attempt().stageId()).canAwaitReplacement()) {
+      cancelAndFailAttempt(report.attempt(), sender, FailureKind.LOST_INPUT, report.message());
     }
+    task.hasCausedRerun |= causesRerun;
   }
 
   void handleTaskFailed(TaskFailed report, WorkerSlots sender) {
@@ -371,22 +271,16 @@ final class JobCoordinator {
       return;
     }
     StageRun stage = stages.get(report.attempt().stageId());
-    cpuNanos += report.metrics().cpuNanos();
-    Task.Attempt attempt = requireNonNull(task.findAttemptOn(sender));
-    boolean hadCurrentInputs = attempt.inputVersion() == stage.getInputVersion();
+    statistics.recordFailedAttempt(report.metrics());
     boolean isFinal =
         switch (report.kind()) {
           case USER_ERROR -> true;
           case WORKER_ERROR -> ++task.workerErrorCount >= MAX_WORKER_ERRORS_PER_TASK;
           case LOST_INPUT -> {
-            // With an outdated commit list, the attempt may have missed a copy that exists.
-            if (hadCurrentInputs && report.lostInput() != null) {
-              stage.inputs.forEach(input -> input.handleUnreadableSegment(report.lostInput()));
-            }
             if (stage.cachedInputs != null
                 && report.lostInput() != null
                 && report.lostInput().name().equals(CachedExchange.MISSING_SEGMENT_NAME)) {
-              stage.cachedInputs.handleMiss(task, workers.values());
+              stage.cachedInputs.handleMiss(task, workers.getLiveWorkers());
             }
             yield ++task.lostInputCount >= MAX_LOST_INPUTS_PER_TASK;
           }
@@ -396,10 +290,11 @@ final class JobCoordinator {
     } else {
       task.recordWorkerFault(sender);
     }
-    stage.failAttempt(task, attempt);
-    needsDispatch = true;
+    stage.hasFailedAttempt = true;
+    stage.failAttempt(task, requireNonNull(task.findAttemptOn(sender)));
+    dispatcher.requestDispatch();
     if (isFinal) {
-      failedStage = stage;
+      statistics.setFailedStage(stage);
       endJob(new QueryException(report.sqlState(), report.message()), true);
     }
   }
@@ -414,7 +309,7 @@ final class JobCoordinator {
       return;
     }
     if (wasIsolated) {
-      failedStage = stages.get(attempt.stageId());
+      statistics.setFailedStage(stages.get(attempt.stageId()));
       endJob(
           new QueryException(
               SqlState.OUT_OF_MEMORY,
@@ -427,12 +322,14 @@ final class JobCoordinator {
     }
   }
 
-  void handleTick() {
-    if (!isWrite && outputRequest == null && ++clientIdleTickCount % CLIENT_IDLE_TICK_COUNT == 0) {
-      root.discardTasksFrom(deliveredTaskCount + getResultWindow());
-    }
-    for (StageRun stage : runnableStages) {
-      needsDispatch |= stage.getPendingTasks().handleTick();
+  /** {@code isDiskShort} is true if any worker needs the space of outputs that nothing reads. */
+  void handleTick(boolean isDiskShort) {
+    retainsOutputs = !isDiskShort && FeatureFlag.OUTPUT_RETENTION.isEnabled();
+    result.handleTick();
+    dispatcher.handleTick();
+    if (!completion.isDone()
+        && hedging.handleTick(statistics.getCpuNanos(), result.hasDeliveredRows())) {
+      dispatcher.requestDispatch();
     }
   }
 
@@ -441,91 +338,74 @@ final class JobCoordinator {
     if (task != null
         && task.committed != null
         && task.committed.attempt().equals(report.attempt())
-        && workers.containsKey(report.holder())) {
+        && workers.findWorker(report.holder()) != null) {
       stages.get(report.attempt().stageId()).addHolder(task, report.holder());
     }
   }
 
-  void handleWorkerLost(WorkerSlots worker) {
-    usedWorkers.remove(worker);
+  void handleWorkerJoined(Map<NodeAddress, WorkerSlots> liveWorkers) {
+    workers.setLiveWorkers(liveWorkers);
+  }
+
+  void handleWorkerLost(WorkerSlots worker, Map<NodeAddress, WorkerSlots> liveWorkers) {
+    workers.setLiveWorkers(liveWorkers);
     mayHaveOrphanedReplicas = true;
     stages.forEach(stage -> stage.removeWorker(worker));
-    runnableStages = List.of();
-    needsDispatch = true;
+    workers.forgetWorker(worker);
+    dispatcher.requestDispatch();
   }
 
   /** See {@link RunningJob#requestNextOutput}. */
   CompletableFuture<Optional<SegmentRef>> requestOutput(boolean hasReadPrevious) {
-    if (isEnded) {
-      return CompletableFuture.failedFuture(requireNonNull(failure));
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
     }
-    if (hasReadPrevious) {
-      root.markDelivered(root.tasks.get(deliveredTaskCount++), requireNonNull(lastDeliveredCommit));
-      needsDispatch = true;
-    }
-    clientIdleTickCount = 0;
-    outputRequest = new CompletableFuture<>();
-    return outputRequest;
+    dispatcher.requestDispatch();
+    return result.requestOutput(hasReadPrevious);
   }
 
   /** The client could not read {@code segment}. */
   void handleOutputLost(SegmentId segment) {
-    // With an outdated reference, the client may have missed a copy that exists.
-    if (root.tasks.get(deliveredTaskCount).output == lastDeliveredOutput) {
-      root.handleUnreadableSegment(segment);
-    }
-    needsDispatch = true;
+    result.handleOutputLost(segment);
+    dispatcher.requestDispatch();
   }
 
-  /**
-   * Derives the consequences of the preceding events.
-   *
-   * @return whether tasks may have become runnable on any worker
-   */
-  boolean updateStages() {
+  /** Derives the consequences of the preceding events. What a task waits for is sent first. */
+  void updateStages() {
     markNeededStages();
-    List<StageRun> runnable = new ArrayList<>();
+    if (isEnded()) {
+      return;
+    }
     for (StageRun stage : stages) {
-      if (isEnded) {
-        return false;
-      }
-      if (!stage.isNeeded) {
-        if (!stage.isRoot()) {
-          stage.stopOnWorkers();
-          if (stage.consumers.stream()
-              .allMatch(consumer -> !consumer.isRoot() && consumer.isCompleteAndReplicated())) {
-            stage.deleteOutputs();
-          }
+      if (stage.isNeeded) {
+        stage.deployment.sendCommits();
+        if (!stage.hasChosenLayout && stage.hasCompleteInputs()) {
+          chooseLayout(stage);
         }
-      } else if (!stage.hasChosenLayout && stage.hasCompleteInputs()) {
-        chooseLayout(stage);
-      }
-      if (stage.hasRunnableTasks()) {
-        runnable.add(stage);
       }
     }
-    deliverOutput();
-    if (root.isComplete() && !completion.isDone()) {
-      completion.complete(
-          WriteResult.combineResults(
-              root.tasks.stream()
-                  .filter(_ -> isWrite)
-                  .map(task -> requireNonNull(task.committed).writeResult())
-                  .toList()));
+    for (StageRun stage : stages) {
+      if (!stage.isNeeded && !stage.isRoot()) {
+        stage.stopOnWorkers();
+        if (!retainsOutputs
+            && stage.consumers.stream()
+                .allMatch(consumer -> !consumer.isRoot() && consumer.isCompleteAndReplicated())) {
+          stage.deleteOutputs();
+        }
+      }
     }
-    if (!isWrite && root.getCommittedCount() >= deliveredTaskCount + getResultWindow()) {
-      firstClientWait.complete(true);
+    if (result.deliverOutput()) {
+      dispatcher.requestDispatch();
     }
-    // Under a task limit, the end of a task on one worker lets a task start on any other.
-    boolean hasNewWork =
-        needsDispatch || taskLimit != NO_TASK_LIMIT || !runnableStages.containsAll(runnable);
-    runnableStages = runnable;
-    needsDispatch = false;
-    return hasNewWork && !runnable.isEmpty();
+    if (!stages.getLast().isComplete()) {
+      dispatcher.dispatchTasks(this::chooseLayout);
+    } else if (!completion.isDone()) {
+      completion.complete(result.combineWriteResults());
+    }
   }
 
   private void markNeededStages() {
-    for (int id = stages.size() - 1; id >= 0 && !isEnded; id--) {
+    for (int id = stages.size() - 1; id >= 0 && !isEnded(); id--) {
       StageRun stage = stages.get(id);
       stage.isNeeded =
           !stage.isComplete()
@@ -533,6 +413,7 @@ final class JobCoordinator {
                   || stage.consumers.stream().anyMatch(consumer -> consumer.isNeeded));
       if (stage.isNeeded && stage.hasLostOutput) {
         stage.hasLostOutput = false;
+        dispatcher.requestDispatch();
         if (stage.stage.isIndeterminate() && !stage.isRoot()) {
           rollBackConsumers(stage);
           id = stages.size();
@@ -546,7 +427,7 @@ final class JobCoordinator {
    */
   private void rollBackConsumers(StageRun stage) {
     for (StageRun consumer : stage.consumers) {
-      if (consumer.isRoot() && lastDeliveredCommit != null) {
+      if (consumer.isRoot() && result.hasDeliveredRows()) {
         endJob(
             new QueryException(
                 SqlState.IO_ERROR,
@@ -554,33 +435,47 @@ final class JobCoordinator {
                     .formatted(stage.stage.id())),
             true);
       }
-      if (isEnded) {
+      if (isEnded()) {
         return;
       }
       consumer.rollBack();
       if (consumer.isRoot()) {
-        deliveredTaskCount = 0;
+        result.rollBack();
       }
       rollBackConsumers(consumer);
     }
   }
 
+  /** Does nothing if no worker is in service, or if the layout depends on an incomplete input. */
   private void chooseLayout(StageRun stage) {
-    List<LiveWorker> available =
-        WorkerSlots.selectLayoutWorkers(workers.values()).stream()
-            .map(WorkerSlots::getWorker)
-            .toList();
+    boolean isOutputEmpty = LayoutChooser.isOutputEmpty(spec, stage);
+    List<WorkerSlots> available = WorkerSlots.selectLayoutWorkers(workers.getLiveWorkers());
     if (available.isEmpty()) {
       return;
     }
+    LayoutChooser chooser = new LayoutChooser(spec, stage, workers, available);
+    if (!stage.hasCompleteInputs() && (isOutputEmpty || !chooser.hasEnoughSizes())) {
+      return;
+    }
+    result.setCoreCount(
+        available.stream().mapToInt(worker -> worker.getWorker().coreCount()).sum());
+    if (stage.stage.cacheLayout() != null
+        && stage.cachedOutput == null
+        && spec.durability() == null) {
+      StageRun consumer = requireNonNull(Iterables.getOnlyElement(stage.consumers));
+      consumer.cachedInputs = new CachedStageInputs(consumer, spec, workers.getLiveWorkers());
+    }
     StageLayout layout =
-        stage.chooseLayout(new TaskSizer(available, spec.plan().sizeFactor()), workers);
-    maxResultWindow =
-        RESULT_TASKS_AHEAD_PER_CORE * available.stream().mapToInt(LiveWorker::coreCount).sum();
+        isOutputEmpty
+            ? new StageLayout(List.of(new StageLayout.TaskInput(List.of(), 0, 1, null, null)))
+            : chooser.chooseLayout();
     if (spec.durability() == null) {
-      stage.createTasks(layout);
-      if (!stage.hasCompleteInputs()) {
-        // The layout cannot use cached partitions, so their stages are needed again.
+      stage.createTasks(
+          stage.cachedOutput == null ? layout : stage.cachedOutput.separateFillTasks(layout),
+          isOutputEmpty);
+      if (stage.isComplete()
+          || stage.inputs.stream().anyMatch(input -> !input.isComplete() && !input.isNeeded)) {
+        // The layout has completed the stage, or cannot use cached partitions and needs their scan.
         eventSink.accept(() -> {});
       }
       return;
@@ -592,7 +487,7 @@ final class JobCoordinator {
         .whenComplete((_, error) ->
             eventSink.accept(() -> {
               if (error == null) {
-                stage.createTasks(layout);
+                stage.createTasks(layout, isOutputEmpty);
               } else {
                 // The job may continue in another epoch, so the workers keep its segments.
                 endJob(QueryException.from(error), false);
@@ -601,118 +496,27 @@ final class JobCoordinator {
   }
 
   /**
-   * Returns how many undelivered tasks of the root stage may run or hold an output. At least one is
-   * computed while the client reads another, and a client that waits is served by all cores.
-   */
-  private int getResultWindow() {
-    if (outputRequest != null) {
-      return maxResultWindow;
-    }
-    long taskCount = RESULT_BYTES_AHEAD / Math.max(1, root.getMeanOutputBytes());
-
-    return (int) Math.min(maxResultWindow, Math.max(2, taskCount));
-  }
-
-  private void deliverOutput() {
-    while (outputRequest != null && !root.tasks.isEmpty()) {
-      Task task =
-          deliveredTaskCount < root.tasks.size() ? root.tasks.get(deliveredTaskCount) : null;
-      if (task != null && task.committed == null) {
-        return;
-      }
-      if (task != null && task.output == null) {
-        deliveredTaskCount++;
-        needsDispatch = true;
-        continue;
-      }
-      if (task != null) {
-        lastDeliveredCommit = task.committed;
-        lastDeliveredOutput = task.output;
-      }
-      outputRequest.complete(Optional.ofNullable(task == null ? null : task.output));
-      outputRequest = null;
-    }
-  }
-
-  /**
-   * Starts one task on {@code worker}, if it has a free slot.
-   *
-   * @param preferredOnly whether to leave the tasks that do not prefer this worker
-   */
-  boolean tryStartTask(WorkerSlots worker, boolean preferredOnly) {
-    if (runnableStages.isEmpty() || !worker.hasFreeSlot(spec)) {
-      return false;
-    }
-    String workerName = worker.getWorker().name();
-    boolean isBelowLimit =
-        taskLimit == NO_TASK_LIMIT
-            || stages.stream().mapToInt(StageRun::getRunningAttemptCount).sum() < taskLimit;
-    for (StageRun stage : runnableStages) {
-      int endIndex =
-          stage.isRoot() && !isWrite ? deliveredTaskCount + getResultWindow() : Integer.MAX_VALUE;
-      Task task = stage.pollStalledTask(worker);
-      if (task == null && stage.hasIsolatedTasks()) {
-        // The other tasks of the stage wait, because they could end further workers.
-        task =
-            isBelowLimit
-                ? stage.pollIsolatedTask(candidate -> isEligible(candidate, worker))
-                : null;
-      } else if (task == null && isBelowLimit) {
-        task =
-            preferredOnly
-                ? stage.getPendingTasks().pollPreferred(workerName, endIndex)
-                : stage
-                    .getPendingTasks()
-                    .pollAny(endIndex, candidate -> isEligible(candidate, worker));
-      }
-      if (task != null) {
-        usedWorkers.add(worker);
-        stage.startAttempt(task, worker);
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** A task runs only on the available workers with its lowest penalty. */
-  private boolean isEligible(Task task, WorkerSlots worker) {
-    int penalty = task.getPenalty(worker);
-    return penalty == 0
-        || workers.values().stream()
-            .noneMatch(other -> other.isAvailable() && task.getPenalty(other) < penalty);
-  }
-
-  /**
    * Ends the job; whoever still waits for it receives {@code error}.
    *
    * @param releasesWorkers false to leave the segments to the job's next owner
    */
   void endJob(QueryException error, boolean releasesWorkers) {
-    if (isEnded) {
+    if (isEnded()) {
       return;
     }
-    isEnded = true;
     failure = error;
-    runnableStages = List.of();
     if (!completion.isDone()) {
-      recordRunningMetrics();
+      statistics.recordRunningMetrics();
     }
     stages.forEach(StageRun::endAttempts);
     if (releasesWorkers) {
-      for (WorkerSlots worker : mayHaveOrphanedReplicas ? workers.values() : usedWorkers) {
-        worker.sendMessage(new MasterMessage.ReleaseJob(spec.jobId(), spec.getEpoch()));
-      }
+      EncodedMessage release =
+          EncodedMessage.of(new MasterMessage.ReleaseJob(spec.jobId(), spec.getEpoch()));
+      (mayHaveOrphanedReplicas ? workers.getLiveWorkers() : workers.getUsedWorkers())
+          .forEach(worker -> worker.sendMessage(release));
     }
     completion.completeExceptionally(error);
-    if (outputRequest != null) {
-      outputRequest.completeExceptionally(error);
-    }
-  }
-
-  private void recordMetrics(AttemptId attempt, TaskMetrics metrics) {
-    runningMetrics.remove(attempt);
-    cpuNanos += metrics.cpuNanos();
-    stageMetrics.set(attempt.stageId(), stageMetrics.get(attempt.stageId()).addAttempt(metrics));
+    result.failRequest(error);
   }
 
   private @Nullable Task findTask(AttemptId attempt) {

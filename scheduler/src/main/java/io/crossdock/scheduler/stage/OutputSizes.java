@@ -59,6 +59,10 @@ final class OutputSizes {
     taskSizes.put(taskIndex, new TaskSize(remainingRowCount, sizes.largestPartitions()));
   }
 
+  long getTotalBytes() {
+    return totalBytes;
+  }
+
   /** Returns 0 until a task has been added. */
   long getMeanTaskBytes() {
     return totalBytes / Math.max(1, taskSizes.size());

@@ -47,6 +47,11 @@ final class PendingTasks {
     return withoutPreference.isEmpty() && byPreferredWorker.isEmpty();
   }
 
+  int countPreferred(String workerName) {
+    WorkerQueue queue = byPreferredWorker.get(workerName);
+    return queue == null ? 0 : queue.tasks.size();
+  }
+
   /** Returns whether the tick ended the wait of a queue. */
   boolean handleTick() {
     int previousCount = expiredQueues.size();

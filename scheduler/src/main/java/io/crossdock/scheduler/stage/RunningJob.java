@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A submitted job. Thread-safe; no method blocks. Its futures complete under the scheduler's lock,
- * and fail with a QueryException.
+ * A submitted job. Thread-safe; a method waits only for the job's current event. Its futures
+ * complete under the job's lock, and fail with a QueryException.
  */
 public interface RunningJob {
   /** Completes when every task of the last stage has committed, with the files that they wrote. */

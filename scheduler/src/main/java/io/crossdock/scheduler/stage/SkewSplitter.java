@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /**
  * Divides the hot partitions of a stage's probe side by producer task. Each piece reads the whole
- * partition of the other inputs.
+ * partition of the other inputs. The drivers of a piece divide its blocks.
  */
 final class SkewSplitter {
   /**
@@ -26,12 +26,12 @@ final class SkewSplitter {
 
   private SkewSplitter() {}
 
-  /** Reduces {@code taskCount} where the pieces of a partitioned write would be small files. */
-  static long limitTaskCount(Stage stage, long taskCount, long inputBytes) {
+  /** Reduces {@code driverCount} where the pieces of a partitioned write would be small files. */
+  static long limitDriverCount(Stage stage, long driverCount, long inputBytes) {
     return stage.root() instanceof PlanNode.TableWrite write
             && !write.target().partitionFields().isEmpty()
-        ? Math.min(taskCount, inputBytes / MIN_WRITTEN_PIECE_BYTES)
-        : taskCount;
+        ? Math.min(driverCount, inputBytes / MIN_WRITTEN_PIECE_BYTES)
+        : driverCount;
   }
 
   /**
@@ -92,20 +92,21 @@ final class SkewSplitter {
    * Returns a layout with the pieces first, or empty if no partition is split.
    *
    * @param partitionBytes the sizes of the partitions, summed over all divided inputs
-   * @param taskCount the number of tasks for an input of this size without skew
+   * @param driverCount the number of drivers for an input of this size without skew
    */
   static Optional<StageLayout> splitHotPartitions(
-      int probeStageId,
-      OutputSizes probe,
-      int producerCount,
+      StageRun probeStage,
       long[] partitionBytes,
-      long taskCount) {
+      long driverCount,
+      int driversPerRange,
+      int driversPerPiece) {
+    OutputSizes probe = probeStage.getOutputSizes();
     long[] probeWeights = probe.estimateWeights();
     long[] probeBytes = probe.estimateBytes();
     long[] weights = new long[partitionBytes.length];
     Arrays.setAll(weights, i -> partitionBytes[i] - probeBytes[i] + probeWeights[i]);
     double totalWeight = Arrays.stream(weights).sum();
-    double targetWeight = Math.max(1, totalWeight / Math.max(1, taskCount));
+    double targetWeight = Math.max(1, totalWeight / Math.max(1, driverCount));
     List<TaskInput> pieces = new ArrayList<>();
     List<TaskInput> ranges = new ArrayList<>();
     int rangeStart = 0;
@@ -120,47 +121,50 @@ final class SkewSplitter {
           Math.min(
               Math.round(weights[partition] / targetWeight),
               probeWeights[partition] / repeatedWeight);
-      int[] ends =
-          TaskSizer.cutEvenly(probe.estimateTaskRowCounts(partition, producerCount), pieceCount);
-      if (ends.length > 1) {
-        for (int i = 0; i < ends.length; i++) {
+      long[] rowCounts = probe.estimateTaskRowCounts(partition, probeStage.tasks.size());
+      int[] ends = TaskSizer.cutEvenly(rowCounts, pieceCount);
+      if (ends.length > 1 || Math.min(pieceCount, driversPerPiece) > 1) {
+        double driversPerRow = (double) pieceCount / Math.max(1, Arrays.stream(rowCounts).sum());
+        int start = 0;
+        for (int end : ends) {
+          long pieceDriverCount =
+              Math.round(driversPerRow * Arrays.stream(rowCounts, start, end).sum());
           pieces.add(
               new TaskInput(
                   List.of(),
                   partition,
                   partition + 1,
                   null,
-                  new ProducerSlice(probeStageId, i == 0 ? 0 : ends[i - 1], ends[i])));
+                  new ProducerSlice(probeStage.stage.id(), start, end),
+                  Math.clamp(pieceDriverCount, 1, driversPerPiece),
+                  0));
+          start = end;
         }
-        addRanges(weights, rangeStart, partition, targetWeight, ranges);
+        ranges.addAll(divideRange(weights, rangeStart, partition, targetWeight, driversPerRange));
         rangeStart = partition + 1;
       }
     }
     if (pieces.isEmpty()) {
       return Optional.empty();
     }
-    addRanges(weights, rangeStart, weights.length, targetWeight, ranges);
+    ranges.addAll(divideRange(weights, rangeStart, weights.length, targetWeight, driversPerRange));
     pieces.addAll(ranges);
     return Optional.of(new StageLayout(pieces));
   }
 
   /** The tasks have half the target size, because their count is no longer whole waves. */
-  private static void addRanges(
+  private static List<TaskInput> divideRange(
       long[] weights,
       int startPartition,
       int endPartition,
       double targetWeight,
-      List<TaskInput> tasks) {
+      int driversPerTask) {
     if (startPartition == endPartition) {
-      return;
+      return List.of();
     }
     long[] rangeWeights = Arrays.copyOfRange(weights, startPartition, endPartition);
-    int start = 0;
-    for (int end :
-        TaskSizer.cutEvenly(
-            rangeWeights, Math.round(2 * Arrays.stream(rangeWeights).sum() / targetWeight))) {
-      tasks.add(new TaskInput(List.of(), startPartition + start, startPartition + end, null, null));
-      start = end;
-    }
+    long driverCount = Math.round(2 * Arrays.stream(rangeWeights).sum() / targetWeight);
+    return TaskSizer.dividePartitions(
+        rangeWeights, startPartition, driverCount, driversPerTask, null);
   }
 }

@@ -19,18 +19,17 @@ final class SplitBalancer {
   /** A difference between two workers up to this share of the mean load is not worth a move. */
   private static final double TOLERATED_LOAD_SHARE = 0.04;
 
-  /** A core scans this many cached rows in less time than it decodes one row group. */
-  private static final double TOLERATED_ROWS_PER_CORE = 130_000;
-
   private static final int PASS_COUNT = 2;
 
   private record Candidate(int splitIndex, long rowCount, Owners owners) {}
 
   private final int[] coreCounts;
+  private final double toleratedRowsPerCore;
   private final double[] rowCounts;
   private final List<Candidate> candidates = new ArrayList<>();
 
-  SplitBalancer(int[] coreCounts) {
+  SplitBalancer(int[] coreCounts, double toleratedRowsPerCore) {
+    this.toleratedRowsPerCore = toleratedRowsPerCore;
     this.coreCounts = coreCounts;
     rowCounts = new double[coreCounts.length];
   }
@@ -43,7 +42,7 @@ final class SplitBalancer {
   /** Returns the indexes of the splits that their second owner should scan. Call it once. */
   Set<Integer> selectMovedSplits() {
     double meanLoad = Arrays.stream(rowCounts).sum() / Arrays.stream(coreCounts).sum();
-    double tolerance = Math.max(TOLERATED_ROWS_PER_CORE, meanLoad * TOLERATED_LOAD_SHARE);
+    double tolerance = Math.max(toleratedRowsPerCore, meanLoad * TOLERATED_LOAD_SHARE);
     candidates.sort(Comparator.comparingLong(candidate -> candidate.owners().sectionHash()));
     Set<Integer> movedIndexes = new HashSet<>();
     for (int pass = 0; pass < PASS_COUNT; pass++) {

@@ -1,65 +1,39 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.metastore.job.StageLayout.ProducerSlice;
-import io.crossdock.protocol.TaskCommit;
-import io.crossdock.protocol.CommitList;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
-import io.crossdock.exchange.Replication;
-import io.crossdock.exchange.SegmentId;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
-import io.crossdock.protocol.CachedExchange;
 import io.crossdock.protocol.MasterMessage;
-import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
-import io.crossdock.rpc.EncodedMessage;
-import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.FeatureFlag;
-import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of one stage, and their transitions between pending, running and committed. */
 final class StageRun {
-  /** Inline outputs save a round trip, but the master holds them and sends them to every reader. */
-  private static final int INLINE_SHUFFLE_BYTES_PER_STAGE = 256 << 10;
-
-  private static final int INLINE_RESULT_BYTES_PER_STAGE = 8 << 20;
-  private static final int MAX_INLINE_BYTES_PER_TASK = 512 << 10;
-
-  /** An output with one reader passes the master once, and saves that reader a request. */
-  private static final int MIN_INLINE_BYTES_FOR_ONE_READER = 16 << 10;
-
-  private static final long MAX_SMALL_INPUT_BYTES_PER_TASK = 1 << 20;
-  private static final int MIN_TASK_COUNT_FOR_COMPRESSION = 64;
-
   /** About the time that a task loses by reading its columns from a busy blob store. */
   private static final int LOCALITY_WAIT_TICKS = 10;
 
@@ -67,6 +41,14 @@ final class StageRun {
   private static final int PARTITION_OWNER_WAIT_TICKS = 50;
 
   final Stage stage;
+  final List<PlanNode.TableScan> scans;
+  final List<PlanNode.ExchangeRead> reads;
+  final List<Integer> dividedScanIds;
+
+  /** Whether the stage scans remote files, which only their owners have on disk. */
+  final boolean needsCacheAffinity;
+
+  final StageDeployment deployment;
   final List<StageRun> inputs = new ArrayList<>();
   final List<StageRun> consumers = new ArrayList<>();
   final List<Task> tasks = new ArrayList<>();
@@ -80,8 +62,11 @@ final class StageRun {
   /** Whether an output was lost after consumers could have read it. */
   boolean hasLostOutput;
 
-  /** Set when the stage cancels an attempt; the scheduler clears it. */
-  boolean hasCancelledAttempts;
+  /** After a failure, the stage's tasks start only with complete inputs. */
+  boolean hasFailedAttempt;
+
+  /** Set once the consumers are known. */
+  @Nullable RowLimit rowLimit;
 
   /** Set before the layout of a stage whose partitions workers keep. */
   @Nullable CachedOutput cachedOutput;
@@ -95,7 +80,10 @@ final class StageRun {
 
   private final JobSpec job;
   private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
-  private final Map<WorkerSlots, Long> sentInputVersions = new LinkedHashMap<>();
+  private final JobWorkers workers;
+
+  /** The drivers of the running attempts. */
+  private final Multiset<WorkerSlots> drivers = HashMultiset.create();
 
   /** The tasks with an attempt that was reported as stalled. It may have resumed or ended since. */
   private final Set<Task> stalledTasks = new LinkedHashSet<>();
@@ -105,36 +93,41 @@ final class StageRun {
 
   private final OutputSizes outputSizes;
 
-  private final boolean needsCacheAffinity;
   private PendingTasks pending = new PendingTasks(0);
-  private @Nullable EncodedMessage startMessage;
-  private long startMessageVersion;
-  private boolean isOutputEmpty;
   private int committedCount;
-  private int runningAttemptCount;
   private int unreplicatedCount;
 
-  /** Rises with each change of the commit list. */
-  private long outputVersion;
+  /** The committed tasks that have rows. */
+  private int outputCount;
 
-  StageRun(JobSpec job, Stage stage) {
+  /** The tasks that are committed without rows, because the others have reached the row limit. */
+  private List<Task> skippedTasks = List.of();
+
+  StageRun(JobSpec job, Stage stage, JobWorkers workers) {
     this.job = job;
     this.stage = stage;
+    this.workers = workers;
+    scans = stage.getScans();
+    reads = stage.getExchangeReads();
+    dividedScanIds =
+        scans.stream()
+            .filter(scan -> !scan.isReplicated())
+            .map(PlanNode.TableScan::scanId)
+            .toList();
     outputSizes = new OutputSizes(stage.partitionCount());
+    deployment = new StageDeployment(job, this);
     needsCacheAffinity =
         !isRoot()
-            && listDividedScanIds().stream()
+            && dividedScanIds.stream()
                 .flatMap(scanId -> job.plan().getSplits(scanId).stream().limit(1))
                 .anyMatch(split ->
                     split instanceof Split.File(FileSplit file)
                         && BlobStores.isRemote(file.path()));
   }
 
-  private List<Integer> listDividedScanIds() {
-    return stage.getScans().stream()
-        .filter(scan -> !scan.isReplicated())
-        .map(PlanNode.TableScan::scanId)
-        .toList();
+  /** Returns whether the stage has nothing to divide. */
+  boolean isSingleTask() {
+    return dividedScanIds.isEmpty() && reads.stream().allMatch(PlanNode.ExchangeRead::isReplicated);
   }
 
   boolean isRoot() {
@@ -151,15 +144,56 @@ final class StageRun {
   }
 
   boolean hasCompleteInputs() {
-    return inputs.stream().allMatch(StageRun::isComplete);
+    for (StageRun input : inputs) {
+      if (!input.isComplete()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean hasUnstartedTasks() {
+    return !pending.isEmpty() || !stalledTasks.isEmpty();
   }
 
   boolean hasRunnableTasks() {
-    return isNeeded && !(pending.isEmpty() && stalledTasks.isEmpty()) && hasCompleteInputs();
+    return isNeeded && hasUnstartedTasks() && hasCompleteInputs();
   }
 
-  void markStalled(Task task) {
-    stalledTasks.add(task);
+  boolean hasStartedAttempt() {
+    return !usedWorkers.isEmpty();
+  }
+
+  /** Returns whether every producer is committed or running, and this stage can wait for them. */
+  boolean canOverlapInputs() {
+    return FeatureFlag.STAGE_OVERLAP.isEnabled()
+        && !hasFailedAttempt
+        && receivesCommits()
+        && inputs.stream().allMatch(input -> !input.tasks.isEmpty() && input.pending.isEmpty());
+  }
+
+  boolean canAwaitReplacement() {
+    return FeatureFlag.INPUT_REPLACEMENT.isEnabled() && receivesCommits();
+  }
+
+  /** An isolated task would keep its producer from running, and a cache miss changes the plan. */
+  private boolean receivesCommits() {
+    return isolatedTasks.isEmpty() && cachedInputs == null;
+  }
+
+  /** Returns the index of the first task that the row limit does not let start yet. */
+  int getEndTaskIndex() {
+    return rowLimit == null ? Integer.MAX_VALUE : rowLimit.getEndTaskIndex();
+  }
+
+  /** Returns the number of tasks, without those that the row limit has kept from starting. */
+  long countReportedTasks() {
+    return tasks.size() - skippedTasks.stream().filter(task -> task.attemptCount == 0).count();
+  }
+
+  /** Returns false if the task is already marked. */
+  boolean markStalled(Task task) {
+    return stalledTasks.add(task);
   }
 
   /**
@@ -171,7 +205,7 @@ final class StageRun {
       return null;
     }
     stalledTasks.removeIf(
-        task -> task.attempts.size() != 1 || !task.attempts.getFirst().isStalled());
+        task -> task.attempts.size() != 1 || !task.attempts.getFirst().needsSpeculation());
     Iterator<Task> iterator = stalledTasks.iterator();
     Task task = iterator.hasNext() ? iterator.next() : null;
     stalledTasks.remove(task);
@@ -197,8 +231,8 @@ final class StageRun {
         : null;
   }
 
-  long getMeanOutputBytes() {
-    return outputSizes.getMeanTaskBytes();
+  OutputSizes getOutputSizes() {
+    return outputSizes;
   }
 
   PendingTasks getPendingTasks() {
@@ -209,127 +243,48 @@ final class StageRun {
     return committedCount;
   }
 
-  int getRunningAttemptCount() {
-    return runningAttemptCount;
+  int countDrivers() {
+    return drivers.size();
   }
 
-  long getInputVersion() {
-    return inputs.stream().mapToLong(input -> input.outputVersion).sum();
+  int countDriversOn(WorkerSlots worker) {
+    return drivers.count(worker);
   }
 
-  /** Requires complete inputs. */
-  StageLayout chooseLayout(TaskSizer sizer, Map<NodeAddress, WorkerSlots> workers) {
-    if (stage.cacheLayout() != null && cachedOutput == null && job.durability() == null) {
-      StageRun consumer = requireNonNull(Iterables.getOnlyElement(consumers));
-      consumer.cachedInputs = new CachedStageInputs(consumer, job, workers.values());
-    }
-    isOutputEmpty =
-        !isRoot()
-            && job.plan().plan().stages().stream().noneMatch(Stage::isIndeterminate)
-            && EmptyPlans.isEmpty(stage.root(), stageId -> getInput(stageId).hasNoRows());
-    if (isOutputEmpty) {
-      return new StageLayout(List.of(new StageLayout.TaskInput(List.of(), 0, 1, null, null)));
-    }
-    StageLayout layout = divideInput(sizer, workers);
-    return cachedOutput == null ? layout : cachedOutput.separateFillTasks(layout);
-  }
-
-  private StageLayout divideInput(TaskSizer sizer, Map<NodeAddress, WorkerSlots> workers) {
-    List<Integer> scanIds = listDividedScanIds();
-    RangePartitioning ranges = stage.ranges();
-    if (ranges != null) {
-      return sizer.divideRanges(job.plan(), ranges, scanIds);
-    } else if (!scanIds.isEmpty()) {
-      return needsCacheAffinity
-          ? sizer.divideSplitsByWorker(job.plan(), scanIds)
-          : sizer.divideSplits(job.plan(), scanIds, isRoot());
-    }
-    Set<Integer> dividedStageIds =
-        stage.getExchangeReads().stream()
-            .filter(read -> !read.isReplicated())
-            .map(PlanNode.ExchangeRead::stageId)
-            .collect(Collectors.toSet());
-    List<StageRun> divided =
-        inputs.stream().filter(input -> dividedStageIds.contains(input.stage.id())).toList();
-    long[] partitionBytes =
-        new long[divided.isEmpty() ? 0 : divided.getFirst().stage.partitionCount()];
-    Map<String, Long> bytesByWorker = new TreeMap<>();
-    for (StageRun input : divided) {
-      long[] bytes = input.outputSizes.estimateBytes();
-      Arrays.setAll(partitionBytes, i -> partitionBytes[i] + bytes[i]);
-      for (Task task : input.tasks) {
-        WorkerSlots holder = task.holders.isEmpty() ? null : workers.get(task.holders.getFirst());
-        if (holder != null) {
-          bytesByWorker.merge(
-              holder.getWorker().name(), requireNonNull(task.committed).outputBytes(), Long::sum);
-        }
-      }
-    }
-    String inputHolder =
-        bytesByWorker.entrySet().stream()
-            .max(Map.Entry.comparingByValue())
-            .map(Map.Entry::getKey)
-            .orElse(null);
-    long inputBytes = Arrays.stream(partitionBytes).sum();
-    long taskCount = sizer.choosePartitionTaskCount(inputBytes, bytesByWorker.size());
-    Optional<StageLayout> splitLayout =
-        SkewSplitter.findProbeStageId(stage)
-            .filter(stageId -> getInput(stageId).cachedOutput == null)
-            .flatMap(stageId ->
-                SkewSplitter.splitHotPartitions(
-                    stageId,
-                    getInput(stageId).outputSizes,
-                    getInput(stageId).tasks.size(),
-                    partitionBytes,
-                    SkewSplitter.limitTaskCount(stage, taskCount, inputBytes)));
-    if (cachedInputs != null) {
-      if (splitLayout.isEmpty()) {
-        return cachedInputs.getLayout();
-      }
-      cachedInputs.disableCaching();
-    }
-    return splitLayout.orElseGet(
-        () -> TaskSizer.dividePartitions(partitionBytes, taskCount, inputHolder));
-  }
-
-  private StageRun getInput(int stageId) {
+  StageRun getInput(int stageId) {
     return inputs.stream().filter(input -> input.stage.id() == stageId).findAny().orElseThrow();
   }
 
-  private static Map<Integer, ProducerRange> getProducerRanges(StageLayout.@Nullable ProducerSlice slice) {
-    return slice == null ? Map.of() : Map.of(slice.stageId(), new ProducerRange(slice.firstTask(), slice.endTask()));
+  private static Map<Integer, ProducerRange> getProducerRanges(
+      StageLayout.@Nullable ProducerSlice slice) {
+    return slice == null
+        ? Map.of()
+        : Map.of(slice.stageId(), new ProducerRange(slice.firstTask(), slice.endTask()));
   }
 
-  void createTasks(StageLayout layout) {
+  /** With {@code isOutputEmpty}, the tasks are committed without an attempt. */
+  void createTasks(StageLayout layout, boolean isOutputEmpty) {
     hasChosenLayout = true;
     for (StageLayout.TaskInput input : layout.tasks()) {
       tasks.add(new Task(tasks.size(), input));
     }
-    for (Task task : tasks.subList(0, countEmptyTasks())) {
-      recordCommit(
-          task,
-          new Task.Commit(
-              new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, 0),
-              0,
-              WriteResult.combineResults(List.of())));
+    if (cachedOutput != null && !cachedOutput.needsFillTasks()) {
+      tasks.subList(0, cachedOutput.getFillTaskCount()).forEach(this::commitWithoutRows);
+    } else if (isOutputEmpty) {
+      tasks.forEach(this::commitWithoutRows);
     }
     rebuildPendingTasks();
   }
 
-  /**
-   * Returns how many of the first tasks would output no rows, and so are committed without an
-   * attempt.
-   */
-  private int countEmptyTasks() {
-    if (cachedOutput != null) {
-      return cachedOutput.needsFillTasks() ? 0 : cachedOutput.getFillTaskCount();
-    }
-    return isOutputEmpty ? tasks.size() : 0;
+  private void commitWithoutRows(Task task) {
+    AttemptId attempt = new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, 0);
+    recordCommit(task, new Task.Commit(attempt, 0, 0, WriteResult.combineResults(List.of())));
+    announceCommit(task);
   }
 
-  /** Requires that the stage is complete. The rows of cached partitions are in no output. */
-  private boolean hasNoRows() {
-    return cachedOutput == null && tasks.stream().allMatch(task -> task.output == null);
+  /** Considers only the committed tasks. The rows of cached partitions are in no output. */
+  boolean hasNoRows() {
+    return cachedOutput == null && outputCount == 0;
   }
 
   /**
@@ -338,8 +293,7 @@ final class StageRun {
    */
   void restartTasksBefore(int endIndex) {
     stopOnWorkers();
-    startMessage = null;
-    outputVersion++;
+    consumers.forEach(consumer -> consumer.deployment.invalidateMessages());
     tasks.stream()
         .limit(endIndex)
         .filter(task -> task.committed != null)
@@ -357,12 +311,12 @@ final class StageRun {
         .forEach(pending::addTask);
   }
 
-  /** Starts an attempt of a task that the caller has removed from the pending or stalled tasks. */
-  void startAttempt(Task task, WorkerSlots worker) {
-    long inputVersion = getInputVersion();
-    if (!Objects.equals(sentInputVersions.put(worker, inputVersion), inputVersion)) {
-      worker.getWorker().connection().send(Lane.CONTROL, getStartMessage(inputVersion));
-    }
+  /**
+   * Starts an attempt of a task that the caller has removed from the pending or stalled tasks. The
+   * caller sends the assignment.
+   */
+  TaskAssignment startAttempt(Task task, WorkerSlots worker, int driverCount) {
+    deployment.deployOn(worker);
     usedWorkers.add(worker);
 
     retriedTaskCount += task.attemptCount > 0 ? 1 : 0;
@@ -370,24 +324,25 @@ final class StageRun {
     task.hasDiscardedOutput = false;
     AttemptId id =
         new AttemptId(job.jobId(), job.getEpoch(), stage.id(), task.index, task.attemptCount++);
-    runningAttemptCount++;
-    task.attempts.add(new Task.Attempt(id, worker, inputVersion));
+    task.attempts.add(new Task.Attempt(id, worker, driverCount));
+    drivers.add(worker, driverCount);
+    workers.takeSlots(task.attempts.getLast());
     Map<Integer, List<Split>> splits = new HashMap<>();
     for (StageLayout.SplitReference reference : task.input.splits()) {
       splits
           .computeIfAbsent(reference.scanId(), _ -> new ArrayList<>())
           .add(job.plan().getSplits(reference.scanId()).get(reference.splitIndex()));
     }
-    worker.startTask(
-        job,
-        new TaskAssignment(
-            id,
-            splits,
-            task.input.startPartition(),
-            task.input.endPartition(),
-            getProducerRanges(task.input.producerSlice()),
-            isolatedTasks.contains(task),
-            1));
+    return new TaskAssignment(
+        id,
+        splits,
+        task.input.startPartition(),
+        task.input.endPartition(),
+        getProducerRanges(task.input.producerSlice()),
+        isolatedTasks.contains(task),
+        driverCount,
+        task.input.inputBytes(),
+        List.of());
   }
 
   /** Ends an attempt without a result. The task is pending unless it has another attempt. */
@@ -404,6 +359,14 @@ final class StageRun {
     cancelAttempts(task);
     task.producer = attempt.worker();
     commitTask(task, report, List.of(attempt.worker().getWorker().address()));
+    if (rowLimit != null && rowLimit.isReached()) {
+      skippedTasks = tasks.stream().filter(other -> other.committed == null).toList();
+      skippedTasks.forEach(this::cancelAttempts);
+      skippedTasks.forEach(this::commitWithoutRows);
+      rebuildPendingTasks();
+    } else if (rowLimit != null) {
+      rowLimit.updateWave(committedCount);
+    }
   }
 
   /** Commits {@code report} as the task's only result. */
@@ -411,11 +374,20 @@ final class StageRun {
     outputSizes.addTask(task.index, report.sizes());
     recordCommit(
         task,
-        new Task.Commit(report.attempt(), report.metrics().outputBytes(), report.writeResult()));
+        new Task.Commit(
+            report.attempt(),
+            report.metrics().outputBytes(),
+            report.sizes().rowCount(),
+            report.writeResult()));
     task.output = report.output();
     task.holders.addAll(holders);
     unreplicatedCount += countUnreplicated(task);
-    outputVersion++;
+    outputCount += task.output == null ? 0 : 1;
+    announceCommit(task);
+  }
+
+  private void announceCommit(Task task) {
+    consumers.forEach(consumer -> consumer.deployment.recordCommit(this, task));
   }
 
   private void recordCommit(Task task, Task.Commit commit) {
@@ -423,6 +395,9 @@ final class StageRun {
     task.committed = commit;
     isolatedTasks.remove(task);
     committedCount++;
+    if (rowLimit != null) {
+      rowLimit.addRows(commit.rowCount());
+    }
   }
 
   /** Readers learn of an unplanned holder only when they need it, to spare new commit lists. */
@@ -434,27 +409,46 @@ final class StageRun {
     }
   }
 
-  /** A reader found no copy of {@code segment} on the holders that its current reference lists. */
-  void handleUnreadableSegment(SegmentId segment) {
-    for (Task task : tasks) {
-      if (task.output == null || !task.output.id().equals(segment)) {
-        continue;
-      }
-      if (task.hasStoredOutput() && !task.output.holders().containsAll(task.holders)) {
-        publishHolders(task);
-      } else {
-        // The producer may have a bad disk, or be cut off from its peers but not from this master.
-        Optional.ofNullable(task.producer).ifPresent(task::recordWorkerFault);
-        lostOutputCount += countUnreplicated(task);
-        discardOutput(task);
-      }
+  /**
+   * A reader found no copy on the holders of {@code segment}. Nothing changes if that reference is
+   * outdated, because the reader is sent the current one.
+   *
+   * @return whether the output has been discarded
+   */
+  boolean handleUnreadableSegment(SegmentRef segment) {
+    Task task = tasks.get(AttemptId.findProducer(segment.id()).orElseThrow().taskIndex());
+    SegmentRef current = task.output;
+    if (current == null
+        || !current.id().equals(segment.id())
+        || !current.holders().equals(segment.holders())) {
+      return false;
+    }
+    if (task.hasStoredOutput() && !current.holders().containsAll(task.holders)) {
+      publishHolders(task);
+      return false;
+    }
+    // The producer may have a bad disk, or be cut off from its peers but not from this master.
+    Optional.ofNullable(task.producer).ifPresent(task::recordWorkerFault);
+    lostOutputCount += countUnreplicated(task);
+    discardOutput(task);
+    return true;
+  }
+
+  /** Makes readers try the replica of the task's output first, or discards it if it has none. */
+  void avoidHolder(Task task, NodeAddress holder) {
+    if (task.holders.size() > 1) {
+      task.holders.sort(Comparator.comparing(holder::equals));
+      publishHolders(task);
+    } else {
+      deleteStoredOutput(task);
+      discardOutput(task);
     }
   }
 
   /** Requeues the worker's attempts, and discards the outputs of which it held the last copy. */
   void removeWorker(WorkerSlots worker) {
     usedWorkers.remove(worker);
-    sentInputVersions.remove(worker);
+    deployment.forgetWorker(worker);
     NodeAddress address = worker.getWorker().address();
     for (Task task : tasks) {
       Task.Attempt attempt = task.findAttemptOn(worker);
@@ -473,12 +467,25 @@ final class StageRun {
   }
 
   /** Makes a committed task pending again. It reruns only if the stage is needed. */
-  void discardOutput(Task task) {
+  private void discardOutput(Task task) {
     forgetOutput(task);
-    task.committed = null;
-    committedCount--;
+    removeCommit(task);
     task.hasDiscardedOutput = true;
     hasLostOutput = true;
+    restoreSkippedTasks();
+  }
+
+  private void restoreSkippedTasks() {
+    skippedTasks.forEach(this::removeCommit);
+    skippedTasks = List.of();
+  }
+
+  private void removeCommit(Task task) {
+    if (rowLimit != null) {
+      rowLimit.addRows(-requireNonNull(task.committed).rowCount());
+    }
+    task.committed = null;
+    committedCount--;
     pending.addTask(task);
   }
 
@@ -520,29 +527,29 @@ final class StageRun {
 
   private void forgetOutput(Task task) {
     unreplicatedCount -= countUnreplicated(task);
+    outputCount -= task.output == null ? 0 : 1;
     task.output = null;
     task.holders.clear();
-    outputVersion++;
   }
 
   /** Cancels the running attempts, and frees the stage's plan and join builds on the workers. */
   void stopOnWorkers() {
-    if (sentInputVersions.isEmpty()) {
-      return;
+    if (deployment.isDeployed()) {
+      restartAttempts();
     }
+  }
+
+  /** Like {@link #stopOnWorkers}; returns the number of tasks that were running and are pending. */
+  int restartAttempts() {
+    int taskCount = (int) tasks.stream().filter(task -> !task.attempts.isEmpty()).count();
     for (Task task : tasks) {
       if (!task.attempts.isEmpty()) {
         cancelAttempts(task);
         pending.addTask(task);
       }
     }
-    sentInputVersions
-        .keySet()
-        .forEach(worker ->
-            worker.sendMessage(
-                new MasterMessage.FinishStage(job.jobId(), job.getEpoch(), stage.id())));
-    sentInputVersions.clear();
-    startMessage = null;
+    deployment.removeFromWorkers();
+    return taskCount;
   }
 
   /** Deletes the stored outputs, which can be recomputed. */
@@ -559,6 +566,7 @@ final class StageRun {
   /** Discards all progress, because it was computed from an input that is about to change. */
   void rollBack() {
     stopOnWorkers();
+    restoreSkippedTasks();
     tasks.stream().filter(task -> task.committed != null).forEach(this::discardOutput);
   }
 
@@ -567,113 +575,30 @@ final class StageRun {
     for (Task task : tasks) {
       while (!task.attempts.isEmpty()) {
         endAttempt(task, task.attempts.getFirst());
-        hasCancelledAttempts = true;
       }
     }
   }
 
-  /** Stops an attempt on its worker. The caller ends it. */
-  void sendCancellation(Task.Attempt attempt) {
-    attempt.worker().sendMessage(new MasterMessage.CancelTask(attempt.id()));
-    hasCancelledAttempts = true;
-  }
-
   private void cancelAttempts(Task task) {
     while (!task.attempts.isEmpty()) {
-      sendCancellation(task.attempts.getFirst());
-      endAttempt(task, task.attempts.getFirst());
+      Task.Attempt attempt = task.attempts.getFirst();
+      attempt.worker().sendMessage(new MasterMessage.CancelTask(attempt.id()));
+      endAttempt(task, attempt);
     }
   }
 
   private void endAttempt(Task task, Task.Attempt attempt) {
     task.attempts.remove(attempt);
-    runningAttemptCount--;
-    attempt.worker().releaseSlot(job);
+    drivers.remove(attempt.worker(), attempt.driverCount());
+    workers.releaseSlots(attempt);
   }
 
   private void publishHolders(Task task) {
     task.output = requireNonNull(task.output).withHolders(task.holders);
-    outputVersion++;
+    announceCommit(task);
   }
 
   private static int countUnreplicated(Task task) {
     return task.hasStoredOutput() && task.holders.size() < 2 ? 1 : 0;
-  }
-
-  private EncodedMessage getStartMessage(long inputVersion) {
-    if (startMessage != null && startMessageVersion == inputVersion) {
-      return startMessage;
-    }
-    Map<Integer, List<Split>> replicatedSplits = new HashMap<>();
-    stage.getScans().stream()
-        .filter(PlanNode.TableScan::isReplicated)
-        .forEach(scan -> replicatedSplits.put(scan.scanId(), job.plan().getSplits(scan.scanId())));
-    Map<Integer, CommitList> commitLists = new HashMap<>();
-    for (StageRun input : inputs) {
-      commitLists.put(
-          input.stage.id(),
-          new CommitList(input.tasks.size(), input.tasks.stream().map(task -> new TaskCommit(task.index, task.output)).toList()));
-    }
-    StartStage message =
-        new StartStage(
-            job.jobId(),
-            job.getEpoch(),
-            job.durability() != null,
-            job.workloadClass(),
-            stage,
-            job.plan().plan().context(),
-            replicatedSplits,
-            commitLists,
-            hasSmallInputs(),
-            chooseReplication(),
-            getInlineLimitBytes(),
-            describeCachedExchanges());
-    startMessageVersion = inputVersion;
-    startMessage =
-        tasks.size() >= MIN_TASK_COUNT_FOR_COMPRESSION && !inputs.isEmpty()
-            ? EncodedMessage.compressMessage(message)
-            : EncodedMessage.of(message);
-    return startMessage;
-  }
-
-  private boolean hasSmallInputs() {
-    long inputBytes =
-        inputs.stream().mapToLong(input -> input.getMeanOutputBytes() * input.tasks.size()).sum();
-    return job.workloadClass() == WorkloadClass.INTERACTIVE
-        && inputBytes <= MAX_SMALL_INPUT_BYTES_PER_TASK * tasks.size();
-  }
-
-  private Map<Integer, CachedExchange> describeCachedExchanges() {
-    Map<Integer, CachedExchange> exchanges = new HashMap<>();
-    for (StageRun run : Iterables.concat(inputs, List.of(this))) {
-      CachedOutput output = run.cachedOutput;
-      if (output != null) {
-        exchanges.put(
-            run.stage.id(),
-            output.describeExchange());
-      }
-    }
-    return exchanges;
-  }
-
-  private Replication chooseReplication() {
-    // A rerun can reorder rows, so a partly delivered result needs its replica too.
-    if (stage.isIndeterminate() || isRoot()) {
-      return Replication.AWAITED;
-    }
-    return FeatureFlag.SHUFFLE_REPLICATION.isEnabled() ? Replication.BACKGROUND : Replication.NONE;
-  }
-
-  private int getInlineLimitBytes() {
-    int stageBytes = isRoot() ? INLINE_RESULT_BYTES_PER_STAGE : INLINE_SHUFFLE_BYTES_PER_STAGE;
-    boolean hasOneReader =
-        stage.partitionCount() == 1
-            && consumers.size() == 1
-            && consumers.getFirst().stage.getExchangeReads().stream()
-                .noneMatch(read -> read.stageId() == stage.id() && read.isReplicated());
-    return Math.clamp(
-        stageBytes / tasks.size(),
-        hasOneReader ? MIN_INLINE_BYTES_FOR_ONE_READER : 0,
-        MAX_INLINE_BYTES_PER_TASK);
   }
 }

@@ -4,6 +4,7 @@ import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
+import io.crossdock.protocol.TaskCommit;
 import io.crossdock.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,18 +14,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One task of a stage. It is running, committed, or else pending. It has a second, speculative
- * attempt only after the first has stalled.
+ * attempt only after the first has stalled, or its worker does not answer.
  */
 final class Task {
-  /** A running attempt. {@code inputVersion} identifies the commit lists that it was given. */
-  record Attempt(AttemptId id, WorkerSlots worker, long inputVersion) {
+  /** A running attempt, which takes {@code driverCount} slots. */
+  record Attempt(AttemptId id, WorkerSlots worker, int driverCount) {
+    boolean isRerun() {
+      return id.attemptNumber() > 0;
+    }
+
+    boolean needsSpeculation() {
+      return isStalled() || worker.getSuspicion().isSuspected();
+    }
+
     boolean isStalled() {
       return worker.isStalled(id);
     }
   }
 
   /** What the coordinator keeps of a successful attempt's report. */
-  record Commit(AttemptId attempt, long outputBytes, WriteResult writeResult) {}
+  record Commit(AttemptId attempt, long outputBytes, long rowCount, WriteResult writeResult) {}
 
   /** A reader that finds no copy of an input is seldom the cause, so that counts much less. */
   private static final int WORKER_FAULT_PENALTY = 16;
@@ -49,6 +58,9 @@ final class Task {
   int attemptCount;
   int lostInputCount;
 
+  /** Whether an output was discarded because an attempt of this task could not read it. */
+  boolean hasCausedRerun;
+
   /** Whether a committed output was discarded, and no attempt has started since. */
   boolean hasDiscardedOutput;
 
@@ -60,6 +72,10 @@ final class Task {
   Task(int index, StageLayout.TaskInput input) {
     this.index = index;
     this.input = input;
+  }
+
+  TaskCommit describeCommit() {
+    return new TaskCommit(index, output);
   }
 
   @Nullable Attempt findAttemptOn(WorkerSlots worker) {

@@ -1,5 +1,8 @@
 package io.crossdock.scheduler.stage;
 
+import com.google.common.base.Suppliers;
+import com.google.common.math.IntMath;
+import com.google.common.math.LongMath;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.metastore.job.StageLayout.SplitReference;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
@@ -12,37 +15,52 @@ import io.crossdock.storage.CachePlacement.Owners;
 import io.crossdock.storage.FeatureFlag;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a stage's input into enough tasks for all cores, but none too small to pay its overhead.
+ * Divides a stage's input into the workers' shares, with enough drivers for all cores, but none too
+ * small to pay its overhead. See journal/worker-tasks.md.
  */
 final class TaskSizer {
-  static final long MIN_TASK_ROWS = 100_000;
-  static final long MAX_TASK_ROWS = 4_000_000;
-  static final long MIN_TASK_BYTES = 96 << 10;
-  static final long MAX_TASK_BYTES = 256 << 20;
+  private static final long MIN_DRIVER_ROWS = 100_000;
+  private static final long MIN_DRIVER_BYTES = 96 << 10;
+  private static final long MAX_DRIVER_BYTES = 256 << 20;
+
+  /** These bound what a retry repeats to a few seconds, and an output to about 1 GB. */
+  private static final long MAX_DRIVER_ROWS = 8_000_000;
+
+  private static final long MAX_TASK_ROWS = 128_000_000;
+
+  /**
+   * A share ends with tasks of decreasing size, down to this one, which an idle worker can take.
+   */
+  private static final long MAX_LAST_DRIVER_ROWS = 2_000_000;
+
+  private static final double TAIL_FRACTION = 0.25;
+
+  /** A task of the root stage is a segment of a result, or a written file. */
+  private static final long MAX_ORDERED_TASK_ROWS = 4_000_000;
 
   /** Keeps the requests of a shuffle proportional to its bytes, not to the workers squared. */
   private static final long MIN_BYTES_PER_REQUEST = 24 << 10;
 
-  /** A second wave of scan tasks lets idle workers take over from slow ones. */
-  private static final int SCAN_WAVE_COUNT = 2;
+  /** A second wave of ordered tasks lets idle workers take over from slow ones. */
+  private static final int ORDERED_WAVE_COUNT = 2;
 
-  /** A core's share of worker memory, divided by this, bounds a task's encoded input. */
+  /** A core's share of worker memory, divided by this, bounds a driver's encoded input. */
   private static final int MEMORY_EXPANSION_FACTOR = 8;
 
-  /** Remote splits stay on their owners, so a second wave would only add tasks. */
-  private static final int OWNED_SCAN_WAVE_COUNT = 1;
+  /** A core scans this many cached rows in less time than it fetches and decodes one row group. */
+  private static final long TOLERATED_REMOTE_ROWS_PER_CORE = 130_000;
 
-  private static final long MIN_OWNED_TASK_ROWS = 250_000;
+  private static final long TOLERATED_LOCAL_ROWS_PER_CORE = 20_000;
 
   private record SizedSplit(
       SplitReference reference,
@@ -51,7 +69,7 @@ final class TaskSizer {
       @Nullable String preferredWorker) {}
 
   private final List<LiveWorker> workers;
-  private final CachePlacement placement;
+  private final Supplier<CachePlacement> placement;
   private final long coreCount;
   private final int sizeFactor;
 
@@ -59,48 +77,132 @@ final class TaskSizer {
   TaskSizer(List<LiveWorker> workers, int sizeFactor) {
     this.sizeFactor = sizeFactor;
     this.workers = workers;
-    placement = new CachePlacement(workers.stream().map(LiveWorker::name).toList());
+    placement =
+        Suppliers.memoize(
+            () -> new CachePlacement(workers.stream().map(LiveWorker::name).toList()));
     coreCount = workers.stream().mapToLong(LiveWorker::coreCount).sum();
   }
 
-  /**
-   * Lays out a stage that divides splits.
-   *
-   * @param keepsOrder whether each task gets a contiguous run of splits, so that a result or a
-   *     written table keeps the order of its source. Otherwise the splits are first grouped by
-   *     preferred worker
-   */
-  StageLayout divideSplits(JobPlan plan, List<Integer> scanIds, boolean keepsOrder) {
-    List<SizedSplit> splits = listSplits(plan, scanIds);
-    if (!keepsOrder) {
-      splits.sort(
-          Comparator.comparing(
-              SizedSplit::preferredWorker, Comparator.nullsFirst(Comparator.naturalOrder())));
-    }
-    return new StageLayout(cutSplits(splits, MIN_TASK_ROWS, SCAN_WAVE_COUNT, coreCount));
+  long getCoreCount() {
+    return coreCount;
+  }
+
+  /** Returns the largest driver count with which tasks fill the cores of every worker. */
+  int getDriversPerTask() {
+    return FeatureFlag.WORKER_TASKS.isEnabled()
+        ? workers.stream().mapToInt(LiveWorker::coreCount).reduce(0, IntMath::gcd)
+        : 1;
   }
 
   /**
-   * Like {@link #divideSplits}, but a task has only splits that its preferred worker owns, so that
-   * it reads no remote file over the network.
+   * Gives each task a contiguous run of splits and one driver, so that a result or a written table
+   * keeps the order of its source.
    */
-  StageLayout divideSplitsByWorker(JobPlan plan, List<Integer> scanIds) {
-    Map<Optional<String>, List<SizedSplit>> byWorker =
-        balanceSplits(listSplits(plan, scanIds)).stream()
-            .collect(Collectors.groupingBy(split -> Optional.ofNullable(split.preferredWorker())));
+  StageLayout divideSplitsInOrder(JobPlan plan, List<Integer> scanIds) {
+    return new StageLayout(cutSingleDriverTasks(listSplits(plan, scanIds), coreCount));
+  }
+
+  private List<TaskInput> cutSingleDriverTasks(List<SizedSplit> splits, long slotCount) {
+    long taskCount =
+        chooseDriverCount(
+            sumRows(splits), MIN_DRIVER_ROWS, MAX_ORDERED_TASK_ROWS, ORDERED_WAVE_COUNT, slotCount);
+    return cutSplits(splits, taskCount).stream().map(run -> createTask(run, 1)).toList();
+  }
+
+  /**
+   * Gives each worker the splits that it owns.
+   *
+   * @param isRemote whether another worker than the owner would read a split over the network
+   */
+  StageLayout divideSplitsByWorker(
+      JobPlan plan, List<Integer> scanIds, boolean isRemote, @Nullable RowLimit rowLimit) {
+    List<SizedSplit> splits = listSplits(plan, scanIds);
     List<TaskInput> tasks = new ArrayList<>();
-    for (LiveWorker worker : workers) {
-      List<SizedSplit> splits = byWorker.get(Optional.of(worker.name()));
-      if (splits != null) {
-        tasks.addAll(
-            cutSplits(splits, MIN_OWNED_TASK_ROWS, OWNED_SCAN_WAVE_COUNT, worker.coreCount()));
+    if (rowLimit != null && rowLimit.startsInWaves()) {
+      // The first, last and middle split, in case a filter selects only old or only new rows.
+      for (int i = 0; i < RowLimit.SAMPLE_TASK_COUNT && !splits.isEmpty(); i++) {
+        SizedSplit sample = splits.remove(i == 0 ? 0 : (splits.size() - 1) / i);
+        tasks.add(createTask(List.of(sample), rowLimit.hasFilter() ? getDriversPerTask() : 1));
       }
     }
-    List<SizedSplit> unplacedSplits = byWorker.get(Optional.<String>empty());
-    if (unplacedSplits != null) {
-      tasks.addAll(cutSplits(unplacedSplits, MIN_TASK_ROWS, SCAN_WAVE_COUNT, coreCount));
+    Map<Optional<String>, List<SizedSplit>> byWorker =
+        balanceSplits(splits, isRemote).stream()
+            .collect(Collectors.groupingBy(split -> Optional.ofNullable(split.preferredWorker())));
+    long maxTaskCount = countUsefulDrivers(sumRows(splits));
+    if (!isRemote && maxTaskCount < byWorker.size()) {
+      List<SizedSplit> grouped = byWorker.values().stream().flatMap(List::stream).toList();
+      cutSplits(grouped, maxTaskCount).forEach(run -> tasks.add(createTask(run, 1)));
+      return new StageLayout(tasks);
     }
-    return new StageLayout(tasks);
+    List<List<TaskInput>> shares = new ArrayList<>();
+    for (LiveWorker worker : workers) {
+      List<SizedSplit> share = byWorker.get(Optional.of(worker.name()));
+      if (share != null) {
+        shares.add(cutShare(share, worker.coreCount(), !isRemote));
+      }
+    }
+    List<SizedSplit> unowned = byWorker.get(Optional.<String>empty());
+    if (unowned != null) {
+      int driversPerTask = getDriversPerTask();
+      long shareCount = Math.min(countUsefulDrivers(sumRows(unowned)), coreCount / driversPerTask);
+      cutSplits(unowned, shareCount)
+          .forEach(share -> shares.add(cutShare(share, driversPerTask, true)));
+    }
+    // Each worker's first task precedes any second one, so that a wave spreads and the small are
+    // last.
+    for (int index = 0; !shares.isEmpty(); index++) {
+      int taskCount = index + 1;
+      shares.forEach(share -> tasks.add(share.get(taskCount - 1)));
+      shares.removeIf(share -> share.size() == taskCount);
+    }
+    return new StageLayout(tasks.isEmpty() ? List.of(createTask(List.of(), 1)) : tasks);
+  }
+
+  private List<TaskInput> cutShare(List<SizedSplit> share, int maxDriverCount, boolean hasTail) {
+    if (!FeatureFlag.WORKER_TASKS.isEnabled()) {
+      return cutSingleDriverTasks(share, maxDriverCount);
+    }
+    long maxRows = Math.min(MAX_TASK_ROWS, maxDriverCount * MAX_DRIVER_ROWS);
+    long maxLastRows =
+        hasTail && (workers.size() > 1 || sizeFactor > 1)
+            ? maxDriverCount * MAX_LAST_DRIVER_ROWS / sizeFactor
+            : maxRows;
+    long remainingRows = sumRows(share);
+    List<TaskInput> tasks = new ArrayList<>();
+    for (int start = 0; start < share.size(); ) {
+      double targetRows =
+          Math.min(
+              (double) maxRows,
+              remainingRows * (remainingRows > maxLastRows ? 1 - TAIL_FRACTION : 1));
+      int end = start;
+      long rowCount = 0;
+      do {
+        rowCount += share.get(end++).rowCount();
+      } while (end < share.size() && rowCount + share.get(end).rowCount() / 2.0 <= targetRows);
+      tasks.add(createTask(share.subList(start, end), maxDriverCount));
+      remainingRows -= rowCount;
+      start = end;
+    }
+    return tasks;
+  }
+
+  private TaskInput createTask(List<SizedSplit> splits, int maxDriverCount) {
+    return new TaskInput(
+        splits.stream().map(SizedSplit::reference).toList(),
+        0,
+        0,
+        splits.isEmpty() ? null : splits.get(splits.size() / 2).preferredWorker(),
+        null,
+        Math.clamp(countUsefulDrivers(sumRows(splits)), 1, maxDriverCount),
+        0);
+  }
+
+  private long countUsefulDrivers(long rowCount) {
+    return rowCount / Math.ceilDiv(MIN_DRIVER_ROWS, sizeFactor);
+  }
+
+  private static long sumRows(List<SizedSplit> splits) {
+    return splits.stream().mapToLong(SizedSplit::rowCount).reduce(0, LongMath::saturatedAdd);
   }
 
   StageLayout divideRanges(JobPlan plan, RangePartitioning ranges, List<Integer> scanIds) {
@@ -117,7 +219,7 @@ final class TaskSizer {
         splits.add(
             new SizedSplit(
                 new SplitReference(scanId, i),
-                Math.max(1, estimateRows(split)),
+                Math.max(1, split.estimateRowCount()),
                 owners,
                 owners == null ? null : workers.get(owners.firstIndex()).name()));
       }
@@ -126,12 +228,15 @@ final class TaskSizer {
   }
 
   /** Returns the splits in the same order, some of them with their second owner as preference. */
-  private List<SizedSplit> balanceSplits(List<SizedSplit> splits) {
+  private List<SizedSplit> balanceSplits(List<SizedSplit> splits, boolean isRemote) {
     if (!FeatureFlag.SCAN_BALANCING.isEnabled()) {
       return splits;
     }
     SplitBalancer balancer =
-        new SplitBalancer(workers.stream().mapToInt(LiveWorker::coreCount).toArray());
+        new SplitBalancer(
+            workers.stream().mapToInt(LiveWorker::coreCount).toArray(),
+            (double) (isRemote ? TOLERATED_REMOTE_ROWS_PER_CORE : TOLERATED_LOCAL_ROWS_PER_CORE)
+                / sizeFactor);
     for (int i = 0; i < splits.size(); i++) {
       Owners owners = splits.get(i).owners();
       if (owners != null) {
@@ -148,70 +253,76 @@ final class TaskSizer {
     return balanced;
   }
 
-  private List<TaskInput> cutSplits(
-      List<SizedSplit> splits, long minTaskRows, int minWaveCount, long slotCount) {
-    long[] rowCounts = splits.stream().mapToLong(SizedSplit::rowCount).toArray();
-    long taskCount =
-        chooseTaskCount(
-            Arrays.stream(rowCounts).sum(), minTaskRows, MAX_TASK_ROWS, minWaveCount, slotCount);
+  private static List<List<SizedSplit>> cutSplits(List<SizedSplit> splits, long runCount) {
+    List<List<SizedSplit>> runs = new ArrayList<>();
+    int start = 0;
+    for (int end : cutEvenly(splits.stream().mapToLong(SizedSplit::rowCount).toArray(), runCount)) {
+      runs.add(splits.subList(start, end));
+      start = end;
+    }
+    return runs;
+  }
+
+  /**
+   * Divides partitions between as few tasks as have {@code driverCount} drivers in all.
+   *
+   * @param partitionBytes the sizes of the partitions from {@code firstPartition} on
+   * @param inputHolder the worker with the most input, where a single task runs
+   */
+  static List<TaskInput> dividePartitions(
+      long[] partitionBytes,
+      int firstPartition,
+      long driverCount,
+      int driversPerTask,
+      @Nullable String inputHolder) {
+    long usefulCount = Math.min(driverCount, partitionBytes.length);
+    int[] ends = cutEvenly(partitionBytes, Math.ceilDiv(usefulCount, driversPerTask));
+    int taskDriverCount = Math.clamp(Math.ceilDiv(usefulCount, ends.length), 1, driversPerTask);
     List<TaskInput> tasks = new ArrayList<>();
     int start = 0;
-    for (int end : cutEvenly(rowCounts, taskCount)) {
-      List<SizedSplit> run = splits.subList(start, end);
+    for (int end : ends) {
       tasks.add(
           new TaskInput(
-              run.stream().map(SizedSplit::reference).toList(),
-              0,
-              0,
-              run.isEmpty() ? null : run.get(run.size() / 2).preferredWorker(),
-              null));
+              List.of(),
+              firstPartition + start,
+              firstPartition + end,
+              ends.length == 1 ? inputHolder : null,
+              null,
+              Math.min(taskDriverCount, end - start),
+              Arrays.stream(partitionBytes, start, end).sum()));
       start = end;
     }
     return tasks;
   }
 
   /**
-   * Lays out a stage that divides partitions.
-   *
-   * @param inputHolder the worker with the most input, where a stage of one task runs
+   * {@code holderCount} workers store the input, and each driver sends a request to each of them.
    */
-  static StageLayout dividePartitions(
-      long[] partitionBytes, long taskCount, @Nullable String inputHolder) {
-    int[] ends = cutEvenly(partitionBytes, taskCount);
-    List<TaskInput> tasks = new ArrayList<>();
-    int start = 0;
-    for (int end : ends) {
-      tasks.add(new TaskInput(List.of(), start, end, ends.length == 1 ? inputHolder : null, null));
-      start = end;
-    }
-    return new StageLayout(tasks);
-  }
-
-  /** {@code holderCount} workers store the input, and each task sends a request to each of them. */
-  long choosePartitionTaskCount(long totalBytes, int holderCount) {
+  long choosePartitionDriverCount(long totalBytes, int holderCount) {
     long memoryPerCore =
         workers.stream()
             .mapToLong(worker -> worker.memoryBytes() / worker.coreCount())
             .min()
             .orElseThrow();
     long maxBytes =
-        Math.clamp(memoryPerCore / MEMORY_EXPANSION_FACTOR, MIN_TASK_BYTES, MAX_TASK_BYTES);
+        Math.clamp(memoryPerCore / MEMORY_EXPANSION_FACTOR, MIN_DRIVER_BYTES, MAX_DRIVER_BYTES);
     long minBytes =
-        Math.max(MIN_TASK_BYTES, Math.min(holderCount * MIN_BYTES_PER_REQUEST, maxBytes / 2));
-    return chooseTaskCount(totalBytes, minBytes, maxBytes, 1, coreCount);
+        Math.max(MIN_DRIVER_BYTES, Math.min(holderCount * MIN_BYTES_PER_REQUEST, maxBytes / 2));
+    return chooseDriverCount(totalBytes, minBytes, maxBytes, 1, coreCount);
   }
 
   /**
-   * Beyond one task per slot, the count is whole waves, so that no slot idles during the last one.
+   * Beyond one driver per slot, the count is whole waves, so that no slot idles during the last
+   * one.
    */
-  private long chooseTaskCount(
-      long totalSize, long minTaskSize, long maxTaskSize, int minWaveCount, long slotCount) {
-    long maxTaskCount = totalSize / Math.ceilDiv(minTaskSize, sizeFactor);
-    if (maxTaskCount < slotCount) {
-      return maxTaskCount;
+  private long chooseDriverCount(
+      long totalSize, long minSize, long maxSize, int minWaveCount, long slotCount) {
+    long maxDriverCount = totalSize / Math.ceilDiv(minSize, sizeFactor);
+    if (maxDriverCount < slotCount) {
+      return maxDriverCount;
     }
-    long waveCount = Math.max(minWaveCount, Math.ceilDiv(totalSize, maxTaskSize * slotCount));
-    return Math.min(waveCount, maxTaskCount / slotCount) * slotCount;
+    long waveCount = Math.max(minWaveCount, Math.ceilDiv(totalSize, maxSize * slotCount));
+    return Math.min(waveCount, maxDriverCount / slotCount) * slotCount;
   }
 
   /** Returns the end indexes of one to {@code runCount} contiguous runs of about equal weight. */
@@ -235,14 +346,6 @@ final class TaskSizer {
     return ends.add(weights.length).build().toArray();
   }
 
-  private static long estimateRows(Split split) {
-    return switch (split) {
-      case Split.File(FileSplit file) -> file.rowCount();
-      case Split.Kafka kafka -> kafka.endOffset() - kafka.startOffset();
-      case Split.Series series -> series.count();
-    };
-  }
-
   boolean isPreferred(Split split, String workerName) {
     Owners owners = findOwners(split);
     return owners != null && workers.get(owners.firstIndex()).name().equals(workerName);
@@ -250,7 +353,7 @@ final class TaskSizer {
 
   private @Nullable Owners findOwners(Split split) {
     return split instanceof Split.File(FileSplit file)
-        ? placement.findOwners(file.path(), file.startOffset())
+        ? placement.get().findOwners(file.path(), file.startOffset())
         : null;
   }
 }

@@ -2,47 +2,51 @@ package io.crossdock.scheduler.stage;
 
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.CachedPartitions;
-import io.crossdock.protocol.MasterMessage;
-import io.crossdock.protocol.TaskAssignment;
-import io.crossdock.protocol.WorkerInfo;
+import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.rpc.Lane;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.vector.WorkloadClass;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
-/** A worker and the attempts that this master has running on it. */
+/**
+ * A worker, its health and the drivers that this master has running on it. The health changes under
+ * the scheduler's lock, and jobs read it without one. The worker itself divides its slots between
+ * the jobs of all masters.
+ */
 final class WorkerSlots {
-  /** Several queries share each core, and the worker favors the one with the least CPU time. */
-  private static final int INTERACTIVE_TASKS_PER_CORE = 3;
-
   /** 30 s. Afterwards the worker gets tasks again, which shows whether it has recovered. */
   private static final int EXCLUSION_HEARTBEAT_COUNT = 60;
+
+  /** Low, because a class has only a part of the limit, and a heartbeat can be 500 ms old. */
+  private static final double MAX_DISK_FRACTION_FOR_RETENTION = 0.25;
 
   private final LiveWorker worker;
   private final StreamLoad streamLoad;
   private final CpuSlowdown cpuSlowdown;
-  private final int[] countsByClass = new int[WorkloadClass.values().length];
-  private final Map<String, Integer> countsByJob = new HashMap<>();
-  private final List<TaskAssignment> unsentTasks = new ArrayList<>();
-  private Set<AttemptId> stalledAttempts = Set.of();
-  private List<CachedPartitions> cachedPartitions = List.of();
-  private int remainingExclusionHeartbeats;
-  private boolean isDraining;
-  private boolean isWarmingUp;
-  private boolean isReservedForStreams;
-  private long startedTaskCount;
+  private final Suspicion suspicion;
+  private final AtomicIntegerArray driverCountsByClass =
+      new AtomicIntegerArray(WorkloadClass.values().length);
+  private final AtomicLong startedTaskCount = new AtomicLong();
+  private final AtomicInteger remainingExclusionHeartbeats = new AtomicInteger();
+  private volatile Set<AttemptId> stalledAttempts = Set.of();
+  private volatile List<CachedPartitions> cachedPartitions = List.of();
+  private volatile boolean isDraining;
+  private volatile boolean isWarmingUp;
+  private volatile boolean isReservedForStreams;
+  private volatile boolean isDiskShort;
 
   WorkerSlots(LiveWorker worker) {
     this.worker = worker;
     streamLoad = new StreamLoad(worker.coreCount());
     cpuSlowdown = new CpuSlowdown(worker.coreCount());
+    suspicion = new Suspicion(worker.connection());
   }
 
   CpuSlowdown getCpuSlowdown() {
@@ -53,11 +57,12 @@ final class WorkerSlots {
     return streamLoad;
   }
 
-  /** Returns whether the call ended a reservation. */
-  boolean setReservedForStreams(boolean isReserved) {
-    boolean isReleased = isReservedForStreams && !isReserved;
+  Suspicion getSuspicion() {
+    return suspicion;
+  }
+
+  void setReservedForStreams(boolean isReserved) {
     isReservedForStreams = isReserved;
-    return isReleased;
   }
 
   boolean isActive() {
@@ -81,10 +86,10 @@ final class WorkerSlots {
    * one.
    */
   static List<WorkerSlots> selectLayoutWorkers(Collection<WorkerSlots> workers) {
-    List<WorkerSlots> available = workers.stream().filter(WorkerSlots::isAvailable).toList();
-    return available.isEmpty()
+    List<WorkerSlots> eligible = workers.stream().filter(WorkerSlots::isEligibleForLayout).toList();
+    return eligible.isEmpty()
         ? workers.stream().filter(WorkerSlots::isInService).toList()
-        : available;
+        : eligible;
   }
 
   /** Returns whether the worker gets tasks, now or after its exclusion. */
@@ -92,30 +97,45 @@ final class WorkerSlots {
     return isActive() && !isReservedForStreams && !cpuSlowdown.isAvoided();
   }
 
+  /** Ignores a suspicion, which usually ends sooner than a stage. */
+  boolean isEligibleForLayout() {
+    return isInService() && remainingExclusionHeartbeats.get() == 0;
+  }
+
   /** Returns whether the worker gets new tasks. */
   boolean isAvailable() {
-    return isInService() && remainingExclusionHeartbeats == 0;
+    return isEligibleForLayout() && !suspicion.isSuspected();
   }
 
   /** Gives the worker no new tasks for a period. */
   void startExclusion() {
-    remainingExclusionHeartbeats = EXCLUSION_HEARTBEAT_COUNT;
+    remainingExclusionHeartbeats.set(EXCLUSION_HEARTBEAT_COUNT);
   }
 
   void endExclusion() {
-    remainingExclusionHeartbeats = 0;
+    remainingExclusionHeartbeats.set(0);
   }
 
   /** Returns whether the heartbeat lets the worker take tasks that it could not take before. */
-  boolean recordHeartbeat(List<StalledAttempt> stalled) {
-    boolean hasRecovered = hasStalledAttempts() && stalled.isEmpty();
-    stalledAttempts = stalled.stream().map(StalledAttempt::attempt).collect(Collectors.toSet());
-    boolean endsExclusion = remainingExclusionHeartbeats > 0 && --remainingExclusionHeartbeats == 0;
-    return hasRecovered || endsExclusion;
+  boolean recordHeartbeat(Heartbeat heartbeat) {
+    streamLoad.recordHeartbeat(heartbeat);
+    cachedPartitions = heartbeat.cachedPartitions();
+    isDiskShort =
+        heartbeat.diskUsedBytes() > MAX_DISK_FRACTION_FOR_RETENTION * heartbeat.diskLimitBytes();
+    boolean hasRecovered = hasStalledAttempts() && heartbeat.stalledAttempts().isEmpty();
+    stalledAttempts =
+        heartbeat.stalledAttempts().stream()
+            .map(StalledAttempt::attempt)
+            .collect(Collectors.toSet());
+    boolean endsExclusion =
+        remainingExclusionHeartbeats.getAndUpdate(count -> Math.max(0, count - 1)) == 1;
+    boolean endsAvoidance = cpuSlowdown.recordHeartbeat(heartbeat.usage());
+    return hasRecovered || endsExclusion || endsAvoidance;
   }
 
-  void setCachedPartitions(List<CachedPartitions> partitions) {
-    cachedPartitions = partitions;
+  /** Returns whether jobs should delete the outputs that only a second failure would need. */
+  boolean isDiskShort() {
+    return isDiskShort;
   }
 
   /** Returns what the last heartbeats of {@code workers} listed. */
@@ -131,56 +151,28 @@ final class WorkerSlots {
     return stalledAttempts.contains(attempt);
   }
 
-  /**
-   * Each class has its own slots, so batch tasks never delay a query. A job's first task on a
-   * worker needs no slot, so long jobs cannot keep a short one waiting.
-   */
-  boolean hasFreeSlot(JobSpec job) {
-    int jobCount = countsByJob.getOrDefault(job.jobId(), 0);
-    long memorySlots = WorkerInfo.countMemorySlots(worker.memoryBytes());
-    long classLimit =
-        job.workloadClass() == WorkloadClass.BATCH
-            ? Math.min(worker.coreCount(), WorkerInfo.countBatchMemorySlots(worker.memoryBytes()))
-            : Math.min((long) worker.coreCount() * INTERACTIVE_TASKS_PER_CORE, memorySlots);
-    return isAvailable()
-        && jobCount < worker.coreCount()
-        && (jobCount == 0 || countsByClass[job.workloadClass().ordinal()] < classLimit);
-  }
-
-  /**
-   * Returns running tasks per core, in which a batch task counts less because it yields its core.
-   */
+  /** Returns drivers per core, in which a batch driver counts less because it yields its core. */
   double getLoad() {
-    return (countsByClass[WorkloadClass.INTERACTIVE.ordinal()]
-            + countsByClass[WorkloadClass.BATCH.ordinal()] / 4.0)
+    return (driverCountsByClass.get(WorkloadClass.INTERACTIVE.ordinal())
+            + driverCountsByClass.get(WorkloadClass.BATCH.ordinal()) / 4.0)
         / worker.coreCount();
   }
 
-  /** Takes a slot. The assignment is sent by the next {@link #flushTasks}. */
-  void startTask(JobSpec job, TaskAssignment assignment) {
-    countsByClass[job.workloadClass().ordinal()]++;
-    countsByJob.merge(job.jobId(), 1, Integer::sum);
-    unsentTasks.add(assignment);
-    startedTaskCount++;
+  void takeSlots(WorkloadClass workloadClass, int driverCount) {
+    driverCountsByClass.addAndGet(workloadClass.ordinal(), driverCount);
+    startedTaskCount.incrementAndGet();
+  }
+
+  void releaseSlots(WorkloadClass workloadClass, int driverCount) {
+    driverCountsByClass.addAndGet(workloadClass.ordinal(), -driverCount);
   }
 
   long getStartedTaskCount() {
-    return startedTaskCount;
+    return startedTaskCount.get();
   }
 
-  void releaseSlot(JobSpec job) {
-    countsByClass[job.workloadClass().ordinal()]--;
-    countsByJob.computeIfPresent(job.jobId(), (_, count) -> count == 1 ? null : count - 1);
-  }
-
-  void flushTasks() {
-    if (!unsentTasks.isEmpty()) {
-      sendMessage(new MasterMessage.StartTasks(List.copyOf(unsentTasks)));
-      unsentTasks.clear();
-    }
-  }
-
-  void sendMessage(MasterMessage message) {
+  /** Sends a {@code MasterMessage}, which may be encoded. */
+  void sendMessage(Object message) {
     worker.connection().send(Lane.CONTROL, message);
   }
 }

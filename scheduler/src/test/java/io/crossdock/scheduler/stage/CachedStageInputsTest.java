@@ -54,7 +54,7 @@ final class CachedStageInputsTest {
   private record StartedTask(
       SimulatedWorker worker, TaskAssignment assignment, CachedExchange exchange) {}
 
-  private final QueryScheduler scheduler = new QueryScheduler();
+  private final QueryScheduler scheduler = new QueryScheduler(Runnable::run);
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final Map<SimulatedWorker, CachedExchange> lastExchanges = new HashMap<>();
   private WorkloadClass workloadClass = WorkloadClass.INTERACTIVE;

@@ -18,18 +18,22 @@ import java.util.stream.IntStream;
 
 /** Generates trees of stages, whose leaves scan files and whose other stages read partitions. */
 final class RandomPlans {
+  static final long ROW_LIMIT = 100_000;
+
   private final Random random;
   private final boolean hasIndeterminateStages;
+  private final boolean hasLimits;
   private final List<Stage> stages = new ArrayList<>();
   private final Map<Integer, List<Split>> splits = new HashMap<>();
 
-  private RandomPlans(Random random, boolean hasIndeterminateStages) {
+  private RandomPlans(Random random, boolean hasIndeterminateStages, boolean hasLimits) {
+    this.hasLimits = hasLimits;
     this.random = random;
     this.hasIndeterminateStages = hasIndeterminateStages;
   }
 
-  static JobPlan generatePlan(Random random, boolean isWrite) {
-    RandomPlans generator = new RandomPlans(random, random.nextInt(3) == 0);
+  static JobPlan generatePlan(Random random, boolean isWrite, boolean hasLimits) {
+    RandomPlans generator = new RandomPlans(random, random.nextInt(3) == 0, hasLimits);
     generator.addStage(random.nextInt(4), 1, isWrite);
     return new JobPlan(
         new DistributedPlan(generator.stages, new EvaluationContext(0, 0, "UTC", "user")),
@@ -73,19 +77,26 @@ final class RandomPlans {
                           null)))
               .toList());
     }
+    if (hasLimits && depth == 0 && random.nextBoolean()) {
+      stages.add(
+          new Stage(id, new PlanNode.Limit(inputs.getFirst(), 0, ROW_LIMIT), List.of(), 1, true));
+      inputs.set(
+          0, new PlanNode.Limit(new PlanNode.ExchangeRead(id, List.of(), true), 1, ROW_LIMIT - 1));
+    }
     PlanNode root =
         inputs.size() == 2 && random.nextBoolean()
             ? PlanNode.Join.of(JoinType.INNER, inputs.get(0), inputs.get(1), null, null)
             : new PlanNode.UnionAll(inputs, List.of());
     stages.add(
         new Stage(
-            id,
+            stages.size(),
             isWrite
                 ? new PlanNode.TableWrite(root, WriteTarget.of("directory", List.of()), List.of())
                 : root,
             List.of(),
             partitionCount,
-            hasIndeterminateStages && random.nextInt(3) == 0));
-    return id;
+            inputs.getFirst() instanceof PlanNode.Limit
+                || (hasIndeterminateStages && random.nextInt(3) == 0)));
+    return stages.size() - 1;
   }
 }

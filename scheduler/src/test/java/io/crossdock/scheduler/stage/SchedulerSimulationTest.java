@@ -1,13 +1,16 @@
 package io.crossdock.scheduler.stage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import io.crossdock.scheduler.stage.Simulation.Mechanism;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.crossdock.scheduler.stage.Simulation.Faults;
+import io.crossdock.scheduler.stage.Simulation.Mechanism;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Replay a failure with {@code -Dsimulation.seed=N}; run more with {@code -Dsimulation.count=N}.
@@ -19,7 +22,7 @@ class SchedulerSimulationTest {
 
   @Test
   void noJobFailsAfterOneWorkerCrash() {
-    runSeeds(Faults.ONE_CRASH);
+    runSeeds(Faults.ONE_CRASH, Mechanism.EARLY_START, Mechanism.REPLACED_INPUT);
   }
 
   @Test
@@ -49,7 +52,19 @@ class SchedulerSimulationTest {
 
   @Test
   void answersAreRightOrExplicitErrorsUnderAnyFaults() {
-    runSeeds(Faults.ALL);
+    runSeeds(
+        Faults.ALL, Mechanism.SEVERAL_DRIVERS, Mechanism.EARLY_START, Mechanism.REPLACED_INPUT);
+  }
+
+  @Test
+  void queriesFinishWhileAWorkerIsFrozen() {
+    runSeeds(Faults.ONE_FREEZE, Mechanism.HEDGE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CRASHES", "FAILOVERS", "ONE_FREEZE", "ALL"})
+  void aStageThatEndsEarlyHasEnoughRows(Faults faults) {
+    runSeeds(faults, Mechanism.EARLY_LIMIT);
   }
 
   @Test
@@ -64,6 +79,7 @@ class SchedulerSimulationTest {
     Multiset<Mechanism> mechanismCounts = HashMultiset.create();
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       Simulation simulation = new Simulation(seed, faults);
+      simulation.hasLimits = List.of(expectedMechanisms).contains(Mechanism.EARLY_LIMIT);
       try {
         simulation.run(2 + (int) (seed % 4));
       } catch (AssertionError | RuntimeException e) {
@@ -75,8 +91,10 @@ class SchedulerSimulationTest {
       mechanismCounts.addAll(simulation.mechanismCounts);
     }
     for (Mechanism mechanism : Lists.asList(Mechanism.SPLIT_PARTITION, expectedMechanisms)) {
- assertThat(mechanismCounts.count(mechanism)).as("uses of %s", mechanism).isGreaterThanOrEqualTo(SEED_COUNT / 20);
- }
+      assertThat(mechanismCounts.count(mechanism))
+          .as("uses of %s", mechanism)
+          .isGreaterThanOrEqualTo(SEED_COUNT / 20);
+    }
     assertThat(succeededJobCount).isGreaterThanOrEqualTo(SEED_COUNT / 2);
   }
 }

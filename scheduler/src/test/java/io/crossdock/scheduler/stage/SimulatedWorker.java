@@ -1,8 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.protocol.CommitList;
-import io.crossdock.protocol.TaskCommit;
-import io.crossdock.scheduler.stage.Simulation.Mechanism;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.exchange.Replication;
@@ -15,26 +12,24 @@ import io.crossdock.plan.table.WriteResult;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
+import io.crossdock.protocol.CommitList;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.PartitionSizes;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
+import io.crossdock.protocol.TaskCommit;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FailureKind;
 import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
-import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
-import io.crossdock.rpc.NodeAddress;
-import io.crossdock.rpc.Response;
-import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.stage.Simulation.Mechanism;
 import io.crossdock.vector.SqlState;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,14 +40,13 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A worker that follows the protocol, and computes the lineage of each output instead of rows. */
-final class SimulatedWorker implements Connection {
+final class SimulatedWorker extends StubWorker {
   private static final TaskMetrics METRICS = new TaskMetrics(1, 1, 1, 0, 1000, 0, 1000);
 
   /**
@@ -85,6 +79,10 @@ final class SimulatedWorker implements Connection {
       added.forEach(commit -> commits.put(new Producer(stageId, commit.taskIndex()), commit));
     }
 
+    boolean isComplete() {
+      return commits.size() == countProducers();
+    }
+
     int countProducers() {
       return message.inputs().values().stream().mapToInt(CommitList::taskCount).sum();
     }
@@ -93,13 +91,16 @@ final class SimulatedWorker implements Connection {
   private static final class RunningAttempt {
     final TaskAssignment assignment;
     final Deployment deployment;
+    final boolean hasStartedEarly;
     final Map<Producer, TaskCommit> readCommits = new LinkedHashMap<>();
     Producer lostProducer;
     TaskCommit lostCommit;
+    boolean hasFrozenRead;
 
     RunningAttempt(TaskAssignment assignment, Deployment deployment) {
       this.assignment = assignment;
       this.deployment = deployment;
+      hasStartedEarly = !deployment.isComplete();
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -114,11 +115,15 @@ final class SimulatedWorker implements Connection {
   final Queue<MasterMessage> inbox = new ConcurrentLinkedQueue<>();
   final Queue<WorkerMessage> outbox = new ArrayDeque<>();
   final Set<SegmentId> segments = new LinkedHashSet<>();
-  final LiveWorker identity;
-  boolean isAlive = true;
 
   /** Whether no attempt finishes here, although messages are handled and heartbeats sent. */
   boolean isHung;
+
+  /** Whether the process does nothing. Reads from it neither end nor fail. */
+  boolean isFrozen;
+
+  boolean hasUnansweredProbe;
+  boolean isDiskShort;
 
   /** Whether the worker has exhausted its heap, and exits when its reports have been delivered. */
   private boolean isExiting;
@@ -133,16 +138,8 @@ final class SimulatedWorker implements Connection {
   private final Queue<AttemptId> unreplicated = new ArrayDeque<>();
 
   SimulatedWorker(Simulation simulation, int number, int coreCount) {
+    super(number, coreCount, 1L << 30);
     this.simulation = simulation;
-    identity =
-        new LiveWorker(
-            "worker-" + number,
-            1,
-            new NodeAddress("simulated", number),
-            "domain-" + number,
-            coreCount,
-            1L << 30,
-            this);
   }
 
   /** Adds the steps that this worker can take next. */
@@ -165,7 +162,9 @@ final class SimulatedWorker implements Connection {
   }
 
   private List<AttemptId> listActiveAttempts() {
-    return running.keySet().stream().filter(id -> !running.get(id).isWaiting()).toList();
+    return running.keySet().stream()
+        .filter(id -> !running.get(id).isWaiting() && !running.get(id).hasFrozenRead)
+        .toList();
   }
 
   /** Fails the attempts that wait for a commit, as a worker does when its memory is short. */
@@ -179,7 +178,8 @@ final class SimulatedWorker implements Connection {
   private void failAttempt(AttemptId attempt, FailureKind kind, SegmentId lostInput) {
     running.remove(attempt);
     outbox.add(
-        new WorkerMessage.TaskFailed(attempt, kind, SqlState.IO_ERROR, "injected", lostInput, METRICS));
+        new WorkerMessage.TaskFailed(
+            attempt, kind, SqlState.IO_ERROR, "injected", lostInput, METRICS));
   }
 
   /** Queues a heartbeat. Stalls age only if {@code advancesTime}. */
@@ -195,7 +195,16 @@ final class SimulatedWorker implements Connection {
     }
     outbox.add(
         new WorkerMessage.Heartbeat(
-            0, 0, 0, 0, ClassUsage.NONE, running.size(), false, stalled, List.of(), List.of()));
+            0,
+            0,
+            isDiskShort ? 1 : 0,
+            1,
+            ClassUsage.NONE,
+            running.size(),
+            false,
+            stalled,
+            List.of(),
+            List.of()));
   }
 
   long countRunningAttempts(String jobId) {
@@ -223,7 +232,9 @@ final class SimulatedWorker implements Connection {
         stages.put(start.jobId() + "/" + start.stage().id(), deployment);
       }
       case MasterMessage.AddCommits added ->
-          stages.get(added.jobId() + "/" + added.stageId()).addCommits(added.inputStageId(), added.commits());
+          stages
+              .get(added.jobId() + "/" + added.stageId())
+              .addCommits(added.inputStageId(), added.commits());
       case MasterMessage.StartTasks start -> start.tasks().forEach(this::startAttempt);
       case MasterMessage.CancelTask cancel -> {
         running.remove(cancel.attempt());
@@ -241,7 +252,7 @@ final class SimulatedWorker implements Connection {
 
   void releaseJob(String jobId) {
     releaseOutputs(jobId, "");
-    stages.values().removeIf(stage -> stage.jobId().equals(jobId));
+    stages.values().removeIf(stage -> stage.message().jobId().equals(jobId));
   }
 
   private void releaseOutputs(String jobId, String prefix) {
@@ -266,7 +277,19 @@ final class SimulatedWorker implements Connection {
     assertThat(stage).as("stage of %s", attempt).isNotNull();
     simulation.recordAttemptStart(attempt);
     running.put(attempt, new RunningAttempt(assignment, stage));
-    assertThat(countRunningAttempts(attempt.jobId())).isLessThanOrEqualTo(identity.coreCount());
+    assertThat(running.keySet())
+        .filteredOn(
+            other -> other.jobId().equals(attempt.jobId()) && other.stageId() == attempt.stageId())
+        .hasSizeLessThanOrEqualTo(identity.coreCount());
+    assertThat(assignment.driverCount()).isBetween(1, identity.coreCount());
+    if (simulation.keepsAllOutputs()) {
+      assertThat(running.values())
+          .filteredOn(other ->
+              other.assignment.attempt().jobId().equals(attempt.jobId()) && !other.hasStartedEarly)
+          .hasSizeLessThanOrEqualTo(identity.coreCount());
+    }
+    simulation.mechanismCounts.add(Mechanism.SEVERAL_DRIVERS, assignment.driverCount() > 1 ? 1 : 0);
+    simulation.mechanismCounts.add(Mechanism.EARLY_START, stage.isComplete() ? 0 : 1);
   }
 
   private void advanceAttempt(AttemptId attempt) {
@@ -302,7 +325,13 @@ final class SimulatedWorker implements Connection {
     }
     for (Map.Entry<Producer, TaskCommit> entry : task.deployment.commits().entrySet()) {
       SegmentRef input = entry.getValue().output();
-      if (input != null && !task.readCommits.containsKey(entry.getKey()) && !simulation.isReadable(input)) {
+      if (input != null && simulation.isOnFrozenWorker(input)) {
+        task.hasFrozenRead = true;
+        return false;
+      }
+      if (input != null
+          && !task.readCommits.containsKey(entry.getKey())
+          && !simulation.isReadable(input)) {
         task.lostProducer = entry.getKey();
         task.lostCommit = entry.getValue();
         outbox.add(new WorkerMessage.InputLost(attempt, input, "lost"));
@@ -320,7 +349,9 @@ final class SimulatedWorker implements Connection {
     task.readCommits.forEach((producer, commit) -> {
       if (commit.output() != null) {
         lineage.merge(simulation.lineages.get(commit.output().id()));
-        inputsByStageId.computeIfAbsent(producer.stageId(), _ -> new ArrayList<>()).add(commit.output().id());
+        inputsByStageId
+            .computeIfAbsent(producer.stageId(), _ -> new ArrayList<>())
+            .add(commit.output().id());
       }
     });
     assertThat(inputsByStageId).hasSameSizeAs(message.inputs());
@@ -332,11 +363,14 @@ final class SimulatedWorker implements Connection {
     SegmentId id = attempt.getOutputSegmentId();
     simulation.lineages.put(id, lineage);
     simulation.inputKeys.put(id, keys);
-    
 
     boolean isInline = simulation.random.nextInt(5) == 0;
     long[] partitionBytes = simulation.random.longs(stage.partitionCount(), 1, 200_000).toArray();
     partitionBytes[partitionBytes.length / 2] *= stage.id() % 2 == 0 ? 30 : 1;
+    if (stage.root() instanceof PlanNode.Limit) {
+      partitionBytes[0] = 1 + simulation.random.nextLong(RandomPlans.ROW_LIMIT * 2 / 3);
+      simulation.limitedRowCounts.put(id, partitionBytes[0]);
+    }
     SegmentRef output =
         isInline
             ? new SegmentRef(id, List.of(), null, new byte[0])
@@ -378,12 +412,16 @@ final class SimulatedWorker implements Connection {
       int producerCount = stage.inputs().get(probeStageId).taskCount();
       simulation.producerCounts.put(stage.jobId() + "/" + stageId, producerCount);
       ProducerRange range =
-          assignment.producerRanges().getOrDefault(probeStageId, new ProducerRange(0, producerCount));
+          assignment
+              .producerRanges()
+              .getOrDefault(probeStageId, new ProducerRange(0, producerCount));
       producerIndexes = IntStream.range(range.first(), range.end()).boxed().toList();
     }
     simulation.mechanismCounts.add(Mechanism.SPLIT_PARTITION, assignment.producerRanges().size());
     for (int producerIndex : producerIndexes) {
-      IntStream.range(assignment.firstPartition(), assignment.endPartition())
+      IntStream.range(
+              assignment.firstPartition(),
+              Math.max(assignment.endPartition(), stage.inputs().isEmpty() ? 0 : 1))
           .forEach(partition -> keys.add(new InputKey(stageId, partition, producerIndex)));
     }
     return keys;
@@ -401,33 +439,11 @@ final class SimulatedWorker implements Connection {
 
   @Override
   public void send(Lane lane, Object message, ByteBuffer... payload) {
+    if (message instanceof MasterMessage.Probe) {
+      hasUnansweredProbe = true;
+      return;
+    }
     inbox.add(
         (MasterMessage) (message instanceof EncodedMessage encoded ? encoded.message() : message));
-  }
-
-  @Override
-  public <R> CompletableFuture<Response<R>> request(
-      Lane lane, Object message, Class<R> responseType, Duration timeout, ByteBuffer... payload) {
-    throw new AssertionError("the scheduler sends no requests");
-  }
-
-  @Override
-  public NodeAddress getRemoteAddress() {
-    return identity.address();
-  }
-
-  @Override
-  public boolean isClosed() {
-    return !isAlive;
-  }
-
-  @Override
-  public CompletableFuture<Void> getCloseFuture() {
-    return new CompletableFuture<>();
-  }
-
-  @Override
-  public void close() {
-    isAlive = false;
   }
 }

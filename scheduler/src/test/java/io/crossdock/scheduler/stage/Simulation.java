@@ -1,9 +1,9 @@
 package io.crossdock.scheduler.stage;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
@@ -59,6 +59,8 @@ final class Simulation {
     FAILOVERS,
     /** One worker hangs, and may resume. No job fails, and only its attempts are repeated. */
     ONE_HANG,
+    /** One worker freezes, and is never declared lost. Every query finishes by hedging. */
+    ONE_FREEZE,
     /** No fault, but batch jobs are throttled throughout. They finish within their task limit. */
     THROTTLE,
     /** Anything; a job may then fail, but only explicitly. */
@@ -68,17 +70,24 @@ final class Simulation {
   /** What a run can exercise. The tests check that their seeds do. */
   enum Mechanism {
     SPLIT_PARTITION,
-    REPLACED_INPUT
+    SEVERAL_DRIVERS,
+    EARLY_START,
+    REPLACED_INPUT,
+    EARLY_LIMIT,
+    HEDGE
   }
 
   final Random random;
   final Map<SegmentId, Lineage> lineages = new HashMap<>();
   final Map<SegmentId, List<InputKey>> inputKeys = new HashMap<>();
-  
 
   /** By job and stage of a join, the number of producers of its probe side. */
   final Map<String, Integer> producerCounts = new HashMap<>();
 
+  /** The row counts of the outputs of the stages below a LIMIT. */
+  final Map<SegmentId, Long> limitedRowCounts = new HashMap<>();
+
+  boolean hasLimits;
   final Multiset<Mechanism> mechanismCounts = HashMultiset.create();
   int succeededJobCount;
   int rerunCount;
@@ -95,7 +104,8 @@ final class Simulation {
   /** By task, an attempt whose output the master knows to survive this run's faults. */
   private final Map<String, AttemptId> safeOutputs = new HashMap<>();
 
-  private QueryScheduler scheduler = new QueryScheduler();
+  private final List<Runnable> mailboxRuns = new ArrayList<>();
+  private QueryScheduler scheduler = new QueryScheduler(mailboxRuns::add);
   private int workerNumber;
   private int remainingFaults;
   private int idleHeartbeatCount;
@@ -105,7 +115,9 @@ final class Simulation {
     this.faults = faults;
     random = new Random(new SplittableRandom(seed).nextLong());
     remainingFaults =
-        faults == Faults.THROTTLE ? 0 : faults == Faults.ONE_CRASH ? 1 : 1 + random.nextInt(6);
+        faults == Faults.THROTTLE
+            ? 0
+            : faults == Faults.ONE_CRASH || faults == Faults.ONE_FREEZE ? 1 : 1 + random.nextInt(6);
   }
 
   void run(int workerCount) {
@@ -113,18 +125,22 @@ final class Simulation {
     scheduler.setBatchThrottled(
         faults == Faults.THROTTLE || (faults != Faults.FAILOVERS && random.nextInt(4) == 0));
     for (int i = 1 + random.nextInt(3); i > 0; i--) {
-      clients.add(new Client("job-" + i, faults == Faults.FAILOVERS || random.nextBoolean()));
+      clients.add(
+          new Client(
+              "job-" + i,
+              faults == Faults.FAILOVERS || (faults != Faults.ONE_FREEZE && random.nextBoolean())));
       clients.getLast().submitJob();
     }
     int meanFaultGap = 5 + random.nextInt(100);
     for (int stepCount = 0; ; stepCount++) {
       assertThat(stepCount).as("step count").isLessThan(MAX_STEPS);
-      if (stepCount % STEPS_PER_TICK == 0) {
-        scheduler.handleTick();
+      // Only queries whose work takes less than a few ticks are hedged.
+      if (stepCount % STEPS_PER_TICK == 0 && faults != Faults.ONE_FREEZE) {
+        advanceTime();
       }
       List<Runnable> steps = collectSteps();
       if (steps.isEmpty()) {
-        IntStream.range(0, TICKS_PER_HEARTBEAT).forEach(_ -> scheduler.handleTick());
+        IntStream.range(0, TICKS_PER_HEARTBEAT).forEach(_ -> advanceTime());
         steps = collectSteps();
       }
       if (steps.isEmpty()) {
@@ -134,7 +150,7 @@ final class Simulation {
         assertThat(++idleHeartbeatCount)
             .as("heartbeats without a new attempt")
             .isLessThan(
-                faults == Faults.ONE_HANG
+                faults == Faults.ONE_HANG || faults == Faults.ONE_FREEZE
                     ? MAX_IDLE_HEARTBEATS_AFTER_ONE_HANG
                     : MAX_IDLE_HEARTBEATS);
         getAliveWorkers().forEach(worker -> worker.sendHeartbeat(true));
@@ -152,6 +168,34 @@ final class Simulation {
       registeredWorkers.forEach(worker ->
           assertThat(worker.isClean()).as("%s is clean", worker.identity.name()).isTrue());
     }
+  }
+
+  /** Only a frozen worker misses a probe, unless all faults are allowed. */
+  private void advanceTime() {
+    for (SimulatedWorker worker : registeredWorkers) {
+      if (worker.hasUnansweredProbe
+          && !worker.isFrozen
+          && (faults != Faults.ALL || random.nextBoolean())) {
+        worker.hasUnansweredProbe = false;
+        scheduler.handleReport(worker.identity, new WorkerMessage.ProbeReply());
+      }
+    }
+    scheduler.handleTick();
+    while (!mailboxRuns.isEmpty()) {
+      mailboxRuns.removeFirst().run();
+    }
+  }
+
+  /** Returns whether an input that has become complete stays so while it is read. */
+  boolean keepsAllOutputs() {
+    return faults == Faults.ONE_HANG || faults == Faults.THROTTLE || faults == Faults.FAILOVERS;
+  }
+
+  boolean isOnFrozenWorker(SegmentRef segment) {
+    return faults == Faults.ONE_FREEZE
+        && registeredWorkers.stream()
+            .anyMatch(worker ->
+                worker.isFrozen && segment.holders().indexOf(worker.identity.address()) == 0);
   }
 
   List<SimulatedWorker> getAliveWorkers() {
@@ -177,6 +221,8 @@ final class Simulation {
   void recordAttemptStart(AttemptId attempt) {
     assertThat(startedAttempts.add(attempt)).as("%s is new", attempt).isTrue();
     rerunCount += attempt.attemptNumber() > 0 ? 1 : 0;
+    mechanismCounts.add(
+        Mechanism.HEDGE, faults == Faults.ONE_FREEZE && attempt.attemptNumber() > 0 ? 1 : 0);
     idleHeartbeatCount = 0;
     if (faults == Faults.THROTTLE && findClient(attempt.jobId()).isDurable) {
       int coreCount =
@@ -207,6 +253,12 @@ final class Simulation {
     int inputCount =
         RandomPlans.countInputs(simulation.findClient(jobId).plan, stageId)
             * simulation.producerCounts.getOrDefault(jobId + "/" + stageId, 1);
+    long limitedRowCount =
+        outputs.stream().mapToLong(id -> simulation.limitedRowCounts.getOrDefault(id, 0L)).sum();
+    if (limitedRowCount >= RandomPlans.ROW_LIMIT && keys.size() < inputCount) {
+      simulation.mechanismCounts.add(Mechanism.EARLY_LIMIT);
+      inputCount = keys.size();
+    }
     if (keys.size() != inputCount || new HashSet<>(keys).size() != inputCount) {
       throw new AssertionError(
           "%s cover %s, not each of %d inputs once".formatted(outputs, keys, inputCount));
@@ -216,6 +268,9 @@ final class Simulation {
   private List<Runnable> collectSteps() {
     List<Runnable> steps = new ArrayList<>();
     for (SimulatedWorker worker : registeredWorkers) {
+      if (worker.isFrozen) {
+        continue;
+      }
       if (!worker.outbox.isEmpty()) {
         steps.add(() -> deliverReport(worker));
       }
@@ -231,6 +286,8 @@ final class Simulation {
     if (getAliveWorkers().size() < 2) {
       steps.add(this::addWorker);
     }
+    IntStream.range(0, mailboxRuns.size())
+        .forEach(index -> steps.add(() -> mailboxRuns.remove(index).run()));
     if (!layoutSaves.isEmpty()) {
       steps.add(() -> layoutSaves.remove().run());
     }
@@ -247,7 +304,7 @@ final class Simulation {
           .stalledAttempts()
           .forEach(stalled -> tasksReportedStalled.add(getTaskKey(stalled.attempt())));
     } else if (report instanceof WorkerMessage.InputLost lost) {
- unreadableSegments.add(lost.segment().id());
+      unreadableSegments.add(lost.segment().id());
     } else if (report instanceof WorkerMessage.TaskFinished finished
         && faults == Faults.FAILOVERS) {
       safeOutputs.put(getTaskKey(finished.attempt()), finished.attempt());
@@ -265,6 +322,7 @@ final class Simulation {
 
   private void addWorker() {
     registeredWorkers.add(new SimulatedWorker(this, ++workerNumber, 1 + random.nextInt(3)));
+    registeredWorkers.getLast().isDiskShort = workerNumber % 4 == 0;
     scheduler.onWorkerJoined(registeredWorkers.getLast().identity);
   }
 
@@ -274,6 +332,10 @@ final class Simulation {
       return;
     }
     SimulatedWorker victim = alive.get(random.nextInt(alive.size()));
+    if (faults == Faults.ONE_FREEZE) {
+      victim.isFrozen = true;
+      return;
+    }
     if (faults == Faults.ONE_HANG) {
       hungWorker = hungWorker == null ? victim : hungWorker;
       hungWorker.isHung = !hungWorker.isHung;
@@ -281,11 +343,12 @@ final class Simulation {
     }
     boolean isCrash =
         faults == Faults.ONE_CRASH || faults == Faults.CRASHES || faults == Faults.HEAP_EXHAUSTION;
-    switch (isCrash ? 0 : faults == Faults.FAILOVERS ? 2 : random.nextInt(9)) {
+    switch (isCrash ? 0 : faults == Faults.FAILOVERS ? 2 : random.nextInt(10)) {
       case 0, 1 -> victim.close();
       case 2 -> failOverMaster();
       case 3 -> victim.segments.removeIf(_ -> random.nextBoolean());
       case 4 -> addWorker();
+      case 9 -> victim.failWaitingAttempts();
       case 7 -> scheduler.setBatchThrottled(random.nextBoolean());
       case 5, 6 -> victim.isHung = !victim.isHung;
       default -> {
@@ -296,7 +359,8 @@ final class Simulation {
   }
 
   private void failOverMaster() {
-    scheduler = new QueryScheduler();
+    scheduler = new QueryScheduler(mailboxRuns::add);
+    mailboxRuns.clear();
     layoutSaves.clear();
     registeredWorkers.removeIf(worker -> !worker.isAlive);
     for (SimulatedWorker worker : registeredWorkers) {
@@ -334,7 +398,7 @@ final class Simulation {
     Client(String jobId, boolean isDurable) {
       this.jobId = jobId;
       this.isDurable = isDurable;
-      plan = RandomPlans.generatePlan(random, isDurable);
+      plan = RandomPlans.generatePlan(random, isDurable, hasLimits);
     }
 
     boolean isDeterministic() {

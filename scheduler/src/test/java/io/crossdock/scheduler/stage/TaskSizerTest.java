@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.rpc.RecordCodec;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.storage.CachePlacement;
 import java.util.Collections;
@@ -28,19 +29,43 @@ class TaskSizerTest {
     TaskSizer sizer = new TaskSizer(createWorkers(4), 1);
     assertThat(
             TaskSizer.dividePartitions(
-                    fillPartitions(100), sizer.choosePartitionTaskCount(25_600, 4), "worker-2")
-                .tasks())
+                fillPartitions(100), 0, sizer.choosePartitionDriverCount(25_600, 4), 4, "worker-2"))
         .singleElement()
-        .isEqualTo(new StageLayout.TaskInput(List.of(), 0, 256, "worker-2", null));
-    assertThat(sizer.choosePartitionTaskCount(256 << 20, 4)).isEqualTo(16);
-    assertThat(sizer.choosePartitionTaskCount(2L << 30, 4)).isEqualTo(64);
+        .isEqualTo(new StageLayout.TaskInput(List.of(), 0, 256, "worker-2", null, 1, 25_600));
+    assertThat(
+            TaskSizer.dividePartitions(
+                fillPartitions(1 << 20), 0, 16, sizer.getDriversPerTask(), null))
+        .extracting(StageLayout.TaskInput::driverCount)
+        .containsExactly(4, 4, 4, 4);
+    assertThat(sizer.choosePartitionDriverCount(256 << 20, 4)).isEqualTo(16);
+    assertThat(sizer.choosePartitionDriverCount(2L << 30, 4)).isEqualTo(64);
+  }
+
+  @Test
+  void widthOfAScanFollowsItsRows() {
+    TaskSizer sizer = new TaskSizer(createWorkers(200), 1);
+    assertThat(sizer.divideSplitsByWorker(createPlan(300, 1000), List.of(0), false, null).tasks())
+        .extracting(StageLayout.TaskInput::driverCount)
+        .containsExactly(1, 1, 1);
+    assertThat(sizer.divideSplitsByWorker(createPlan(6000), List.of(0), false, null).tasks())
+        .hasSize(200)
+        .allMatch(task -> task.driverCount() == 4);
+  }
+
+  @Test
+  void layoutOfAnEarlierReleaseHasOneDriverPerTask() {
+    record ReleasedTaskInput(
+        List<StageLayout.SplitReference> splits, int startPartition, int endPartition) {}
+    byte[] saved = RecordCodec.encode(new ReleasedTaskInput(List.of(), 3, 5));
+    assertThat(RecordCodec.decode(saved, StageLayout.TaskInput.class))
+        .isEqualTo(new StageLayout.TaskInput(List.of(), 3, 5, null, null, 1, 0));
   }
 
   @Test
   void narrowsAShuffleWhoseRequestsWouldBeSmall() {
     TaskSizer sizer = new TaskSizer(createWorkers(1000), 1);
-    assertThat(sizer.choosePartitionTaskCount(256 << 20, 4)).isGreaterThan(2000);
-    assertThat(sizer.choosePartitionTaskCount(256 << 20, 1000)).isBetween(8L, 32L);
+    assertThat(sizer.choosePartitionDriverCount(256 << 20, 4)).isGreaterThan(2000);
+    assertThat(sizer.choosePartitionDriverCount(256 << 20, 1000)).isBetween(8L, 32L);
   }
 
   @Test
@@ -49,9 +74,9 @@ class TaskSizerTest {
     TaskSizer sizer = new TaskSizer(workers, 1);
     CachePlacement owners = new CachePlacement(workers.stream().map(LiveWorker::name).toList());
     Map<Integer, String> small =
-        getPlacement(sizer.divideSplitsByWorker(createPlan(30), List.of(0)));
+        getPlacement(sizer.divideSplitsByWorker(createPlan(30), List.of(0), true, null));
     Map<Integer, String> large =
-        getPlacement(sizer.divideSplitsByWorker(createPlan(3200), List.of(0)));
+        getPlacement(sizer.divideSplitsByWorker(createPlan(3200), List.of(0), true, null));
     int movedCount = 0;
     for (int i = 0; i < 3200; i++) {
       CachePlacement.Owners expected = owners.findOwners("file-" + i, 0);
@@ -72,7 +97,7 @@ class TaskSizerTest {
     Map<Integer, String> after = placeSplits(createWorkers(3));
     assertThat(Collections.frequency(before.values(), "worker-4")).isBetween(200, 300);
     before.values().removeIf("worker-4"::equals);
-    // The splits of a task that spans two workers' groups are the exception.
+    // The splits that balance the workers are the exception.
     assertThat(
             before.entrySet().stream().filter(entry -> !after.entrySet().contains(entry)).count())
         .isLessThan(75);
@@ -80,13 +105,18 @@ class TaskSizerTest {
 
   private static Map<Integer, String> placeSplits(List<LiveWorker> workers) {
     return getPlacement(
-        new TaskSizer(workers, 1).divideSplits(createPlan(1000), List.of(0), false));
+        new TaskSizer(workers, 1).divideSplitsByWorker(createPlan(1000), List.of(0), false, null));
   }
 
   private static JobPlan createPlan(int splitCount) {
+    return createPlan(splitCount, 100_000);
+  }
+
+  private static JobPlan createPlan(int splitCount, long splitRowCount) {
     List<Split> splits =
         IntStream.range(0, splitCount)
-            .<Split>mapToObj(i -> new Split.File(FileSplit.ofFile("file-" + i, 1, 100_000, null)))
+            .<Split>mapToObj(
+                i -> new Split.File(FileSplit.ofFile("file-" + i, 1, splitRowCount, null)))
             .toList();
     return new JobPlan(null, Map.of(0, splits), Map.of(), 1);
   }

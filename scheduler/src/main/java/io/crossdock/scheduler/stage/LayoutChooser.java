@@ -1,0 +1,150 @@
+package io.crossdock.scheduler.stage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.metastore.job.StageLayout;
+import io.crossdock.plan.RangePartitioning;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Chooses how the input of one stage is divided into tasks. */
+final class LayoutChooser {
+  /** With this share of its producers committed, the sizes of an input are known well enough. */
+  private static final double MIN_COMMITTED_FRACTION = 0.95;
+
+  /** A scan of this many rows per core ends sooner than a suspicion usually does. */
+  private static final long MAX_SHORT_SCAN_ROWS_PER_CORE = 8_000_000;
+
+  private final JobSpec job;
+  private final StageRun run;
+  private final JobWorkers workers;
+  private final TaskSizer sizer;
+  private final List<StageRun> dividedInputs;
+
+  /** Requires at least one of {@code layoutWorkers}. */
+  LayoutChooser(JobSpec job, StageRun run, JobWorkers workers, List<WorkerSlots> layoutWorkers) {
+    this.job = job;
+    this.run = run;
+    this.workers = workers;
+    sizer =
+        new TaskSizer(
+            removeSuspects(layoutWorkers).stream().map(WorkerSlots::getWorker).toList(),
+            job.plan().sizeFactor());
+    dividedInputs =
+        run.reads.stream()
+            .filter(read -> !read.isReplicated())
+            .map(read -> run.getInput(read.stageId()))
+            .distinct()
+            .toList();
+  }
+
+  /** A long scan keeps a suspected worker, because its splits are cached nowhere else. */
+  private List<WorkerSlots> removeSuspects(List<WorkerSlots> candidates) {
+    List<WorkerSlots> answering =
+        candidates.stream().filter(worker -> !worker.getSuspicion().isSuspected()).toList();
+    if (answering.size() == candidates.size() || answering.isEmpty()) {
+      return candidates;
+    }
+    long rowCount =
+        run.dividedScanIds.stream()
+            .flatMap(scanId -> job.plan().getSplits(scanId).stream())
+            .mapToLong(Split::estimateRowCount)
+            .sum();
+    long coreCount = answering.stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
+    return rowCount <= MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount ? answering : candidates;
+  }
+
+  /** Returns whether the stage has no rows, provided that the inputs without rows get none. */
+  static boolean isOutputEmpty(JobSpec job, StageRun run) {
+    return !run.isRoot()
+        && !run.inputs.isEmpty()
+        && job.plan().plan().stages().stream().noneMatch(Stage::isIndeterminate)
+        && EmptyPlans.isEmpty(run.stage.root(), stageId -> run.getInput(stageId).hasNoRows());
+  }
+
+  /**
+   * Returns whether the uncommitted producers are unlikely to change the layout. Their sizes cannot
+   * be extrapolated, because the producers with the least output finish first.
+   */
+  boolean hasEnoughSizes() {
+    if (dividedInputs.stream()
+        .allMatch(
+            input -> input.getCommittedCount() >= MIN_COMMITTED_FRACTION * input.tasks.size())) {
+      return true;
+    }
+    long committedBytes =
+        dividedInputs.stream().mapToLong(input -> input.getOutputSizes().getTotalBytes()).sum();
+    return dividedInputs.stream()
+            .allMatch(input -> 2 * input.getCommittedCount() >= input.tasks.size())
+        && SkewSplitter.findProbeStageId(run.stage).isEmpty()
+        && sizer.choosePartitionDriverCount(committedBytes, workers.getUsedWorkers().size())
+            >= sizer.getCoreCount();
+  }
+
+  StageLayout chooseLayout() {
+    RangePartitioning ranges = run.stage.ranges();
+    if (ranges != null) {
+      return sizer.divideRanges(job.plan(), ranges, run.dividedScanIds);
+    } else if (run.dividedScanIds.isEmpty()) {
+      return dividePartitions();
+    }
+    return run.isRoot()
+        ? sizer.divideSplitsInOrder(job.plan(), run.dividedScanIds)
+        : sizer.divideSplitsByWorker(
+            job.plan(), run.dividedScanIds, run.needsCacheAffinity, run.rowLimit);
+  }
+
+  private StageLayout dividePartitions() {
+    long[] partitionBytes =
+        new long[dividedInputs.isEmpty() ? 0 : dividedInputs.getFirst().stage.partitionCount()];
+    Map<String, Long> bytesByWorker = new TreeMap<>();
+    for (StageRun input : dividedInputs) {
+      long[] bytes = input.getOutputSizes().estimateBytes();
+      double scale = (double) input.tasks.size() / input.getCommittedCount();
+      Arrays.setAll(partitionBytes, i -> partitionBytes[i] + (long) (scale * bytes[i]));
+      for (Task task : input.tasks) {
+        WorkerSlots holder =
+            task.holders.isEmpty() ? null : workers.findWorker(task.holders.getFirst());
+        if (holder != null) {
+          bytesByWorker.merge(
+              holder.getWorker().name(), requireNonNull(task.committed).outputBytes(), Long::sum);
+        }
+      }
+    }
+    String inputHolder =
+        bytesByWorker.entrySet().stream()
+            .max(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .orElse(null);
+    long inputBytes = Arrays.stream(partitionBytes).sum();
+    long driverCount = sizer.choosePartitionDriverCount(inputBytes, bytesByWorker.size());
+    // A result is delivered, and a file is written, in the order of one driver.
+    int driversPerTask = run.isRoot() ? 1 : sizer.getDriversPerTask();
+    Optional<StageLayout> splitLayout =
+        SkewSplitter.findProbeStageId(run.stage)
+            .map(run::getInput)
+            .filter(probe -> probe.cachedOutput == null)
+            .flatMap(probe ->
+                SkewSplitter.splitHotPartitions(
+                    probe,
+                    partitionBytes,
+                    SkewSplitter.limitDriverCount(run.stage, driverCount, inputBytes),
+                    driversPerTask,
+                    sizer.getDriversPerTask()));
+    if (run.cachedInputs != null) {
+      if (splitLayout.isEmpty()) {
+        return run.cachedInputs.getLayout();
+      }
+      run.cachedInputs.disableCaching();
+    }
+    return splitLayout.orElseGet(() ->
+        new StageLayout(
+            TaskSizer.dividePartitions(
+                partitionBytes, 0, driverCount, driversPerTask, inputHolder)));
+  }
+}

@@ -1,0 +1,212 @@
+package io.crossdock.scheduler.stage;
+
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.vector.WorkloadClass;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts one job's pending tasks on the workers that have slots for them. A job has one slot per
+ * core of each worker. The attempts of a stage whose inputs are incomplete take no slot from a
+ * stage whose inputs are complete, so a consumer never keeps its producer from running.
+ */
+final class TaskDispatcher {
+  static final int NO_DRIVER_LIMIT = Integer.MAX_VALUE;
+
+  private static final Comparator<WorkerSlots> BY_LOAD =
+      Comparator.comparingDouble(WorkerSlots::getLoad)
+          .thenComparingLong(WorkerSlots::getStartedTaskCount);
+
+  private final JobSpec job;
+  private final JobWorkers workers;
+  private final List<StageRun> stages;
+  private final ResultDelivery result;
+  private final Map<WorkerSlots, List<TaskAssignment>> unsentTasks = new LinkedHashMap<>();
+  private List<StageRun> readyStages = List.of();
+  private int driverLimit = NO_DRIVER_LIMIT;
+  private boolean needsDispatch;
+  private boolean hasDeferredReruns;
+
+  TaskDispatcher(JobSpec job, JobWorkers workers, List<StageRun> stages, ResultDelivery result) {
+    this.job = job;
+    this.workers = workers;
+    this.stages = stages;
+    this.result = result;
+  }
+
+  /** Makes the next dispatch try every worker, and not only those on which an attempt has ended. */
+  void requestDispatch() {
+    needsDispatch = true;
+  }
+
+  /** Bounds the running drivers; speculative attempts may exceed it. */
+  void setDriverLimit(int limit) {
+    needsDispatch |= limit != driverLimit;
+    driverLimit = limit;
+  }
+
+  void handleTick() {
+    needsDispatch |= hasDeferredReruns;
+    hasDeferredReruns = false;
+    for (StageRun stage : readyStages) {
+      needsDispatch |= stage.getPendingTasks().handleTick();
+    }
+  }
+
+  /** Returns whether tasks of {@code stage} may start although its inputs are incomplete. */
+  boolean allowsEarlyStart(StageRun stage) {
+    return driverLimit == NO_DRIVER_LIMIT && stage.canOverlapInputs();
+  }
+
+  /**
+   * Starts the tasks whose inputs are complete, and then, in the order of the stages, those whose
+   * producers are all running.
+   *
+   * @param earlyLayout gives such a stage its tasks, if it can
+   */
+  void dispatchTasks(Consumer<StageRun> earlyLayout) {
+    List<StageRun> ready = stages.stream().filter(StageRun::hasRunnableTasks).toList();
+    // Under a limit, the end of a task on one worker lets a task start on any other.
+    boolean triesAllWorkers =
+        needsDispatch || driverLimit != NO_DRIVER_LIMIT || !readyStages.containsAll(ready);
+    readyStages = ready;
+    needsDispatch = false;
+    List<WorkerSlots> freedWorkers = workers.takeFreedWorkers();
+    spreadTasks(ready, triesAllWorkers ? workers.getLiveWorkers() : freedWorkers);
+    for (StageRun stage : stages) {
+      if (stage.isNeeded && !stage.hasCompleteInputs() && allowsEarlyStart(stage)) {
+        boolean isNew = !stage.hasStartedAttempt();
+        if (!stage.hasChosenLayout) {
+          earlyLayout.accept(stage);
+        }
+        spreadTasks(
+            List.of(stage), triesAllWorkers || isNew ? workers.getLiveWorkers() : freedWorkers);
+      }
+    }
+  }
+
+  /** Gives each worker the tasks that prefer it, then the others to the least loaded workers. */
+  private void spreadTasks(List<StageRun> runnable, Collection<WorkerSlots> candidates) {
+    if (runnable.stream().noneMatch(StageRun::hasUnstartedTasks)) {
+      return;
+    }
+    for (WorkerSlots worker : candidates) {
+      while (tryStartTask(runnable, worker, true)) {
+        // Each iteration has started a task.
+      }
+    }
+    if (runnable.stream().anyMatch(StageRun::hasUnstartedTasks)) {
+      PriorityQueue<WorkerSlots> byLoad = new PriorityQueue<>(BY_LOAD);
+      byLoad.addAll(candidates);
+      while (!byLoad.isEmpty() && runnable.stream().anyMatch(StageRun::hasUnstartedTasks)) {
+        WorkerSlots worker = byLoad.remove();
+        if (tryStartTask(runnable, worker, false)) {
+          byLoad.add(worker);
+        }
+      }
+    }
+    unsentTasks.forEach((worker, tasks) -> worker.sendMessage(new MasterMessage.StartTasks(tasks)));
+    unsentTasks.clear();
+  }
+
+  /** With {@code preferredOnly}, it leaves the tasks that do not prefer {@code worker}. */
+  private boolean tryStartTask(List<StageRun> runnable, WorkerSlots worker, boolean preferredOnly) {
+    if (!worker.isAvailable()) {
+      return false;
+    }
+    for (StageRun stage : runnable) {
+      boolean hasCandidate =
+          preferredOnly
+              ? stage.getPendingTasks().countPreferred(worker.getWorker().name()) > 0
+              : stage.hasUnstartedTasks();
+      Task task =
+          hasCandidate && hasFreeSlot(stage, worker)
+              ? pollTask(stage, worker, preferredOnly)
+              : null;
+      if (task != null) {
+        int driverCount =
+            Math.clamp(
+                countAllowedDrivers(),
+                1,
+                Math.min(task.input.driverCount(), worker.getWorker().coreCount()));
+        TaskAssignment assignment = stage.startAttempt(task, worker, driverCount);
+        unsentTasks.computeIfAbsent(worker, _ -> new ArrayList<>()).add(assignment);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasFreeSlot(StageRun stage, WorkerSlots worker) {
+    // A query's consumer is deployed beside its producers. A batch job's takes only idle slots,
+    // because it would hold its memory for long.
+    boolean isEarly = !stage.hasCompleteInputs();
+    int driverCount = 0;
+    for (StageRun other : stages) {
+      boolean competes =
+          isEarly
+              ? other == stage || job.workloadClass() == WorkloadClass.BATCH
+              : other.hasCompleteInputs();
+      driverCount += competes ? other.countDriversOn(worker) : 0;
+    }
+    return driverCount < worker.getWorker().coreCount();
+  }
+
+  private @Nullable Task pollTask(StageRun stage, WorkerSlots worker, boolean preferredOnly) {
+    boolean isEarly = !stage.hasCompleteInputs();
+    Task stalled = preferredOnly || isEarly ? null : stage.pollStalledTask(worker);
+    if (stalled != null || countAllowedDrivers() <= 0) {
+      return stalled;
+    }
+    Predicate<Task> isEligible = candidate -> isEligible(candidate, worker);
+    if (stage.hasIsolatedTasks()) {
+      // The other tasks of the stage wait, because they could end further workers.
+      return stage.pollIsolatedTask(isEligible);
+    }
+    int endIndex = stage.isRoot() ? result.getEndTaskIndex() : stage.getEndTaskIndex();
+    PendingTasks pending = stage.getPendingTasks();
+    Task task =
+        preferredOnly
+            ? pending.pollPreferred(worker.getWorker().name(), endIndex)
+            : isEarly
+                ? pending.pollWithoutPreference(endIndex, isEligible)
+                : pending.pollAny(endIndex, isEligible);
+    if (task != null
+        && task.attemptCount > 0
+        && !workers.allowsRerun()
+        && countActiveDrivers() > 0) {
+      pending.addTask(task);
+      hasDeferredReruns = true;
+      return null;
+    }
+    return task;
+  }
+
+  private int countAllowedDrivers() {
+    return driverLimit == NO_DRIVER_LIMIT ? driverLimit : driverLimit - countActiveDrivers();
+  }
+
+  private int countActiveDrivers() {
+    return stages.stream()
+        .filter(StageRun::hasCompleteInputs)
+        .mapToInt(StageRun::countDrivers)
+        .sum();
+  }
+
+  /** A task runs only on the available workers with its lowest penalty. */
+  private boolean isEligible(Task task, WorkerSlots worker) {
+    int penalty = task.getPenalty(worker);
+    return penalty == 0
+        || workers.getLiveWorkers().stream()
+            .noneMatch(other -> other.isAvailable() && task.getPenalty(other) < penalty);
+  }
+}

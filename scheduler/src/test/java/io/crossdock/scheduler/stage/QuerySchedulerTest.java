@@ -1,0 +1,206 @@
+package io.crossdock.scheduler.stage;
+
+import static io.crossdock.scheduler.stage.ScriptedCluster.createFiles;
+import static io.crossdock.scheduler.stage.ScriptedCluster.createScan;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
+import io.crossdock.protocol.WorkerMessage;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.stage.ScriptedCluster.StartedTask;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks single decisions of the scheduler on four workers of eight cores. */
+@Timeout(60)
+final class QuerySchedulerTest {
+  private static final Stage SCAN = new Stage(0, createScan(0), List.of(), 1, false);
+  private static final Map<Integer, List<Split>> FILES =
+      Map.of(0, createFiles("file-", 64, 100_000));
+
+  private final ScriptedCluster cluster = new ScriptedCluster(4, 8);
+
+  private static Stage createGather(int stageId) {
+    return new Stage(
+        stageId, new PlanNode.ExchangeRead(stageId - 1, List.of(), true), List.of(), 1, false);
+  }
+
+  @Test
+  void deploysAShortQueryWholeWithOneTaskPerWorker() {
+    cluster.submitQuery("query", FILES, SCAN, createGather(1));
+    List<StartedTask> tasks = cluster.takeTasks();
+    assertThat(tasks).extracting(StartedTask::getStageId).containsExactly(0, 0, 0, 0, 1);
+    assertThat(tasks)
+        .extracting(task -> task.assignment().driverCount())
+        .containsExactly(8, 8, 8, 8, 1);
+  }
+
+  @Test
+  void finishesAQueryWhileAnotherThreadHoldsTheSchedulersLock() {
+    RunningJob job = cluster.submitQuery("query", FILES, SCAN, createGather(1));
+    synchronized (cluster.scheduler) {
+      CompletableFuture.runAsync(
+              () -> cluster.takeTasks().forEach(task -> cluster.finishTask(task, 1)))
+          .join();
+    }
+    assertThat(job.getCompletion()).isCompleted();
+  }
+
+  @Test
+  void readerWaitsForTheRerunOfALostOutput() {
+    RunningJob job = cluster.submitQuery("query", FILES, SCAN, createGather(1));
+    List<StartedTask> tasks = cluster.takeTasks();
+    tasks.subList(0, 4).forEach(task -> cluster.finishTask(task, 1));
+    reportLostInput(tasks.getLast(), tasks.getFirst());
+    List<StartedTask> reruns = cluster.takeTasks();
+    assertThat(reruns).extracting(StartedTask::getStageId).containsExactly(0);
+    cluster.finishTask(reruns.getFirst(), 1);
+    cluster.finishTask(tasks.getLast(), 1);
+    assertThat(job.getCompletion()).isCompleted();
+  }
+
+  @Test
+  void readerThatLosesASecondOutputOfLiveWorkersMoves() {
+    cluster.submitQuery("query", FILES, SCAN, createGather(1));
+    List<StartedTask> tasks = cluster.takeTasks();
+    tasks.subList(0, 4).forEach(task -> cluster.finishTask(task, 1));
+    for (StartedTask producer : tasks.subList(0, 2)) {
+      reportLostInput(tasks.getLast(), producer);
+      cluster.finishTask(Iterables.getOnlyElement(cluster.takeTasks()), 1);
+    }
+    StartedTask reader = Iterables.getOnlyElement(cluster.takeTasks());
+    assertThat(reader.getStageId()).isOne();
+    assertThat(reader.worker()).isNotEqualTo(tasks.getLast().worker());
+  }
+
+  private void reportLostInput(StartedTask reader, StartedTask producer) {
+    cluster.sendReport(
+        reader.worker(),
+        new WorkerMessage.InputLost(
+            reader.assignment().attempt(), cluster.getOutput(producer), "lost"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 2", "4, 4"})
+  void limitRunsFewTasksOfALargeTable(long rowsPerTask, long expectedTaskCount) {
+    assertThat(runLimit(rowsPerTask)).hasSize((int) expectedTaskCount);
+  }
+
+  @Test
+  void limitReadsEveryFileIfTooFewRowsPass() {
+    assertThat(runLimit(0))
+        .flatExtracting(task -> task.assignment().splits().getOrDefault(0, List.of()))
+        .hasSize(10_000);
+  }
+
+  private List<StartedTask> runLimit(long rowsPerTask) {
+    RunningJob job =
+        cluster.submitQuery(
+            "query",
+            Map.of(0, createFiles("file-", 10_000, 1_000_000)),
+            new Stage(0, new PlanNode.Limit(SCAN.root(), 0, 10), List.of(), 1, true),
+            new Stage(1, new PlanNode.Limit(createGather(1).root(), 0, 10), List.of(), 1, true));
+    List<StartedTask> tasks = new ArrayList<>();
+    for (int index = 0; tasks.addAll(cluster.takeTasks()) || index < tasks.size(); index++) {
+      cluster.finishTask(tasks.get(index), rowsPerTask);
+    }
+    assertThat(job.getCompletion()).isCompleted();
+    assertThat(job.getCounters().taskCount()).isEqualTo(tasks.size());
+    return tasks;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void doubleLossRerunsAnEarlierStageOnlyIfADiskWasFull(boolean isDiskFull, int expectedStageId) {
+    cluster.submitQuery(
+        "query", Map.of(0, createFiles("file-", 1, 1)), SCAN, createGather(1), createGather(2));
+    StartedTask scan = cluster.takeTasks().getFirst();
+    cluster.finishTask(scan, 1);
+    StartedTask middle = cluster.takeTasks().getFirst();
+    cluster.finishTask(middle, 1);
+    LiveWorker peer =
+        Iterables.find(
+            cluster.workers, worker -> worker != scan.worker() && worker != middle.worker());
+    cluster.sendReport(
+        middle.worker(),
+        new WorkerMessage.SegmentReplicated(middle.assignment().attempt(), peer.address()));
+    if (isDiskFull) {
+      cluster.reportFullDisk(peer);
+    }
+    cluster.scheduler.handleTick();
+    cluster.takeTasks();
+
+    List.of(middle.worker(), peer).forEach(cluster.scheduler::onWorkerLost);
+    assertThat(cluster.takeTasks().getFirst().getStageId()).isEqualTo(expectedStageId);
+  }
+
+  @Test
+  void rerunsOfManyJobsShareABudget() {
+    for (int i = 0; i < 10; i++) {
+      cluster.submitQuery("query-" + i, FILES, SCAN, createGather(1));
+    }
+    cluster.takeTasks().stream()
+        .filter(task -> task.getStageId() == 0)
+        .forEach(task -> cluster.finishTask(task, 1));
+    cluster.workers.subList(0, 2).forEach(cluster.scheduler::onWorkerLost);
+    // Each job has lost two outputs. The first reruns both, and every other job one at a time.
+    List<StartedTask> reruns =
+        cluster.takeTasks().stream().filter(task -> task.getStageId() == 0).toList();
+    assertThat(reruns).hasSize(11);
+    reruns.forEach(task -> cluster.finishTask(task, 1));
+    assertThat(cluster.takeTasks()).filteredOn(task -> task.getStageId() == 0).hasSize(9);
+  }
+
+  @Test
+  void hedgesWithinFourTicksAndThenAvoidsTheSilentWorker() {
+    assertThat(runBesideSilentWorkers(1, 1)).hasSize(1);
+    LiveWorker silent = cluster.workers.getFirst();
+    cluster.submitQuery("later", FILES, SCAN, createGather(1));
+    assertThat(cluster.takeTasks())
+        .extracting(StartedTask::worker)
+        .hasSize(4)
+        .doesNotContain(silent);
+
+    cluster.sendReport(silent, new WorkerMessage.ProbeReply());
+    cluster.scheduler.handleTick();
+    cluster.submitQuery("last", FILES, SCAN, createGather(1));
+    assertThat(cluster.takeTasks()).extracting(StartedTask::worker).contains(silent);
+  }
+
+  @Test
+  void hedgesStayWithinTheirBudget() {
+    assertThat(runBesideSilentWorkers(300, 1)).hasSizeBetween(50, 101);
+  }
+
+  @Test
+  void hedgesNothingIfManyWorkersAreSilent() {
+    assertThat(runBesideSilentWorkers(1, 2)).isEmpty();
+  }
+
+  /** Returns the attempts that start in four ticks, during which the first workers do nothing. */
+  private List<StartedTask> runBesideSilentWorkers(int queryCount, int silentCount) {
+    List<LiveWorker> answering = cluster.workers.subList(silentCount, cluster.workers.size());
+    for (int i = 0; i < queryCount; i++) {
+      cluster.submitQuery("query-" + i, FILES, SCAN, createGather(1));
+    }
+    cluster.takeTasks().stream()
+        .filter(task -> task.getStageId() == 0 && answering.contains(task.worker()))
+        .forEach(task -> cluster.finishTask(task, 1));
+    List<StartedTask> hedges = new ArrayList<>();
+    for (int tick = 0; tick < 4; tick++) {
+      cluster.scheduler.handleTick();
+      hedges.addAll(cluster.takeTasks());
+      answering.forEach(worker -> cluster.sendReport(worker, new WorkerMessage.ProbeReply()));
+    }
+    return hedges;
+  }
+}

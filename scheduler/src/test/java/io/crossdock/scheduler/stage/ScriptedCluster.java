@@ -1,0 +1,148 @@
+package io.crossdock.scheduler.stage;
+
+import io.crossdock.exchange.SegmentRef;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.WriteResult;
+import io.crossdock.protocol.ClassUsage;
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.protocol.PartitionSizes;
+import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.protocol.TaskMetrics;
+import io.crossdock.protocol.WorkerMessage;
+import io.crossdock.protocol.WorkerMessage.Heartbeat;
+import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.rpc.EncodedMessage;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.vector.WorkloadClass;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.IntStream;
+
+/** A scheduler whose workers only record its messages. The test decides when each attempt ends. */
+final class ScriptedCluster {
+  /** An attempt that the scheduler has sent to {@code worker}. */
+  record StartedTask(LiveWorker worker, TaskAssignment assignment) {
+    int getStageId() {
+      return assignment.attempt().stageId();
+    }
+  }
+
+  private final Queue<Runnable> mailboxRuns = new ArrayDeque<>();
+  final QueryScheduler scheduler = new QueryScheduler(mailboxRuns::add);
+  final List<LiveWorker> workers = new ArrayList<>();
+
+  /** These count both directions. */
+  long messageCount;
+
+  long messageBytes;
+
+  /** The messages that were sent under the scheduler's lock. */
+  long lockedMessageCount;
+
+  /** The messages that the thread sent which delivered a report. */
+  long eventLoopMessageCount;
+
+  private final List<StartedTask> startedTasks = new ArrayList<>();
+
+  ScriptedCluster(int workerCount, int coreCount) {
+    for (int number = 0; number < workerCount; number++) {
+      StubWorker worker =
+          new StubWorker(number, coreCount, (long) coreCount << 31) {
+            @Override
+            public void send(Lane lane, Object message, ByteBuffer... payload) {
+              countMessage(message);
+              lockedMessageCount += Thread.holdsLock(scheduler) ? 1 : 0;
+              if (message instanceof MasterMessage.StartTasks start) {
+                start.tasks().forEach(task -> startedTasks.add(new StartedTask(identity, task)));
+              }
+            }
+          };
+      workers.add(worker.identity);
+      scheduler.onWorkerJoined(worker.identity);
+    }
+  }
+
+  private void countMessage(Object message) {
+    messageCount++;
+    messageBytes += EncodedMessage.of(message).bytes().length;
+  }
+
+  static PlanNode createScan(int scanId) {
+    return PlanNode.TableScan.of(scanId, new ScanSource.ParquetFiles("files"), List.of());
+  }
+
+  static List<Split> createFiles(String prefix, int fileCount, long rowCount) {
+    return IntStream.range(0, fileCount)
+        .<Split>mapToObj(
+            i -> new Split.File(FileSplit.ofFile(prefix + i, 32 * rowCount, rowCount, null)))
+        .toList();
+  }
+
+  RunningJob submitQuery(String jobId, Map<Integer, List<Split>> splits, Stage... stages) {
+    DistributedPlan plan =
+        new DistributedPlan(List.of(stages), new EvaluationContext(0, 0, "UTC", "user"));
+    return scheduler.submitJob(
+        new JobSpec(
+            jobId, WorkloadClass.INTERACTIVE, new JobPlan(plan, splits, Map.of(), 1), null));
+  }
+
+  /** Applies the queued events, and returns the attempts that have started since the last call. */
+  List<StartedTask> takeTasks() {
+    while (!mailboxRuns.isEmpty()) {
+      mailboxRuns.remove().run();
+    }
+    List<StartedTask> tasks = List.copyOf(startedTasks);
+    startedTasks.clear();
+    return tasks;
+  }
+
+  void sendReport(LiveWorker worker, WorkerMessage report) {
+    countMessage(report);
+    long previousCount = messageCount;
+    scheduler.handleReport(worker, report);
+    eventLoopMessageCount += messageCount - previousCount;
+  }
+
+  /** Reports an output of one partition. */
+  void finishTask(StartedTask task, long rowCount) {
+    finishTask(
+        task, PartitionSizes.summarizeSizes(new long[] {8 * rowCount}, new long[] {rowCount}));
+  }
+
+  /** Reports an output that is stored on the task's worker, and planned for the next one. */
+  void finishTask(StartedTask task, PartitionSizes sizes) {
+    sendReport(
+        task.worker(),
+        new TaskFinished(
+            task.assignment().attempt(),
+            sizes.rowCount() == 0 ? null : getOutput(task),
+            sizes,
+            WriteResult.combineResults(List.of()),
+            new TaskMetrics(0, sizes.rowCount(), 8 * sizes.rowCount(), 0, 0, 0, 0)));
+  }
+
+  SegmentRef getOutput(StartedTask task) {
+    NodeAddress producer = task.worker().address();
+    return SegmentRef.of(
+        task.assignment().attempt().getOutputSegmentId(),
+        List.of(producer, workers.get((producer.port() + 1) % workers.size()).address()));
+  }
+
+  void reportFullDisk(LiveWorker worker) {
+    sendReport(
+        worker,
+        new Heartbeat(0, 0, 1, 1, ClassUsage.NONE, 0, false, List.of(), List.of(), List.of()));
+  }
+}
