@@ -1,34 +1,56 @@
 package io.crossdock.parquet.read;
 
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+
 import io.crossdock.parquet.format.LittleEndian;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
-/** Unpacks values that are stored least significant bit first. The input array must be padded. */
-final class BitUnpacker {
-  /** A value of up to 25 bits lies within four bytes at every bit offset. */
-  private static final int MAX_VECTOR_BIT_WIDTH = 25;
+/**
+ * Unpacks values that are stored least significant bit first, and adds {@code base} to each. The
+ * input array must have {@link LittleEndian#PADDING_BYTES} after the values.
+ */
+public final class BitUnpacker {
+  /** A value of up to this width lies within eight bytes at every bit offset. */
+  public static final int MAX_SINGLE_LOAD_BIT_WIDTH = 57;
 
-  private static final int MAX_SINGLE_LOAD_BIT_WIDTH = 57;
-  private static final int GROUP_SIZE = 8;
-  private static final boolean HAS_WIDE_VECTORS =
-      IntVector.SPECIES_PREFERRED.length() >= GROUP_SIZE;
-  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_256;
-  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_256;
-  private static final byte[][] BYTE_INDEXES =
-      new byte[MAX_VECTOR_BIT_WIDTH + 1][GROUP_SIZE * Integer.BYTES];
-  private static final int[][] SHIFTS = new int[MAX_VECTOR_BIT_WIDTH + 1][GROUP_SIZE];
+  private static final VectorSpecies<Integer> INTS = PrefixSums.INTS;
+  private static final VectorSpecies<Byte> BYTES = INTS.withLanes(byte.class);
+  private static final VectorSpecies<Long> LONGS = INTS.withLanes(long.class);
+  private static final int INT_LANE_COUNT = INTS.length();
+
+  /** The values of a vector start at a byte boundary only if it has at least eight lanes. */
+  private static final boolean USES_LONG_VECTORS = LONGS.length() == Byte.SIZE;
+
+  /**
+   * For each bit width, four vectors: the index and the right shift of the word with a value's low
+   * bits, and the index and the left shift of the word with its high bits.
+   */
+  private static final int[][] INT_LAYOUTS = new int[Integer.SIZE + 1][4 * INT_LANE_COUNT];
+
+  private static final byte[][] LONG_BYTE_INDEXES =
+      new byte[MAX_SINGLE_LOAD_BIT_WIDTH + 1][BYTES.length()];
+  private static final long[][] LONG_SHIFTS =
+      new long[MAX_SINGLE_LOAD_BIT_WIDTH + 1][LONGS.length()];
 
   static {
-    for (int bitWidth = 0; bitWidth <= MAX_VECTOR_BIT_WIDTH; bitWidth++) {
-      for (int lane = 0; lane < GROUP_SIZE; lane++) {
-        SHIFTS[bitWidth][lane] = lane * bitWidth % Byte.SIZE;
-        for (int i = 0; i < Integer.BYTES; i++) {
-          BYTE_INDEXES[bitWidth][lane * Integer.BYTES + i] =
-              (byte) (lane * bitWidth / Byte.SIZE + i);
-        }
+    for (int bitWidth = 0; bitWidth <= Integer.SIZE; bitWidth++) {
+      for (int lane = 0; lane < INT_LANE_COUNT; lane++) {
+        int bit = lane * bitWidth;
+        INT_LAYOUTS[bitWidth][lane] = bit / Integer.SIZE;
+        INT_LAYOUTS[bitWidth][INT_LANE_COUNT + lane] = bit % Integer.SIZE;
+        INT_LAYOUTS[bitWidth][2 * INT_LANE_COUNT + lane] = Math.ceilDiv(bit, Integer.SIZE);
+        INT_LAYOUTS[bitWidth][3 * INT_LANE_COUNT + lane] = Math.floorMod(-bit, Integer.SIZE);
+      }
+    }
+    for (int bitWidth = 0; bitWidth <= MAX_SINGLE_LOAD_BIT_WIDTH; bitWidth++) {
+      for (int i = 0; i < BYTES.length(); i++) {
+        int bit = i / Long.BYTES * bitWidth;
+        LONG_BYTE_INDEXES[bitWidth][i] = (byte) (bit / Byte.SIZE + i % Long.BYTES);
+        LONG_SHIFTS[bitWidth][i / Long.BYTES] = bit % Byte.SIZE;
       }
     }
   }
@@ -36,48 +58,74 @@ final class BitUnpacker {
   private BitUnpacker() {}
 
   /** Unpacks {@code count} values of at most 32 bits. */
-  static void unpackInts(
-      byte[] input, int offset, int bitWidth, int[] output, int outputOffset, int count) {
+  public static void unpackInts(
+      byte[] input, int offset, int bitWidth, int base, int[] output, int outputOffset, int count) {
     long mask = (1L << bitWidth) - 1;
-    int i = 0;
-    if (HAS_WIDE_VECTORS && bitWidth <= MAX_VECTOR_BIT_WIDTH) {
-      i = count & -GROUP_SIZE;
-      unpackGroups(input, offset, bitWidth, output, outputOffset, i / GROUP_SIZE);
+    int i = PrefixSums.USES_VECTORS ? count & -INT_LANE_COUNT : 0;
+    if (i > 0) {
+      unpackIntVectors(input, offset, bitWidth, base, output, outputOffset, i);
     }
     for (long bit = (long) i * bitWidth; i < count; i++, bit += bitWidth) {
-      output[outputOffset + i] =
-          (int) ((LittleEndian.getLong(input, offset + (int) (bit >>> 3)) >>> (bit & 7)) & mask);
+      output[outputOffset + i] = base + (int) (loadBits(input, offset, bit) & mask);
     }
   }
 
-  private static void unpackGroups(
-      byte[] input, int offset, int bitWidth, int[] output, int outputOffset, int groupCount) {
-    ByteVector byteIndexes = ByteVector.fromArray(BYTES, BYTE_INDEXES[bitWidth], 0);
-    IntVector shifts = IntVector.fromArray(INTS, SHIFTS[bitWidth], 0);
-    int mask = (1 << bitWidth) - 1;
-    for (int group = 0; group < groupCount; group++) {
-      byteIndexes
-          .selectFrom(ByteVector.fromArray(BYTES, input, offset + group * bitWidth))
-          .reinterpretAsInts()
-          .lanewise(VectorOperators.LSHR, shifts)
+  private static void unpackIntVectors(
+      byte[] input, int offset, int bitWidth, int base, int[] output, int outputOffset, int count) {
+    int[] layout = INT_LAYOUTS[bitWidth];
+    IntVector lowIndexes = IntVector.fromArray(INTS, layout, 0);
+    IntVector lowShifts = IntVector.fromArray(INTS, layout, INT_LANE_COUNT);
+    IntVector highIndexes = IntVector.fromArray(INTS, layout, 2 * INT_LANE_COUNT);
+    IntVector highShifts = IntVector.fromArray(INTS, layout, 3 * INT_LANE_COUNT);
+    int mask = (int) ((1L << bitWidth) - 1);
+    int stride = INT_LANE_COUNT / Byte.SIZE * bitWidth;
+    for (int i = 0, position = offset; i < count; i += INT_LANE_COUNT, position += stride) {
+      IntVector words = ByteVector.fromArray(BYTES, input, position).reinterpretAsInts();
+      lowIndexes
+          .selectFrom(words)
+          .lanewise(LSHR, lowShifts)
+          .or(highIndexes.selectFrom(words).lanewise(LSHL, highShifts))
           .and(mask)
-          .intoArray(output, outputOffset + group * GROUP_SIZE);
+          .add(base)
+          .intoArray(output, outputOffset + i);
     }
   }
 
-  /** Unpacks {@code count} values of 1 to 64 bits. */
-  static void unpackLongs(
-      byte[] input, int offset, int bitWidth, long[] output, int outputOffset, int count) {
-    long mask = -1L >>> (Long.SIZE - bitWidth);
-    long bit = 0;
-    for (int i = 0; i < count; i++, bit += bitWidth) {
-      int position = offset + (int) (bit >>> 3);
-      int shift = (int) bit & 7;
-      long value = LittleEndian.getLong(input, position) >>> shift;
-      if (bitWidth > MAX_SINGLE_LOAD_BIT_WIDTH && shift > 0) {
-        value |= (long) input[position + Long.BYTES] << (Long.SIZE - shift);
-      }
-      output[outputOffset + i] = value & mask;
+  /** Unpacks {@code count} values of at most 64 bits. */
+  public static void unpackLongs(
+      byte[] input, int offset, int bitWidth, long base, long[] output, int outputOffset, int count) {
+    long mask = bitWidth == Long.SIZE ? -1 : (1L << bitWidth) - 1;
+    int i = USES_LONG_VECTORS && bitWidth <= MAX_SINGLE_LOAD_BIT_WIDTH ? count & -Byte.SIZE : 0;
+    if (i > 0) {
+      unpackLongVectors(input, offset, bitWidth, base, output, outputOffset, i);
     }
+    for (long bit = (long) i * bitWidth; i < count; i++, bit += bitWidth) {
+      long value = loadBits(input, offset, bit);
+      if (bitWidth > MAX_SINGLE_LOAD_BIT_WIDTH && (bit & 7) > 0) {
+        value |= (long) input[offset + (int) (bit >>> 3) + Long.BYTES] << (Long.SIZE - (bit & 7));
+      }
+      output[outputOffset + i] = base + (value & mask);
+    }
+  }
+
+  private static void unpackLongVectors(
+      byte[] input, int offset, int bitWidth, long base, long[] output, int outputOffset, int count) {
+    ByteVector byteIndexes = ByteVector.fromArray(BYTES, LONG_BYTE_INDEXES[bitWidth], 0);
+    LongVector shifts = LongVector.fromArray(LONGS, LONG_SHIFTS[bitWidth], 0);
+    long mask = (1L << bitWidth) - 1;
+    for (int i = 0, position = offset; i < count; i += Byte.SIZE, position += bitWidth) {
+      byteIndexes
+          .selectFrom(ByteVector.fromArray(BYTES, input, position))
+          .reinterpretAsLongs()
+          .lanewise(LSHR, shifts)
+          .and(mask)
+          .add(base)
+          .intoArray(output, outputOffset + i);
+    }
+  }
+
+  /** Returns at least {@link #MAX_SINGLE_LOAD_BIT_WIDTH} bits from {@code bit} on. */
+  public static long loadBits(byte[] input, int offset, long bit) {
+    return LittleEndian.getLong(input, offset + (int) (bit >>> 3)) >>> (bit & 7);
   }
 }

@@ -6,6 +6,9 @@ import io.crossdock.parquet.format.ParquetFormatException;
 final class DeltaDecoder {
   private static final int MAX_BLOCK_SIZE = 1 << 24;
 
+  /** Unpacked deltas are summed while they are in the first-level cache. */
+  private static final int MAX_PENDING_DELTA_COUNT = 1024;
+
   private int[] deltas = new int[0];
   private int miniblockCount;
   private int miniblockSize;
@@ -23,19 +26,19 @@ final class DeltaDecoder {
         int length = Math.min(miniblockSize, count - index);
         int offset = takeMiniblock(input, bitWidth, length);
         if (bitWidth <= Integer.SIZE) {
-          BitUnpacker.unpackInts(input.bytes, offset, bitWidth, output, index, length);
+          BitUnpacker.unpackInts(input.bytes, offset, bitWidth, minDelta, output, index, length);
         } else {
           // Some writers compute the deltas of 32-bit values in 64 bits.
           long[] wideDeltas = new long[length];
-          BitUnpacker.unpackLongs(input.bytes, offset, bitWidth, wideDeltas, 0, length);
+          BitUnpacker.unpackLongs(input.bytes, offset, bitWidth, minDelta, wideDeltas, 0, length);
           for (int i = 0; i < length; i++) {
             output[index + i] = (int) wideDeltas[i];
           }
         }
-        value = accumulateInts(output, index, length, value, minDelta);
         index += length;
       }
     }
+    PrefixSums.accumulateInts(output, 0, count, 0);
   }
 
   void decodeLongs(ByteSource input, long[] output, int count) {
@@ -43,9 +46,11 @@ final class DeltaDecoder {
     if (count > 0) {
       output[0] = value;
     }
-    if (deltas.length < Math.min(miniblockSize, count)) {
-      deltas = new int[Math.min(miniblockSize, count)];
+    int deltaCapacity = Math.min(MAX_PENDING_DELTA_COUNT + miniblockSize, count);
+    if (deltas.length < deltaCapacity) {
+      deltas = new int[deltaCapacity];
     }
+    int pendingCount = 0;
     for (int index = 1; index < count; ) {
       long minDelta = input.readZigzag();
       int bitWidths = input.takeBytes(miniblockCount);
@@ -53,36 +58,29 @@ final class DeltaDecoder {
         int bitWidth = getBitWidth(input, bitWidths + miniblock);
         int length = Math.min(miniblockSize, count - index);
         int offset = takeMiniblock(input, bitWidth, length);
-        if (bitWidth < Integer.SIZE) {
-          BitUnpacker.unpackInts(input.bytes, offset, bitWidth, deltas, 0, length);
-          value = accumulateNarrowDeltas(deltas, output, index, length, value, minDelta);
+        boolean isNarrow =
+            bitWidth < Integer.SIZE
+                && minDelta >= -PrefixSums.MAX_NARROW_DELTA
+                && minDelta <= PrefixSums.MAX_NARROW_DELTA - (1L << bitWidth);
+        if (!isNarrow || pendingCount >= MAX_PENDING_DELTA_COUNT) {
+          value = accumulatePendingDeltas(pendingCount, value, output, index);
+          pendingCount = 0;
+        }
+        if (isNarrow) {
+          BitUnpacker.unpackInts(input.bytes, offset, bitWidth, (int) minDelta, deltas, pendingCount, length);
+          pendingCount += length;
         } else {
-          BitUnpacker.unpackLongs(input.bytes, offset, bitWidth, output, index, length);
-          for (int i = index; i < index + length; i++) {
-            value += output[i] + minDelta;
-            output[i] = value;
-          }
+          BitUnpacker.unpackLongs(input.bytes, offset, bitWidth, minDelta, output, index, length);
+          value = PrefixSums.accumulateLongs(output, index, length, value);
         }
         index += length;
       }
     }
+    accumulatePendingDeltas(pendingCount, value, output, count);
   }
 
-  private static int accumulateInts(int[] values, int offset, int count, int value, int minDelta) {
-    for (int i = offset; i < offset + count; i++) {
-      value += values[i] + minDelta;
-      values[i] = value;
-    }
-    return value;
-  }
-
-  private static long accumulateNarrowDeltas(
-      int[] deltas, long[] output, int offset, int count, long value, long minDelta) {
-    for (int i = 0; i < count; i++) {
-      value += deltas[i] + minDelta;
-      output[offset + i] = value;
-    }
-    return value;
+  private long accumulatePendingDeltas(int count, long value, long[] output, int endIndex) {
+    return PrefixSums.accumulateNarrowDeltas(deltas, count, value, output, endIndex - count);
   }
 
   /** Reads the block layout and returns the first value. */

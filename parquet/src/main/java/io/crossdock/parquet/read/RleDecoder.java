@@ -23,7 +23,7 @@ final class RleDecoder {
         // Some writers omit the padding of the last group, so only the used bytes are required.
         int length = (int) Math.min(runLength * 8, count - decodedCount);
         int offset = input.takeBytes(Math.ceilDiv((long) length * bitWidth, Byte.SIZE));
-        BitUnpacker.unpackInts(input.bytes, offset, bitWidth, output, decodedCount, length);
+        BitUnpacker.unpackInts(input.bytes, offset, bitWidth, 0, output, decodedCount, length);
         decodedCount += length;
       }
     }
