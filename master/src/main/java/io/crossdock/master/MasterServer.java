@@ -330,7 +330,7 @@ public final class MasterServer implements AutoCloseable {
   }
 
   private void evictCachedFiles(List<String> locations) {
-    EvictFiles message = new EvictFiles(locations.stream().filter(BlobStores::isRemote).toList());
+    EvictFiles message = new EvictFiles(locations);
     if (!message.locations().isEmpty()) {
       workers.getLiveWorkers().forEach(worker -> worker.connection().send(Lane.CONTROL, message));
     }

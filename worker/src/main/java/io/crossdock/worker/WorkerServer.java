@@ -157,7 +157,11 @@ public final class WorkerServer implements AutoCloseable {
     store.setOrphanListener(this::reportOrphanCopy);
     transport.registerHandler(MasterMessage.class, this::handleMessage);
     transport.registerHandler(
-        EvictFiles.class, (message, _) -> diskCache.evictFiles(message.locations()));
+        EvictFiles.class,
+        (message, _) -> {
+          diskCache.evictFiles(message.locations());
+          connectors.evictFiles(message.locations());
+        });
     HeapGuard.addPool(memoryPool);
   }
 

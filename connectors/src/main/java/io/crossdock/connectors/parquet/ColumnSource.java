@@ -24,8 +24,8 @@ final class ColumnSource {
   private @Nullable ParquetField decodedField;
   private @Nullable FieldReader fieldReader;
   private @Nullable CachedColumn cachedColumn;
-  private CachedColumn.@Nullable Reader cacheReader;
-  private CachedColumn.@Nullable Builder cacheBuilder;
+  private @Nullable CachedColumnReader cacheReader;
+  private @Nullable CachedColumnBuilder cacheBuilder;
 
   ColumnSource(int columnIndex, TableColumn column) {
     this.columnIndex = columnIndex;
@@ -68,7 +68,7 @@ final class ColumnSource {
 
   private void openCachedColumn(CachedColumn cached) {
     if (cacheReader == null) {
-      cacheReader = new CachedColumn.Reader(column.type());
+      cacheReader = new CachedColumnReader(column.type());
     }
     cacheReader.openColumn(cached);
     cachedColumn = cached;
@@ -81,7 +81,7 @@ final class ColumnSource {
    */
   @Nullable CachedColumn transcodeBlocks(RowGroupPlan plan, int maxBlockCount) {
     if (cacheBuilder == null) {
-      cacheBuilder = new CachedColumn.Builder(column.type());
+      cacheBuilder = new CachedColumnBuilder(column.type());
     }
     int endBlock = Math.min(plan.getBlockCount(), cacheBuilder.getBlockCount() + maxBlockCount);
     for (int block = cacheBuilder.getBlockCount(); block < endBlock; block++) {
@@ -100,7 +100,7 @@ final class ColumnSource {
   }
 
   ColumnBounds getBlockBounds(int block) {
-    return cachedColumn == null ? ColumnBounds.UNKNOWN : cachedColumn.blocks().get(block).bounds();
+    return cachedColumn == null ? ColumnBounds.UNKNOWN : cachedColumn.getBlockBounds(block);
   }
 
   long getRetainedBytes() {

@@ -4,7 +4,7 @@ import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.connectors.cache.CachedReader;
 import io.crossdock.connectors.cache.Section;
-import io.crossdock.parquet.format.BloomFilter;
+import io.crossdock.parquet.format.BloomFilterLayout;
 import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.format.MetadataChecksums;
 import io.crossdock.parquet.format.ParquetFooter;
@@ -21,7 +21,9 @@ import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -48,9 +50,13 @@ final class FileLoader {
   /** A parsed footer is about this many times as large as its encoding. */
   private static final int FOOTER_EXPANSION = 10;
 
-  private record RangeKey(Blob file, long offset) {}
+  private record FooterKey(Blob file) implements FileCache.BlobKey {}
 
-  private record PageIndexKey(Blob file) {}
+  private record BloomLayoutKey(Blob file, long offset) implements FileCache.BlobKey {}
+
+  private record BloomPartKey(Blob file, long offset) implements FileCache.BlobKey {}
+
+  private record PageIndexKey(Blob file) implements FileCache.BlobKey {}
 
   private final BlobStore blobStore;
   private final BlobCache diskCache;
@@ -83,7 +89,7 @@ final class FileLoader {
 
   CompletableFuture<ParquetFooter> loadFooter(Blob file) {
     return loadCached(
-        file,
+        new FooterKey(file),
         ParquetFooter.class,
         () ->
             readRange(
@@ -116,22 +122,70 @@ final class FileLoader {
     return diskCache.copyFromOwners(entry, ioClass).thenCompose(_ -> submitRead(true, read));
   }
 
-  CompletableFuture<BloomFilter> loadBloomFilter(Section section, ColumnMetaData chunk) {
+  /** Gives false if the Bloom filter of {@code chunk} has none of {@code hashes}. */
+  CompletableFuture<Boolean> testBloomFilter(
+      Section section, ColumnMetaData chunk, List<Long> hashes) {
+    return loadBloomLayout(section, chunk, hashes)
+        .thenCompose(layout -> {
+          Map<Integer, CompletableFuture<byte[]>> parts = new HashMap<>();
+          CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+          for (long hash : hashes) {
+            result =
+                result.thenCombine(
+                    parts.computeIfAbsent(
+                        layout.findPart(hash), part -> loadBloomPart(section, chunk, layout, part)),
+                    (mayMatch, bytes) -> mayMatch || layout.mayContain(hash, bytes));
+          }
+          return result;
+        });
+  }
+
+  /** A filter whose layout is not in the footer is read and verified whole, once. */
+  private CompletableFuture<BloomFilterLayout> loadBloomLayout(
+      Section section, ColumnMetaData chunk, List<Long> hashes) {
+    BloomFilterLayout storedLayout = MetadataChecksums.findBloomLayout(chunk);
+    if (storedLayout != null) {
+      return CompletableFuture.completedFuture(storedLayout);
+    }
     long offset = chunk.bloom_filter_offset;
     int length = chunk.bloom_filter_length;
+    ReadAction<BloomFilterLayout> action =
+        reader -> {
+          byte[] bytes = readBytes(reader, offset, length);
+          MetadataChecksums.verifyBloomFilter(chunk, bytes);
+          BloomFilterLayout layout = BloomFilterLayout.computeLayout(bytes, length);
+          for (long hash : hashes) {
+            int start = layout.getPartOffset(layout.findPart(hash));
+            cache.putValue(
+                new BloomPartKey(section.blob(), offset + start),
+                Arrays.copyOfRange(bytes, start, start + layout.getPartBytes()),
+                layout.getPartBytes());
+          }
+          return layout;
+        };
     return loadCached(
-        new RangeKey(section.blob(), offset),
-        BloomFilter.class,
-        () ->
-            readRange(
-                section,
-                new ByteRange(offset, length, 0),
-                reader -> {
-                  byte[] bytes = readBytes(reader, offset, length);
-                  MetadataChecksums.verifyBloomFilter(chunk, bytes);
-                  return BloomFilter.parseFilter(bytes, 0, length);
-                }),
-        BloomFilter::getSizeBytes);
+        new BloomLayoutKey(section.blob(), offset),
+        BloomFilterLayout.class,
+        () -> readRange(section, new ByteRange(offset, length, 0), action),
+        layout -> (long) layout.checksums().length() * Integer.BYTES);
+  }
+
+  private CompletableFuture<byte[]> loadBloomPart(
+      Section section, ColumnMetaData chunk, BloomFilterLayout layout, int part) {
+    ByteRange range =
+        new ByteRange(
+            chunk.bloom_filter_offset + layout.getPartOffset(part), layout.getPartBytes(), 0);
+    ReadAction<byte[]> action =
+        reader -> {
+          byte[] bytes = readBytes(reader, range.offset(), range.length());
+          layout.verifyPart(part, bytes);
+          return bytes;
+        };
+    return loadCached(
+        new BloomPartKey(section.blob(), range.offset()),
+        byte[].class,
+        () -> readRange(section, range, action),
+        bytes -> bytes.length);
   }
 
   CompletableFuture<PageIndex> loadPageIndex(Blob file, ParquetFooter footer) {

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.MorselSource;
@@ -15,6 +16,7 @@ import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryPool;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -44,7 +46,7 @@ public final class ParquetConnector {
     this.blobStore = blobStore;
     this.diskCache = diskCache;
     this.ioScheduler = ioScheduler;
-    this.cache = new FileCache(memoryPool);
+    this.cache = new FileCache(memoryPool, Ticker.systemTicker());
     this.isColumnCacheEnabled = isColumnCacheEnabled;
     this.maxReadAheadBytes =
         Math.clamp(
@@ -83,6 +85,11 @@ public final class ParquetConnector {
             blobStore, diskCache, ioScheduler, context.getIoClass(), context.getJobId(), cache),
         cache,
         settings);
+  }
+
+  /** Removes the deleted files at {@code locations} from the memory cache. */
+  public void evictFiles(List<String> locations) {
+    cache.evictFiles(Set.copyOf(locations));
   }
 
   /** Returns an operator that passes its result to {@code resultConsumer} before it finishes. */

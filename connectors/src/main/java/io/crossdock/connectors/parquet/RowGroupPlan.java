@@ -23,7 +23,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class RowGroupPlan {
   /** The cache key of a column chunk, as the SQL type that it was decoded to. */
-  record ColumnKey(Blob file, int rowGroupIndex, int leafIndex, DataType type) {}
+  record ColumnKey(Blob file, int rowGroupIndex, int leafIndex, DataType type)
+      implements FileCache.BlobKey {}
 
   final ScanFile file;
   final Section section;

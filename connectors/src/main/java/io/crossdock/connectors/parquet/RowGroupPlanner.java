@@ -196,11 +196,11 @@ final class RowGroupPlanner {
           && chunk.bloom_filter_length <= MAX_BLOOM_FILTER_BYTES) {
         result =
             result.thenCombine(
-                loader.loadBloomFilter(plan.section, chunk),
-                (mayMatch, filter) ->
-                    mayMatch
-                        && constraint.values().stream()
-                            .anyMatch(value -> filter.mayContain(hashValue(leaf, value))));
+                loader.testBloomFilter(
+                    plan.section,
+                    chunk,
+                    constraint.values().stream().map(value -> hashValue(leaf, value)).toList()),
+                Boolean::logicalAnd);
       }
     }
     return result;

@@ -151,7 +151,14 @@ class DamagedFileTest {
             .getFirst();
     for (long offset : List.of(chunk.column_index_offset, chunk.meta_data.bloom_filter_offset)) {
       byte[] bytes = Files.readAllBytes(file);
-      bytes[(int) offset + 40] ^= 1;
+      // A lookup reads one part of the filter, so each part is damaged.
+      int length =
+          offset == chunk.column_index_offset
+              ? chunk.column_index_length
+              : chunk.meta_data.bloom_filter_length;
+      for (int position = 40; position < length; position += 4096) {
+        bytes[(int) offset + position] ^= 1;
+      }
       TableScan scan =
           fixture.createFileScan(Files.write(directory.resolve(offset + ".parquet"), bytes));
       Expression filter =

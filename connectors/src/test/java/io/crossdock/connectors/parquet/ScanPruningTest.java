@@ -88,6 +88,42 @@ class ScanPruningTest {
     }
   }
 
+  private static TableScan selectCode(TableScan scan, String code) {
+    return ParquetFixture.withFilter(
+        scan,
+        new Expression.Comparison(
+            ComparisonOperator.EQUAL, scan.outputs().get(1), Literal.ofText(code)));
+  }
+
+  @Test
+  void readsOnePartOfEachBloomFilter() {
+    try (ParquetFixture fixture = new ParquetFixture(false)) {
+      assertThat(fixture.readRows(selectCode(fixture.createFileScan(file), "5 is absent")))
+          .isEmpty();
+      assertThat(fixture.getMetric("pruned_row_groups")).isEqualTo(4);
+      assertThat(fixture.getMetric("scan_read_bytes")).isBetween(1L, 4L * 8192);
+    }
+  }
+
+  @Test
+  void readsAForeignBloomFilterWholeOnlyOnce() throws SQLException {
+    Path foreignFile = directory.resolve("foreign.parquet");
+    try (ParquetFixture fixture = new ParquetFixture(false);
+        DuckDb duckDb = new DuckDb()) {
+      duckDb.executeStatement(
+          "COPY (SELECT i AS id, (i %% 20000)::TEXT AS code FROM range(100000) t(i)) TO '%s' (DICTIONARY_SIZE_LIMIT 30000)"
+              .formatted(foreignFile));
+      TableScan scan = fixture.createFileScan(foreignFile);
+      assertThat(fixture.readRows(selectCode(scan, "5 is absent"))).isEmpty();
+      assertThat(fixture.getMetric("pruned_row_groups")).isEqualTo(1);
+      assertThat(fixture.readRows(selectCode(scan, "6 is absent"))).isEmpty();
+      assertThat(fixture.getMetric("scan_read_bytes")).isLessThanOrEqualTo(4096);
+      for (int code = 0; code < 20_000; code += 500) {
+        assertThat(fixture.readRows(selectCode(scan, Integer.toString(code)))).hasSize(5);
+      }
+    }
+  }
+
   @Test
   void doesNotReadColumnWhoseConditionHoldsForAllRows() {
     try (ParquetFixture fixture = new ParquetFixture(false)) {

@@ -1,9 +1,7 @@
 package io.crossdock.parquet.format;
 
 import io.crossdock.vector.encoding.ByteSink;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.IntVector;
@@ -21,7 +19,7 @@ import org.apache.parquet.format.XxHash;
 /** Parquet's split block Bloom filter, over {@link XxHash64} hashes of plain-encoded values. */
 public final class BloomFilter {
   private static final int BLOCK_WORDS = 8;
-  private static final int BLOCK_BYTES = BLOCK_WORDS * Integer.BYTES;
+  static final int BLOCK_BYTES = BLOCK_WORDS * Integer.BYTES;
   private static final int[] SALTS = {
     0x47b6137b, 0x44974d91, 0x8824ad5b, 0xa2b7289d, 0x705495c7, 0x2df1424b, 0x9efc4947, 0x5c6bfb31
   };
@@ -37,27 +35,6 @@ public final class BloomFilter {
   public BloomFilter(int sizeBytes) {
     blockCount = sizeBytes / BLOCK_BYTES;
     words = new int[blockCount * BLOCK_WORDS];
-  }
-
-  /** Parses a header and the bit set that follows it. */
-  public static BloomFilter parseFilter(byte[] bytes, int offset, int length) {
-    InputStream input = new ByteArrayInputStream(bytes, offset, length);
-    try {
-      BloomFilterHeader header = Util.readBloomFilterHeader(input);
-      if (header.numBytes < BLOCK_BYTES
-          || header.numBytes % BLOCK_BYTES != 0
-          || header.numBytes > input.available()) {
-        throw new ParquetFormatException("a Bloom filter has the invalid size " + header.numBytes);
-      }
-      BloomFilter filter = new BloomFilter(header.numBytes);
-      ByteBuffer.wrap(bytes, offset + length - input.available(), header.numBytes)
-          .order(ByteOrder.LITTLE_ENDIAN)
-          .asIntBuffer()
-          .get(filter.words);
-      return filter;
-    } catch (IOException failure) {
-      throw new ParquetFormatException("a Bloom filter header cannot be parsed", failure);
-    }
   }
 
   public void addHashes(long[] hashes, int count) {
@@ -76,10 +53,11 @@ public final class BloomFilter {
     }
   }
 
-  public boolean mayContain(long hash) {
-    int start = getBlockStart(hash);
+  /** Tests {@code hash} against its stored block, which starts at {@code offset}. */
+  static boolean mayContain(byte[] bytes, int offset, long hash) {
     for (int word = 0; word < BLOCK_WORDS; word++) {
-      if ((words[start + word] & (1 << (((int) hash * SALTS[word]) >>> 27))) == 0) {
+      int bits = LittleEndian.getInt(bytes, offset + word * Integer.BYTES);
+      if ((bits & (1 << (((int) hash * SALTS[word]) >>> 27))) == 0) {
         return false;
       }
     }
@@ -87,7 +65,11 @@ public final class BloomFilter {
   }
 
   private int getBlockStart(long hash) {
-    return (int) (((hash >>> 32) * blockCount) >>> 32) * BLOCK_WORDS;
+    return getBlockOffset(hash, getSizeBytes()) / Integer.BYTES;
+  }
+
+  static int getBlockOffset(long hash, int bitSetBytes) {
+    return (int) (((hash >>> 32) * (bitSetBytes / BLOCK_BYTES)) >>> 32) * BLOCK_BYTES;
   }
 
   /** Halves the filter, by merging adjacent blocks, while it keeps at least {@code minimumBits}. */

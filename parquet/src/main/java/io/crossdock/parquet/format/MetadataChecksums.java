@@ -12,6 +12,7 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
  * CRC32C checksums for the parts of a file that Parquet leaves unprotected: the footer, the page
@@ -19,13 +20,14 @@ import org.apache.parquet.format.Util;
  *
  * <p>A block that no offset refers to precedes the footer: a marker, the checksum of all that
  * follows it up to the footer's end, and the checksum of the page indexes. The marker is outside
- * the footer so that damage to the footer cannot disable the check. A Bloom filter's checksum is in
- * the key-value metadata of its column chunk.
+ * the footer so that damage to the footer cannot disable the check. A Bloom filter's checksums are
+ * in the key-value metadata of its column chunk.
  */
 public final class MetadataChecksums {
   private static final byte[] MARKER = "XDCKCRC1".getBytes(StandardCharsets.US_ASCII);
   private static final String BLOOM_FILTER_KEY = "crossdock.bloom-crc32c";
 
+  private static final String BLOOM_LAYOUT_KEY = "crossdock.bloom-parts";
   static final int BLOCK_BYTES = MARKER.length + 2 * Integer.BYTES;
 
   private MetadataChecksums() {}
@@ -77,27 +79,44 @@ public final class MetadataChecksums {
     chunk.addToKey_value_metadata(
         new KeyValue(BLOOM_FILTER_KEY)
             .setValue(Integer.toString(computeChecksum(filter.getBytes(), 0, filter.getSize()))));
-  }
-
-  public static void verifyBloomFilter(ColumnMetaData chunk, byte[] bytes) {
-    for (KeyValue entry :
-        Objects.requireNonNullElse(chunk.key_value_metadata, List.<KeyValue>of())) {
-      if (entry.key.equals(BLOOM_FILTER_KEY)) {
-        verifyChecksum(
-            "a Bloom filter",
-            Integer.parseInt(entry.value),
-            computeChecksum(bytes, 0, chunk.bloom_filter_length));
-      }
+    BloomFilterLayout layout = BloomFilterLayout.computeLayout(filter.getBytes(), filter.getSize());
+    if (layout.checksums().length() > 1) {
+      chunk.addToKey_value_metadata(new KeyValue(BLOOM_LAYOUT_KEY).setValue(layout.formatText()));
     }
   }
 
-  private static void verifyChecksum(String part, int expected, int actual) {
+  public static @Nullable BloomFilterLayout findBloomLayout(ColumnMetaData chunk) {
+    String text = findValue(chunk, BLOOM_LAYOUT_KEY);
+    return text == null ? null : BloomFilterLayout.parseText(text);
+  }
+
+  public static void verifyBloomFilter(ColumnMetaData chunk, byte[] bytes) {
+    String checksum = findValue(chunk, BLOOM_FILTER_KEY);
+    if (checksum != null) {
+      verifyChecksum(
+          "a Bloom filter",
+          Integer.parseInt(checksum),
+          computeChecksum(bytes, 0, chunk.bloom_filter_length));
+    }
+  }
+
+  private static @Nullable String findValue(ColumnMetaData chunk, String key) {
+    for (KeyValue entry :
+        Objects.requireNonNullElse(chunk.key_value_metadata, List.<KeyValue>of())) {
+      if (entry.key.equals(key)) {
+        return entry.value;
+      }
+    }
+    return null;
+  }
+
+  static void verifyChecksum(String part, int expected, int actual) {
     if (expected != actual) {
       throw new ParquetFormatException(part + " does not match its checksum");
     }
   }
 
-  private static int computeChecksum(byte[] bytes, int offset, int length) {
+  static int computeChecksum(byte[] bytes, int offset, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, offset, length);
     return (int) checksum.getValue();

@@ -93,7 +93,13 @@ public final class BitUnpacker {
 
   /** Unpacks {@code count} values of at most 64 bits. */
   public static void unpackLongs(
-      byte[] input, int offset, int bitWidth, long base, long[] output, int outputOffset, int count) {
+      byte[] input,
+      int offset,
+      int bitWidth,
+      long base,
+      long[] output,
+      int outputOffset,
+      int count) {
     long mask = bitWidth == Long.SIZE ? -1 : (1L << bitWidth) - 1;
     int i = USES_LONG_VECTORS && bitWidth <= MAX_SINGLE_LOAD_BIT_WIDTH ? count & -Byte.SIZE : 0;
     if (i > 0) {
@@ -109,7 +115,13 @@ public final class BitUnpacker {
   }
 
   private static void unpackLongVectors(
-      byte[] input, int offset, int bitWidth, long base, long[] output, int outputOffset, int count) {
+      byte[] input,
+      int offset,
+      int bitWidth,
+      long base,
+      long[] output,
+      int outputOffset,
+      int count) {
     ByteVector byteIndexes = ByteVector.fromArray(BYTES, LONG_BYTE_INDEXES[bitWidth], 0);
     LongVector shifts = LongVector.fromArray(LONGS, LONG_SHIFTS[bitWidth], 0);
     long mask = (1L << bitWidth) - 1;

@@ -67,7 +67,8 @@ final class DeltaDecoder {
           pendingCount = 0;
         }
         if (isNarrow) {
-          BitUnpacker.unpackInts(input.bytes, offset, bitWidth, (int) minDelta, deltas, pendingCount, length);
+          BitUnpacker.unpackInts(
+              input.bytes, offset, bitWidth, (int) minDelta, deltas, pendingCount, length);
           pendingCount += length;
         } else {
           BitUnpacker.unpackLongs(input.bytes, offset, bitWidth, minDelta, output, index, length);

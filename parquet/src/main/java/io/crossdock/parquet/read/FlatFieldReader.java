@@ -22,12 +22,14 @@ final class FlatFieldReader implements FieldReader {
   private final PageReader pages;
   private final FlatVector flatOutput;
   private final DictionaryVector dictionaryOutput;
+  private final SparseRows sparseRows;
   private int[] indexes = new int[0];
 
   FlatFieldReader(LeafColumn leaf, DataType type) {
     this.leaf = leaf;
     this.pages = new PageReader(leaf, type);
     this.flatOutput = FlatVector.create(type);
+    this.sparseRows = new SparseRows(type);
     this.dictionaryOutput = new DictionaryVector(type);
   }
 
@@ -51,6 +53,13 @@ final class FlatFieldReader implements FieldReader {
       int end = findPageEnd(selection, readCount, count, pages.getEntryCount() - entryOffset);
       FlatVector values = pages.getValues();
       boolean isBytes = values instanceof BytesVector;
+      if (readCount == 0
+          && end == count
+          && !(isBytes && pages.isDictionaryEncoded())
+          && SparseRows.isSparse(
+              values.getType(), pages.getPresentCount(), pages.getEntryCount())) {
+        return readSparseRows(entryOffset, selection, count);
+      }
       if (!isBytes && selection == null && pages.getValueIndexes() == null) {
         flatOutput.appendRange(values, entryOffset + readCount, end - readCount);
       } else {
@@ -74,6 +83,19 @@ final class FlatFieldReader implements FieldReader {
     }
     System.arraycopy(indexes, 0, dictionaryOutput.reset(dictionary, count), 0, count);
     return dictionaryOutput;
+  }
+
+  private FlatVector readSparseRows(int firstEntry, int @Nullable [] selection, int count) {
+    int valueCount =
+        sparseRows.selectValues(
+            pages.getPresentEntries(), pages.getPresentCount(), firstEntry, selection, count);
+    int[] valueIndexes = sparseRows.getValueIndexes();
+    int[] dictionaryIndexes = pages.getPresentIndexes();
+    for (int i = 0; dictionaryIndexes != null && i < valueCount; i++) {
+      valueIndexes[i] = dictionaryIndexes[valueIndexes[i]];
+    }
+    return sparseRows.expandValues(
+        flatOutput.selectRows(pages.getValues(), valueIndexes, valueCount), count);
   }
 
   private void seekRow(int row) {

@@ -56,6 +56,9 @@ final class PageReader {
   private int[] definitionLevels = new int[0];
   private int[] valueIndexes = new int[0];
   private int[] presentIndexes = new int[0];
+  private int[] presentEntries = new int[0];
+  private boolean hasValueIndexes;
+  private boolean hasPresentEntries;
   private FlatVector values;
   private int presentCount;
   private boolean isDictionaryEncoded;
@@ -148,6 +151,8 @@ final class PageReader {
     ByteSource body = current.body();
     verifyChecksum(current);
     presentCount = entryCount;
+    hasValueIndexes = false;
+    hasPresentEntries = false;
     Encoding encoding;
     if (header.type == PageType.DATA_PAGE) {
       DataPageHeader dataHeader = header.data_page_header;
@@ -176,7 +181,6 @@ final class PageReader {
       values = valueDecoder.decodeValues(encoding, body, presentCount);
       if (presentCount < entryCount) {
         values.appendNull();
-        indexPresentValues();
       }
     }
   }
@@ -280,15 +284,20 @@ final class PageReader {
       indexes[i] = nullIndex + ((next - nullIndex) & -present);
       next += present;
     }
+    if (isDictionaryEncoded) {
+      int[] dictionaryIndexes = presentIndexes;
+      for (int i = 0; i < entryCount; i++) {
+        indexes[i] = dictionaryIndexes[indexes[i]];
+      }
+    }
   }
 
   private void decodeIndexes(ByteSource body) {
     FlatVector entries = dictionary == null ? decodeDictionary() : dictionary;
     int valueCount = entries.getSize() - (entries.mayHaveNulls() ? 1 : 0);
     boolean hasNulls = presentCount < entryCount;
-    valueIndexes = ensureEntryCapacity(valueIndexes);
-    presentIndexes = hasNulls ? ensureEntryCapacity(presentIndexes) : presentIndexes;
-    int[] indexes = hasNulls ? presentIndexes : valueIndexes;
+    presentIndexes = ensureEntryCapacity(presentIndexes);
+    int[] indexes = presentIndexes;
     if (presentCount > 0) {
       RleDecoder.decodeValues(body, body.readUnsignedByte(), indexes, presentCount);
     }
@@ -307,11 +316,6 @@ final class PageReader {
         entries.appendNull();
       }
       indexes[presentCount] = valueCount;
-      indexPresentValues();
-      int[] entryIndexes = valueIndexes;
-      for (int i = 0; i < entryCount; i++) {
-        entryIndexes[i] = indexes[entryIndexes[i]];
-      }
     }
     dictionary = entries;
     values = entries;
@@ -381,7 +385,39 @@ final class PageReader {
 
   /** Returns the index of each entry's value, or null if entry {@code i} has value {@code i}. */
   int @Nullable [] getValueIndexes() {
-    return isDictionaryEncoded || presentCount < entryCount ? valueIndexes : null;
+    if (presentCount == entryCount) {
+      return getPresentIndexes();
+    }
+    if (!hasValueIndexes) {
+      indexPresentValues();
+      hasValueIndexes = true;
+    }
+    return valueIndexes;
+  }
+
+  int getPresentCount() {
+    return presentCount;
+  }
+
+  /** Like {@link #getValueIndexes}, for the entries that are not NULL. */
+  int @Nullable [] getPresentIndexes() {
+    return isDictionaryEncoded ? presentIndexes : null;
+  }
+
+  /** Returns the entries that are not NULL. Requires a page that has a NULL. */
+  int[] getPresentEntries() {
+    if (!hasPresentEntries) {
+      presentEntries = ensureEntryCapacity(presentEntries);
+      int[] entries = presentEntries;
+      int[] levels = definitionLevels;
+      int maxLevel = leaf.maxDefinitionLevel();
+      for (int i = 0, count = 0; i < entryCount; i++) {
+        entries[count] = i;
+        count += isPresent(levels[i], maxLevel);
+      }
+      hasPresentEntries = true;
+    }
+    return presentEntries;
   }
 
   int getRepetitionLevel(int entry) {

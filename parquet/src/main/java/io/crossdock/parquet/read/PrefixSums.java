@@ -1,10 +1,11 @@
 package io.crossdock.parquet.read;
 
 import static jdk.incubator.vector.VectorOperators.ASHR;
-import jdk.incubator.vector.LongVector;
+
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Replaces values by their running sums, which wrap around. */
@@ -107,10 +108,12 @@ final class PrefixSums {
         sums = sums.add(INDEXES_8.selectFrom(sums).and(MASK_8));
       }
       LongVector low = LOW_HALF.selectFrom(sums).reinterpretAsLongs().lanewise(ASHR, Integer.SIZE);
-      LongVector high = HIGH_HALF.selectFrom(sums).reinterpretAsLongs().lanewise(ASHR, Integer.SIZE);
+      LongVector high =
+          HIGH_HALF.selectFrom(sums).reinterpretAsLongs().lanewise(ASHR, Integer.SIZE);
       low.add(carry).intoArray(output, offset + i);
       high.add(carry).intoArray(output, offset + i + LANE_COUNT / 2);
-      carry = LAST_INDEX.selectFrom(sums).reinterpretAsLongs().lanewise(ASHR, Integer.SIZE).add(carry);
+      carry =
+          LAST_INDEX.selectFrom(sums).reinterpretAsLongs().lanewise(ASHR, Integer.SIZE).add(carry);
     }
   }
 }

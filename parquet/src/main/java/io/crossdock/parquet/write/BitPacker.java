@@ -4,17 +4,17 @@ import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.vector.encoding.ByteSink;
 
 /** Packs values least significant bit first. */
-final class BitPacker {
+public final class BitPacker {
   private BitPacker() {}
 
-  static int getBitWidth(long maxValue) {
+  public static int getBitWidth(long maxValue) {
     return Long.SIZE - Long.numberOfLeadingZeros(maxValue);
   }
 
   /**
    * Packs {@code count} values of at most {@code bitWidth} bits; {@code count} is a multiple of 8.
    */
-  static void packLongs(long[] values, int offset, int count, int bitWidth, ByteSink sink) {
+  public static void packLongs(long[] values, int offset, int count, int bitWidth, ByteSink sink) {
     int byteCount = count / Byte.SIZE * bitWidth;
     byte[] output = sink.reserve(byteCount);
     int position = sink.getSize();

@@ -53,6 +53,7 @@ public final class MemoryPool {
   private final Set<MemoryReservation> revocables = new LinkedHashSet<>();
   private final List<Waiter> waiters = new ArrayList<>();
   private final List<Evictor> evictors = new CopyOnWriteArrayList<>();
+  private int finalEvictorIndex;
   private volatile long usedBytes;
 
   public MemoryPool(long capacityBytes) {
@@ -70,7 +71,12 @@ public final class MemoryPool {
   }
 
   /** Adds a cache. Caches are evicted in the order of their registration. */
-  public void addEvictor(Evictor evictor) {
+  public synchronized void addEvictor(Evictor evictor) {
+    evictors.add(finalEvictorIndex++, evictor);
+  }
+
+  /** Adds a cache that is evicted after all those of {@link #addEvictor}. */
+  public void addFinalEvictor(Evictor evictor) {
     evictors.add(evictor);
   }
 

@@ -50,6 +50,11 @@ public final class Connectors {
     return diskCache;
   }
 
+  /** Removes the deleted files at {@code locations} from the memory cache. */
+  public void evictFiles(List<String> locations) {
+    parquet.evictFiles(locations);
+  }
+
   /** Divides {@code splits} into morsels of about one row group, where their source allows that. */
   public static List<ScanMorsel> listMorsels(ScanSource source, List<Split> splits) {
     boolean isDivisible =

@@ -1,0 +1,109 @@
+package io.crossdock.connectors.parquet;
+
+import io.crossdock.connectors.parquet.CachedColumn.Block;
+import io.crossdock.connectors.parquet.CachedColumn.DictionaryBlock;
+import io.crossdock.connectors.parquet.CachedColumn.ExchangeBlock;
+import io.crossdock.connectors.parquet.CachedColumn.PackedBlock;
+import io.crossdock.connectors.parquet.CachedColumn.SparseBlock;
+import io.crossdock.parquet.read.BitUnpacker;
+import io.crossdock.parquet.read.ColumnReader;
+import io.crossdock.parquet.read.SparseRows;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.encoding.ColumnDecoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads cached columns of one type. Each call reads from one block, starting at its first row. */
+final class CachedColumnReader implements ColumnReader {
+  private final ColumnDecoder valueDecoder;
+  private final FlatVector flatOutput;
+  private final DictionaryVector dictionaryOutput;
+  private final SparseRows sparseRows;
+  private int[] valueRows = new int[0];
+  private List<Block> blocks = List.of();
+
+  CachedColumnReader(DataType type) {
+    valueDecoder = new ColumnDecoder(type);
+    flatOutput = FlatVector.create(type);
+    dictionaryOutput = new DictionaryVector(type);
+    sparseRows = new SparseRows(type);
+  }
+
+  void openColumn(CachedColumn column) {
+    blocks = column.blocks();
+  }
+
+  @Override
+  public ColumnVector readRows(int firstRow, int @Nullable [] selection, int count) {
+    return readBlock(blocks.get(firstRow / RowBatch.MAX_ROW_COUNT), selection, count);
+  }
+
+  private ColumnVector readBlock(Block block, int @Nullable [] selection, int count) {
+    return switch (block) {
+      case PackedBlock packed -> {
+        flatOutput.reset(count);
+        if (flatOutput instanceof IntVector ints) {
+          unpackInts(packed, selection, count, ints.getValues());
+        } else {
+          unpackLongs(packed, selection, count, ((LongVector) flatOutput).getValues());
+        }
+        yield flatOutput;
+      }
+      case DictionaryBlock(PackedBlock indexes, FlatVector dictionary) -> {
+        unpackInts(indexes, selection, count, dictionaryOutput.reset(dictionary, count));
+        yield dictionaryOutput;
+      }
+      case SparseBlock(int valueCount, PackedBlock rows, Block values) -> {
+        if (valueRows.length < valueCount) {
+          valueRows = new int[2 * valueCount];
+        }
+        unpackInts(rows, null, valueCount, valueRows);
+        int selectedCount = sparseRows.selectValues(valueRows, valueCount, 0, selection, count);
+        yield sparseRows.expandValues(
+            readBlock(values, sparseRows.getValueIndexes(), selectedCount).getBase(), count);
+      }
+      case ExchangeBlock(byte[] bytes) -> {
+        valueDecoder.decodeRows(bytes, 0, selection, count, flatOutput);
+        yield flatOutput;
+      }
+    };
+  }
+
+  private static void unpackInts(
+      PackedBlock block, int @Nullable [] selection, int count, int[] output) {
+    byte[] bytes = block.bytes();
+    int bitWidth = block.bitWidth();
+    int min = (int) block.min();
+    if (selection == null) {
+      BitUnpacker.unpackInts(bytes, 0, bitWidth, min, output, 0, count);
+      return;
+    }
+    long mask = (1L << bitWidth) - 1;
+    for (int i = 0; i < count; i++) {
+      int bit = selection[i] * bitWidth;
+      output[i] = min + (int) (BitUnpacker.loadBits(bytes, 0, bit) & mask);
+    }
+  }
+
+  private static void unpackLongs(
+      PackedBlock block, int @Nullable [] selection, int count, long[] output) {
+    byte[] bytes = block.bytes();
+    int bitWidth = block.bitWidth();
+    long min = block.min();
+    if (selection == null) {
+      BitUnpacker.unpackLongs(bytes, 0, bitWidth, min, output, 0, count);
+      return;
+    }
+    long mask = (1L << bitWidth) - 1;
+    for (int i = 0; i < count; i++) {
+      int bit = selection[i] * bitWidth;
+      output[i] = min + (BitUnpacker.loadBits(bytes, 0, bit) & mask);
+    }
+  }
+}
