@@ -1,0 +1,54 @@
+package io.crossdock.metastore.warehouse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.crossdock.metadata.InMemoryMetadataLog;
+import io.crossdock.metadata.MasterConfig;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SlowWarehouseTest {
+  @Test
+  @ExpectedFailure("the lease after a renewal")
+  void renewsWithinItsLeaseIfEachRequestTakesTenSeconds(@TempDir Path directory)
+      throws IOException {
+    AtomicLong clockNanos = new AtomicLong();
+    BlobStore fastStore = BlobStores.create(null);
+    BlobStore slowStore =
+        Reflection.newProxy(
+            BlobStore.class,
+            (_, method, arguments) -> {
+              clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(10));
+              return method.invoke(fastStore, arguments);
+            });
+    MasterConfig config =
+        new MasterConfig(
+            "a",
+            Map.of("a", new NodeAddress("127.0.0.1", 0)),
+            directory,
+            directory.resolve("warehouse").toString(),
+            null,
+            "test-secret",
+            "admin",
+            "test-password",
+            MasterConfig.StartupMode.TRUST_LOCAL_LOG,
+            MasterConfig.AdmissionLimits.DEFAULT);
+    try (WarehouseOwnership ownership =
+        new WarehouseOwnership(config, new InMemoryMetadataLog(), slowStore, clockNanos::get)) {
+      ownership.claimWarehouse(() -> true);
+      ownership.renewClaim();
+
+      assertThat(ownership.getLease().checkValidity()).as("the lease after a renewal").isTrue();
+    }
+  }
+}
