@@ -44,7 +44,11 @@ Single-row inserts on three masters with a local warehouse, in three alternating
 | Median of 80 inserts of one client | 59, 60, 54 ms | 83, 64, 58 ms |
 | Inserts per second of eight clients | 51, 53, 69 | 46, 50, 69 |
 
-Earlier, a commit was acknowledged after 3 s in an outage of the warehouse. That would leave the same loss, so it now reports 40003 after 30 s. It still takes effect at once.
+Earlier, a commit was acknowledged after 3 s in an outage of the warehouse. That would leave the same loss, so it now reports 40003 after 120 s. It still takes effect at once.
+
+The first version had a timeout of 30 s and failed the fault suite: 9 commits reported 40003 while one Garage node was paused. Each request can then take 3 s,
+and a renewal made six in series after the start of a lease of 15 s, so by that calculation none could succeed. It now reads the claims concurrently and looks up the marker
+first, which leaves three. Above about 5 s per request, commits still cannot be confirmed.
 
 `BackupTest` used to expect the refusal of an exact copy of a stopped cluster, which [no program can tell from a restore](limits/storage.md#a-copy-of-a-cluster-that-starts-first).
 It now expects the refusal of a copy that lacks an insert. Its first version passed without the fix, because a periodic renewal fell between the copy and the kill.

@@ -19,8 +19,10 @@ public final class WarehouseLease {
   /** Between the renewal interval and the takeover delay. */
   private static final Duration DURATION = Duration.ofSeconds(15);
 
-  /** The time within which docs/guarantees.md requires the blob store to answer. */
-  private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(30);
+  /**
+   * A renewal is four serial requests, and docs/guarantees.md allows the blob store 30 s for one.
+   */
+  private static final Duration RENEWAL_TIMEOUT = Duration.ofMinutes(2);
 
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 

@@ -2,12 +2,14 @@ package io.crossdock.metastore.warehouse;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.metadata.ClusterId;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -27,6 +29,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -251,6 +256,8 @@ public final class WarehouseOwnership implements AutoCloseable {
 
   /** Checks the claims. On the leader, or if the lease requests it, also renews this master's. */
   void renewClaim() throws IOException {
+    // The lookup precedes the check, so that it uses none of the lease's duration.
+    boolean hasMarker = hasMarker();
     boolean isRequested = lease.isRenewalRequested();
     List<BlobInfo> files =
         isRequested && lease.wasCheckedWithin(MIN_CHECK_INTERVAL) ? List.of() : checkClaims();
@@ -259,7 +266,7 @@ public final class WarehouseOwnership implements AutoCloseable {
       boolean isStored = false;
       try {
         // A claim below an empty mount point would make the next start accept that directory.
-        isStored = hasMarker() && storeGeneration(logIndex, isRequested);
+        isStored = hasMarker && storeGeneration(logIndex, isRequested);
       } finally {
         lease.recordRenewal(logIndex, isStored);
       }
@@ -430,12 +437,25 @@ public final class WarehouseOwnership implements AutoCloseable {
             .formatted(config.name(), config.warehouseLocation(), markerLocation));
   }
 
+  /** Reads concurrently, because serial requests to a slow blob store can outlast the lease. */
   private Map<String, Claim> readClaims(List<BlobInfo> files) throws IOException {
-    Map<String, Claim> claimsByLocation = new TreeMap<>();
+    Map<String, Future<byte[]>> readsByLocation = new TreeMap<>();
     for (BlobInfo blob : files) {
       if (blob.location().endsWith(CLAIM_SUFFIX)) {
-        claimsByLocation.put(
-            blob.location(), RecordCodec.decode(blobStore.readAll(blob.location()), Claim.class));
+        FutureTask<byte[]> read = new FutureTask<>(() -> blobStore.readAll(blob.location()));
+        MasterThreads.startThread("warehouse-claim-reader", read);
+        readsByLocation.put(blob.location(), read);
+      }
+    }
+    Map<String, Claim> claimsByLocation = new TreeMap<>();
+    for (Map.Entry<String, Future<byte[]>> read : readsByLocation.entrySet()) {
+      try {
+        byte[] bytes = requireNonNull(Uninterruptibles.getUninterruptibly(read.getValue()));
+        claimsByLocation.put(read.getKey(), RecordCodec.decode(bytes, Claim.class));
+      } catch (ExecutionException e) {
+        Throwable cause = requireNonNull(e.getCause());
+        Throwables.throwIfUnchecked(cause);
+        throw (IOException) cause;
       }
     }
     return claimsByLocation;

@@ -3,6 +3,7 @@ package io.crossdock.metastore.warehouse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.crossdock.metadata.ClusterId;
 import io.crossdock.metadata.InMemoryMetadataLog;
 import io.crossdock.metadata.Keyspace;
@@ -14,12 +15,15 @@ import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,6 +37,7 @@ class WarehouseOwnershipTest {
   @TempDir Path directory;
   private final MetadataLog log = new InMemoryMetadataLog();
   private long nowNanos;
+  private BlobStore blobStore = BlobStores.create(null);
 
   @BeforeEach
   void startOriginal() throws IOException {
@@ -296,6 +301,34 @@ class WarehouseOwnershipTest {
     assertThatThrownBy(() -> lease.confirmCommit(1)).hasMessageContaining("not confirmed");
   }
 
+  /** Each request takes 3 s, as while a Garage node is silent. Concurrent reads share that time. */
+  @Test
+  void renewsWithinItsLeaseOnASlowBlobStore() throws IOException {
+    BlobStore fastStore = blobStore;
+    Path claimFile = directory.resolve("warehouse/_owner/a.claim");
+    Files.copy(claimFile, claimFile.resolveSibling("b.claim"));
+    Files.copy(claimFile, claimFile.resolveSibling("c.claim"));
+    Runnable advanceClock = () -> nowNanos += TimeUnit.SECONDS.toNanos(3);
+    CyclicBarrier claimReads = new CyclicBarrier(3, advanceClock);
+    blobStore =
+        Reflection.newProxy(
+            BlobStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("readAll")) {
+                claimReads.await(30, TimeUnit.SECONDS);
+              } else {
+                advanceClock.run();
+              }
+              return method.invoke(fastStore, arguments);
+            });
+
+    try (WarehouseOwnership original = claimWarehouse(log, HOST, "original")) {
+      original.renewClaim();
+
+      assertThat(original.getLease().checkValidity()).isTrue();
+    }
+  }
+
   @Test
   void acceptsATrustedLogThatLacksRenewals() throws IOException {
     WarehouseOwnership original = claimWarehouse(log, HOST, "original");
@@ -349,6 +382,6 @@ class WarehouseOwnershipTest {
             "test-password",
             mode,
             MasterConfig.AdmissionLimits.DEFAULT);
-    return new WarehouseOwnership(config, masterLog, BlobStores.create(null), () -> nowNanos);
+    return new WarehouseOwnership(config, masterLog, blobStore, () -> nowNanos);
   }
 }
