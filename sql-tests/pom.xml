@@ -17,6 +17,13 @@
   <dependencies>
     <dependency>
       <groupId>io.crossdock</groupId>
+      <artifactId>crossdock-execution</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.crossdock</groupId>
       <artifactId>crossdock-metadata</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

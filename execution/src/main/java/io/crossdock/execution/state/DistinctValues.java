@@ -54,7 +54,7 @@ final class DistinctValues implements StateStore.FlushListener {
   private long[] storedBits = new long[0];
 
   DistinctValues(
-      StateStore.SharedResources shared,
+      SharedResources shared,
       AggregationPlan plan,
       int callIndex,
       List<StateFileManifest> manifests,

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The final aggregation of one key group of a view. It merges partial states into stores of any
@@ -30,9 +31,10 @@ public final class KeyedAggregation extends SteppedOperator {
   private final StateContext context;
 
   private final AggregationPlan plan;
-  private final StateStore.SharedResources shared;
+  private final SharedResources shared;
   private final ResultProjector projector;
   private final StateStore groups;
+  private final @Nullable GroupChanges changes;
   private final WindowMerger windowMerger;
   private final Map<Integer, DistinctValues> distinctValuesByCall = new TreeMap<>();
 
@@ -59,30 +61,33 @@ public final class KeyedAggregation extends SteppedOperator {
       List<StateFileManifest> manifests,
       long checkpointId,
       long nowMicros) {
-    super(context.steps());
+    super(context);
     this.context = context;
     plan = requireNonNull(context.stage().findAggregation());
     firstRetainedWindow = context.spec().getFirstRetainedWindow(plan, nowMicros);
-    StateFileCache cache = new StateFileCache(context, nowMicros);
+
     int distinctCount = (int) plan.calls().stream().filter(AggregateCall::isDistinct).count();
     shared =
-        new StateStore.SharedResources(
-            context,
-            new CheckpointBuilder(context, cache, checkpointId),
-            cache,
-            distinctCount + (hasOverlappingWindows() ? 2 : 1));
+        SharedResources.create(
+            context, checkpointId, nowMicros, distinctCount + (hasOverlappingWindows() ? 2 : 1));
     projector = new ResultProjector(plan, operatorContext);
     List<AggregateCall> calls =
         plan.calls().stream()
             .map(call -> AggregateCall.of(call.output(), call.name(), call.arguments()))
             .toList();
+    StateLayout layout = new StateLayout(0, plan.groupKeys(), List.of(), calls);
+    changes =
+        context.emitsChanges()
+            ? new GroupChanges(
+                context, layout, projector, plan.output().getOutputTypes(), this::addOutputStep)
+            : null;
     groups =
         new StateStore(
             shared,
-            new StateLayout(0, plan.groupKeys(), List.of(), calls),
+            layout,
             manifests,
-            projector,
-            new StateStore.FlushListener() {});
+            context.maintainsTable() ? projector : null,
+            changes != null ? changes : new StateStore.FlushListener() {});
     for (int i = 0; i < calls.size(); i++) {
       if (plan.calls().get(i).isDistinct()) {
         DistinctValues values = new DistinctValues(shared, plan, i, manifests, groups);
@@ -157,25 +162,16 @@ public final class KeyedAggregation extends SteppedOperator {
     addFlushSteps();
     steps.addAction(() -> {
       firstRetainedWindow = context.spec().getFirstRetainedWindow(plan, nowMicros);
-      groups.addExpirySteps(firstRetainedWindow);
+      groups.addExpirySteps(
+          firstRetainedWindow, changes == null ? null : changes::addRetractionSteps);
       for (DistinctValues values : distinctValuesByCall.values()) {
-        values.getStore().addExpirySteps(values.getPeriod(firstRetainedWindow));
+        values.getStore().addExpirySteps(values.getPeriod(firstRetainedWindow), null);
       }
     });
     if (context.spec().isCopyOnWrite()) {
       steps.addAction(groups::addCopyOnWriteSteps);
     }
-    CompletableFuture<StateSnapshot> snapshot = new CompletableFuture<>();
-    steps.addAction(() -> {
-      shared
-          .cache()
-          .evictColdFiles(
-              nowMicros,
-              file -> precedesWatermark(file, watermarkMicros),
-              shared.checkpoint()::isChanged);
-      shared.checkpoint().finishCheckpoint(snapshot);
-    });
-    return snapshot;
+    return shared.addSnapshotStep(nowMicros, file -> precedesWatermark(file, watermarkMicros));
   }
 
   @Override
@@ -198,7 +194,7 @@ public final class KeyedAggregation extends SteppedOperator {
     for (StateStore store : stores) {
       byteCount += store.getRetainedBytes();
     }
-    return byteCount;
+    return byteCount + (changes == null ? 0 : changes.getRetainedBytes());
   }
 
   @Override

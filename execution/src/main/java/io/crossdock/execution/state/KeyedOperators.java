@@ -3,8 +3,11 @@ package io.crossdock.execution.state;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.stream.ChannelFormat;
 import io.crossdock.execution.stream.PartialAggregation;
+import io.crossdock.execution.stream.RowFormat;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.KeyedInput;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
@@ -30,17 +33,28 @@ public final class KeyedOperators {
     return switch (getFunction(context.stage())) {
       case KeyedFunction.Aggregation _ ->
           new KeyedAggregation(context, operatorContext, manifests, checkpointId, nowMicros);
+      case KeyedFunction.Materialization function ->
+          new KeyedMaterialization(context, function, manifests, checkpointId, nowMicros);
+      case KeyedFunction.Recomputation function ->
+          new KeyedRecomputation(
+              context, function, operatorContext, manifests, checkpointId, nowMicros);
+      case KeyedFunction.Join function ->
+          new KeyedJoin(context, function, operatorContext, manifests, checkpointId, nowMicros);
+      case KeyedFunction.TimeFilter function ->
+          new KeyedTimeFilter(
+              context, function, operatorContext, manifests, checkpointId, nowMicros);
     };
   }
 
   /** Returns a format for one task. */
   public static ChannelFormat createChannelFormat(
       OutputSpec spec, StreamStage stage, int inputIndex) {
-    List<Column> columns = spec.plan().getColumns(stage.getInputs().get(inputIndex));
-    return switch (getFunction(stage)) {
-      case KeyedFunction.Aggregation aggregation ->
-          new PartialAggregation(spec, aggregation.plan(), columns);
-    };
+    KeyedInput input = stage.getInputs().get(inputIndex);
+    List<Column> columns = spec.plan().getColumns(input);
+    AggregationPlan aggregation = stage.findAggregation();
+    return aggregation == null
+        ? new RowFormat(columns, input.keyIndexes())
+        : new PartialAggregation(spec, aggregation, columns);
   }
 
   private static KeyedFunction getFunction(StreamStage stage) {

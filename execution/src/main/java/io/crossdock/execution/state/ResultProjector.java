@@ -17,15 +17,11 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.text.ValueText;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +34,7 @@ final class ResultProjector implements AutoCloseable {
     /** Row {@code i} of {@code rows} belongs to the group in row {@code i} of {@code groupIds}. */
     void onRows(RowBatch rows, ColumnVector groupIds);
 
-    /** {@code keys} is for example {@code window_start=2026-01-01 00:00:00, hub_id=7}. */
+    /** {@code keys} is from {@link StreamOperators#describeRow}. */
     void onError(int groupId, String keys, String reason);
   }
 
@@ -57,13 +53,7 @@ final class ResultProjector implements AutoCloseable {
     Supplier<List<Operator>> operatorFactory =
         () -> {
           List<Operator> operators = new ArrayList<>(List.of(new GroupReader()));
-          operators.addAll(
-              StreamOperators.createOperators(
-                  output,
-                  _ -> {
-                    throw new IllegalArgumentException("the plan after an aggregation has a join");
-                  },
-                  context));
+          operators.addAll(StreamOperators.createOperators(output, context));
           return operators;
         };
     pipeline =
@@ -98,14 +88,7 @@ final class ResultProjector implements AutoCloseable {
 
   private String describeGroup(AggregationTable groups, int groupId) {
     List<ColumnVector> keys = readKeyColumns(groups, new int[] {groupId}, 1);
-    return IntStream.range(0, keys.size())
-        .mapToObj(i ->
-            aggregateColumns.get(i).name()
-                + "="
-                + (keys.get(i).isNull(0)
-                    ? "NULL"
-                    : ValueText.format(keys.get(i), 0, ZoneOffset.UTC)))
-        .collect(Collectors.joining(", "));
+    return StreamOperators.describeRow(aggregateColumns.subList(0, keys.size()), keys, 0);
   }
 
   @Override

@@ -1,12 +1,9 @@
 package io.crossdock.execution.state;
 
 import com.google.common.collect.Comparators;
-import io.crossdock.execution.aggregate.AggregationTable;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.stream.StateKey;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.RowSelector;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -22,24 +19,22 @@ final class RunRewriter {
   private static final int BUDGET_BYTES_PER_CHUNK_BYTE = 16;
 
   /** The table of a chunk of this size stays in the CPU cache. */
-  private static final long MAX_CHUNK_BYTES = 512 << 10;
+  static final long MAX_CHUNK_BYTES = 512 << 10;
 
   private final StateContext context;
   private final StepQueue steps;
-  private final StateStore store;
-  private final StateLayout layout;
+  private final SortedStore store;
+  private final StoredLayout layout;
   private final RunSet runs;
   private final StateFileReader reader;
-  private final RowSelector selector;
+
   private final KeyVector blockKeys = new KeyVector();
   private final int[] selectedRows = new int[StateFileWriter.MAX_BLOCK_ROW_COUNT];
-  private final BitSet rejectedGroups = new BitSet();
-  private SortedGroups chunk;
 
   RunRewriter(
       StateContext context,
-      StateStore store,
-      StateLayout layout,
+      SortedStore store,
+      StoredLayout layout,
       RunSet runs,
       StateFileReader reader) {
     this.context = context;
@@ -48,8 +43,6 @@ final class RunRewriter {
     this.runs = runs;
     this.reader = reader;
     steps = context.steps();
-    chunk = new SortedGroups(layout, MAX_CHUNK_BYTES);
-    selector = new RowSelector(layout.getStoredTypes());
   }
 
   /** Adds the steps that replace {@code file} by one with only the key group's current rows. */
@@ -102,17 +95,7 @@ final class RunRewriter {
         return true;
       }
       addChunkSteps(heads, end, this::copyRows);
-      steps.addAction(() -> chunk.addSortSteps(steps));
-      steps.addAction(() ->
-          steps.addStep(
-              writer.createAppendStep(
-                  chunk,
-                  rejectedGroups,
-                  (_, stored) -> store.relocateGroups(stored, inputs.getFirst()))));
-      steps.addAction(() -> {
-        chunk.clear();
-        rejectedGroups.clear();
-      });
+      steps.addAction(() -> store.addChunkWriteSteps(writer, inputs));
       return false;
     });
     steps.addAction(() ->
@@ -122,7 +105,7 @@ final class RunRewriter {
               store.addFile(file, inputs.getLast());
               listener.accept(file);
             }));
-    steps.addAction(() -> chunk = new SortedGroups(layout, MAX_CHUNK_BYTES));
+    steps.addAction(store::releaseChunk);
   }
 
   /** Adds the steps that delete the state and the rows of all keys before {@code end}. */
@@ -142,8 +125,21 @@ final class RunRewriter {
     }
   }
 
-  long getRetainedBytes() {
-    return chunk.getRetainedBytes();
+  /**
+   * Like {@link #addExpirySteps}, but passes the rows through the store's chunk. {@code listener}
+   * must empty it.
+   */
+  void addDrainSteps(StateKey end, Runnable listener) {
+    steps.addStep(() -> {
+      List<StateFile> heads = findHeads(runs.listRuns(), StateKey.MIN, end);
+      if (heads.isEmpty()) {
+        store.releaseChunk();
+      } else {
+        addChunkSteps(heads, end, this::copyRows);
+        steps.addAction(listener);
+      }
+      return heads.isEmpty();
+    });
   }
 
   private static List<StateFile> findHeads(List<StateRun> inputs, StateKey start, StateKey end) {
@@ -182,9 +178,7 @@ final class RunRewriter {
   private StateKey findChunkEnd(StateFile file, long byteCount) {
     KeyVector firstKeys = reader.getBlockIndex(file);
     long blockBytes =
-        Math.max(
-            StateFileWriter.TARGET_BLOCK_BYTES,
-            file.getSegment().sizeBytes() / firstKeys.getSize());
+        Math.max(layout.getTargetBlockBytes(), file.getSegment().sizeBytes() / firstKeys.getSize());
     int block =
         countBlocksBefore(file, file.getFirstKey().getSuccessor()) + (int) (byteCount / blockBytes);
     return block < firstKeys.getSize() ? firstKeys.getKey(block) : file.getEndKey();
@@ -212,32 +206,7 @@ final class RunRewriter {
     return count;
   }
 
-  /**
-   * Copies the selected rows to the table. No deletion vector marks a superseded group that has no
-   * row, but the newer runs are read first, so such a group is present already or stays superseded.
-   */
   private void copyRows(RowBatch stored, int selectedCount) {
-    AggregationTable table = chunk.getTable();
-    int[] locations = StateLayout.getLocations(stored);
-    int[] presentIds = null;
-    int count = 0;
-    for (int i = 0; i < selectedCount; i++) {
-      int row = selectedRows[i];
-      if (presentIds == null && locations[row] == StateFile.NO_LOCATION) {
-        presentIds = table.findGroups(table.getKeys(stored));
-      }
-      if (presentIds == null || presentIds[row] < 0) {
-        selectedRows[count++] = row;
-      }
-    }
-    if (count == 0) {
-      return;
-    }
-    int[] ids = table.mergeStates(selector.selectRows(stored, selectedRows, count));
-    for (int i = 0; i < count; i++) {
-      if (locations[selectedRows[i]] == StateFile.NO_LOCATION) {
-        rejectedGroups.set(ids[i]);
-      }
-    }
+    store.addChunkRows(stored, selectedRows, selectedCount);
   }
 }

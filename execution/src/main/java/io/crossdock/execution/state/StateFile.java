@@ -16,6 +16,9 @@ final class StateFile {
   /** The partition that has the first key of each block of {@link #ROW_PARTITION}. */
   static final int INDEX_PARTITION = 1;
 
+  /** The partition that has the {@link KeyFilter}, in a {@link RowStore} with lookups. */
+  static final int FILTER_PARTITION = 2;
+
   /** The location of a group that {@code HAVING} rejects, and of a distinct value. */
   static final int NO_LOCATION = 0;
 

@@ -30,6 +30,7 @@ final class StateFileCache {
 
   private static final class Entry {
     @Nullable KeyVector blockIndex;
+    @Nullable KeyFilter keyFilter;
     long lastUseMicros;
     long requestCount;
   }
@@ -85,6 +86,16 @@ final class StateFileCache {
   void putBlockIndex(StateFile file, KeyVector blockIndex) {
     useEntry(file).blockIndex = blockIndex;
     indexBytes += blockIndex.getRetainedBytes();
+  }
+
+  @Nullable KeyFilter findKeyFilter(StateFile file) {
+    return useEntry(file).keyFilter;
+  }
+
+  /** The filter is evicted with the block index. */
+  void putKeyFilter(StateFile file, KeyFilter filter) {
+    useEntry(file).keyFilter = filter;
+    indexBytes += filter.getRetainedBytes();
   }
 
   /**
@@ -159,6 +170,10 @@ final class StateFileCache {
     if (entry.blockIndex != null) {
       indexBytes -= entry.blockIndex.getRetainedBytes();
       entry.blockIndex = null;
+    }
+    if (entry.keyFilter != null) {
+      indexBytes -= entry.keyFilter.getRetainedBytes();
+      entry.keyFilter = null;
     }
   }
 }

@@ -30,11 +30,11 @@ final class StateFileReader implements AutoCloseable {
 
   private final StateContext context;
   private final StepQueue steps;
-  private final StateLayout layout;
+  private final StoredLayout layout;
   private final StateFileCache cache;
   private final Deque<SegmentReader> openReaders = new ArrayDeque<>();
 
-  StateFileReader(StateContext context, StateLayout layout, StateFileCache cache) {
+  StateFileReader(StateContext context, StoredLayout layout, StateFileCache cache) {
     this.context = context;
     this.layout = layout;
     this.cache = cache;
@@ -60,6 +60,17 @@ final class StateFileReader implements AutoCloseable {
         steps.addAction(() -> missing.forEach(this::readBlockIndex));
       });
     }
+  }
+
+  /** Adds the steps that load the key filter of {@code file}. They must follow its load steps. */
+  void addFilterLoadSteps(StateFile file) {
+    steps.addAction(() -> {
+      if (cache.findKeyFilter(file) == null) {
+        KeyFilter filter = new KeyFilter();
+        readPartition(file, StateFile.FILTER_PARTITION, null, filter::appendBatch);
+        steps.addAction(() -> cache.putKeyFilter(file, filter));
+      }
+    });
   }
 
   /**
@@ -109,7 +120,11 @@ final class StateFileReader implements AutoCloseable {
             .getClient()
             .openReader(
                 List.of(new SegmentRef(id, List.of(), file.getSegment().blobLocation(), null)),
-                partition == StateFile.ROW_PARTITION ? layout.getStoredTypes() : KeyVector.TYPES,
+                switch (partition) {
+                  case StateFile.ROW_PARTITION -> layout.getStoredTypes();
+                  case StateFile.INDEX_PARTITION -> KeyVector.TYPES;
+                  default -> KeyFilter.TYPES;
+                },
                 new ReadOptions(
                     partition, partition + 1, IoClass.CHECKPOINT, true, PREFETCH_BYTES, blocks));
     openReaders.add(reader);

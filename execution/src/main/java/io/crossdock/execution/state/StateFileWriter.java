@@ -10,8 +10,11 @@ import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StateKey;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowSelector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,22 +24,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes groups in key order as one {@link StateFile}. Not thread-safe. */
+/** Writes rows in key order as one {@link StateFile}. Not thread-safe. */
 final class StateFileWriter implements AutoCloseable {
-  // A lookup reads and decodes a whole block, and each block takes 32 bytes of memory for indexes.
-  static final int TARGET_BLOCK_BYTES = 4 << 10;
+
   static final int MAX_BLOCK_ROW_COUNT = 512;
 
   private final StateContext context;
-  private final StateLayout layout;
+  private final StoredLayout layout;
   private final CheckpointBuilder checkpoint;
   private final StateFileCache cache;
-  private final @Nullable ResultProjector projector;
+
   private final String name;
   private final String blobLocation;
   private final SegmentWriter segmentWriter;
   private final ViewRowWriter rowWriter;
   private final KeyVector blockIndex = new KeyVector();
+  private final RowSelector keySelector = new RowSelector(KeyVector.TYPES);
+  private final LongVector filterKeys = new LongVector(DataType.BIGINT);
   private StateKey lastKey = StateKey.MIN;
   private long minHash = Long.MAX_VALUE;
   private long maxHash;
@@ -46,19 +50,17 @@ final class StateFileWriter implements AutoCloseable {
   private int blockRowCount = 16;
   private int batchRowCount = 64;
 
-  /** {@code projector} is null if the store's groups have no rows in the view. */
   StateFileWriter(
       StateContext context,
-      StateLayout layout,
+      StoredLayout layout,
       CheckpointBuilder checkpoint,
       StateFileCache cache,
-      @Nullable ResultProjector projector,
       boolean isCompressed) {
     this.context = context;
     this.layout = layout;
     this.checkpoint = checkpoint;
     this.cache = cache;
-    this.projector = projector;
+
     OutputSpec spec = context.spec();
     name = checkpoint.createSegmentName();
     blobLocation =
@@ -71,7 +73,7 @@ final class StateFileWriter implements AutoCloseable {
             .createWriter(
                 new SegmentId(spec.jobId(), name),
                 layout.getStoredTypes(),
-                StateFile.INDEX_PARTITION + 1,
+                StateFile.FILTER_PARTITION + 1,
                 SegmentOptions.forSnapshot(blobLocation));
     rowWriter = new ViewRowWriter(context.sink(), checkpoint, isCompressed);
   }
@@ -83,11 +85,15 @@ final class StateFileWriter implements AutoCloseable {
   /**
    * Returns a step that appends the sorted {@code groups}, whose keys follow all earlier ones.
    *
+   * @param projector null if the groups have no rows in the view
    * @param rejectedGroups the ids of the groups that are known to have no row
    * @param listener receives the ids and the stored batch of each part of the groups
    */
   Step createAppendStep(
-      SortedGroups groups, BitSet rejectedGroups, BiConsumer<int[], RowBatch> listener) {
+      SortedGroups groups,
+      @Nullable ResultProjector projector,
+      BitSet rejectedGroups,
+      BiConsumer<int[], RowBatch> listener) {
     int startRowCount = rowCount;
     int groupCount = groups.getSortedCount();
     return Step.ofLoop(
@@ -95,14 +101,63 @@ final class StateFileWriter implements AutoCloseable {
           int offset = rowCount - startRowCount;
           if (offset < groupCount) {
             int[] ids = groups.copyIds(offset, Math.min(batchRowCount, groupCount - offset));
-            listener.accept(ids, appendGroups(groups, ids, rejectedGroups));
+            listener.accept(ids, appendGroups(groups, ids, projector, rejectedGroups));
           }
           return offset == groupCount;
         },
-        () -> {
-          CompletableFuture<?> future = segmentWriter.getBlockingFuture();
-          return future != null ? future : rowWriter.getBlockingFuture();
-        });
+        this::getBlockingFuture);
+  }
+
+  /** Returns a future to await before more rows are appended, or null. */
+  @Nullable CompletableFuture<?> getBlockingFuture() {
+    CompletableFuture<?> future = segmentWriter.getBlockingFuture();
+    return future != null ? future : rowWriter.getBlockingFuture();
+  }
+
+  /**
+   * Appends a stored batch, whose {@code keys}, of {@link KeyVector#COLUMNS}, follow all earlier
+   * ones.
+   */
+  void appendRows(RowBatch stored, RowBatch keys) {
+    ColumnVector windows = keys.getColumn(0);
+    long[] hashes = ((LongVector) keys.getColumn(1)).getValues();
+    int addedCount = stored.rowCount();
+    for (int offset = 0; offset < addedCount; ) {
+      int count = Math.min(blockRowCount, addedCount - offset);
+      long startBytes = getSizeBytes();
+      blockIndex.appendKey(new StateKey(windows.getLong(offset), hashes[offset]));
+      segmentWriter.appendRange(StateFile.ROW_PARTITION, stored, offset, count);
+      if (count == blockRowCount) {
+        blockRowCount =
+            Math.clamp(
+                (long) count * layout.getTargetBlockBytes() / (getSizeBytes() - startBytes),
+                1,
+                MAX_BLOCK_ROW_COUNT);
+      }
+      offset += count;
+    }
+    for (int row = 0; row < addedCount; row++) {
+      minHash = Math.min(minHash, hashes[row]);
+      maxHash = Math.max(maxHash, hashes[row]);
+    }
+    lastKey = new StateKey(windows.getLong(addedCount - 1), hashes[addedCount - 1]);
+    rowCount += addedCount;
+  }
+
+  /** Adds the keys of ascending {@code hashes} to the file's {@link KeyFilter}. */
+  void addFilterKeys(long[] hashes, int count) {
+    long previous = -1;
+    for (int row = 0; row < count; row++) {
+      if (RowLayout.getKeyHash(hashes[row]) != previous) {
+        previous = RowLayout.getKeyHash(hashes[row]);
+        filterKeys.appendLong(previous);
+      }
+    }
+  }
+
+  /** Appends {@code rows} to the view's data file, and returns their locations. */
+  IntVector writeViewRows(RowBatch rows) {
+    return rowWriter.writeRows(rows);
   }
 
   /** Ends the file, which becomes durable with the checkpoint. Returns none if it has no rows. */
@@ -113,6 +168,11 @@ final class StateFileWriter implements AutoCloseable {
     }
     segmentWriter.setTypes(KeyVector.TYPES);
     segmentWriter.appendBatch(StateFile.INDEX_PARTITION, blockIndex.getBatch());
+    KeyFilter filter = filterKeys.getSize() == 0 ? null : KeyFilter.ofKeys(filterKeys);
+    if (filter != null) {
+      segmentWriter.setTypes(KeyFilter.TYPES);
+      segmentWriter.appendBatch(StateFile.FILTER_PARTITION, filter.getBatch());
+    }
     SealedSegment sealed = segmentWriter.seal();
     checkpoint.addSegment(sealed);
     StateFileManifest.Segment segment =
@@ -138,6 +198,9 @@ final class StateFileWriter implements AutoCloseable {
                 rowWriter.finishFiles()));
     cache.evictBlockIndexes(List.of());
     cache.putBlockIndex(file, blockIndex);
+    if (filter != null) {
+      cache.putKeyFilter(file, filter);
+    }
     return Optional.of(file);
   }
 
@@ -146,7 +209,8 @@ final class StateFileWriter implements AutoCloseable {
     Resources.closeAll(segmentWriter, rowWriter);
   }
 
-  private RowBatch appendGroups(SortedGroups groups, int[] ids, BitSet rejectedGroups) {
+  private RowBatch appendGroups(
+      SortedGroups groups, int[] ids, @Nullable ResultProjector projector, BitSet rejectedGroups) {
     IntVector locations = rowWriter.startBatch(ids);
     if (projector != null) {
       projector.projectGroups(
@@ -160,27 +224,7 @@ final class StateFileWriter implements AutoCloseable {
         new ArrayList<>(groups.getTable().readStates(ids, ids.length).columns());
     columns.add(locations);
     RowBatch stored = new RowBatch(columns, ids.length);
-    KeyVector keys = groups.getKeys();
-    for (int offset = 0; offset < ids.length; ) {
-      int count = Math.min(blockRowCount, ids.length - offset);
-      long startBytes = getSizeBytes();
-      blockIndex.appendKey(keys.getKey(ids[offset]));
-      segmentWriter.appendRange(StateFile.ROW_PARTITION, stored, offset, count);
-      if (count == blockRowCount) {
-        blockRowCount =
-            Math.clamp(
-                (long) count * TARGET_BLOCK_BYTES / (getSizeBytes() - startBytes),
-                1,
-                MAX_BLOCK_ROW_COUNT);
-      }
-      offset += count;
-    }
-    for (int id : ids) {
-      minHash = Math.min(minHash, keys.getHash(id));
-      maxHash = Math.max(maxHash, keys.getHash(id));
-    }
-    lastKey = keys.getKey(ids[ids.length - 1]);
-    rowCount += ids.length;
+    appendRows(stored, keySelector.selectRows(groups.getKeys().getBatch(), ids, ids.length));
     long rowBytes = Math.max(stored.getMaxRowBytes(), rowWriter.getMaxRowBytes());
     batchRowCount = Math.clamp(RowBatch.MAX_BYTES / rowBytes, 1, RowBatch.MAX_ROW_COUNT);
     return stored;

@@ -22,7 +22,8 @@ import java.util.function.IntFunction;
  * with one more column, the location of each group's row; see {@link StateFile#encodeLocation}. Not
  * thread-safe.
  */
-final class StateLayout {
+final class StateLayout implements StoredLayout {
+  private static final int TARGET_BLOCK_BYTES = 4 << 10;
   private static final long KEY_GROUP_HASH_MASK = -1L << Integer.SIZE;
 
   private final int storeIndex;
@@ -50,7 +51,13 @@ final class StateLayout {
     storedTypes.add(DataType.INTEGER);
   }
 
-  int getStoreIndex() {
+  @Override
+  public int getTargetBlockBytes() {
+    return TARGET_BLOCK_BYTES;
+  }
+
+  @Override
+  public int getStoreIndex() {
     return storeIndex;
   }
 
@@ -58,7 +65,8 @@ final class StateLayout {
     return keyTypes;
   }
 
-  List<DataType> getStoredTypes() {
+  @Override
+  public List<DataType> getStoredTypes() {
     return storedTypes;
   }
 
@@ -70,11 +78,8 @@ final class StateLayout {
     return new AggregationTable(keyTypes, calls, List.of(), maxBytes);
   }
 
-  /**
-   * Appends the {@link StateKey} of each row of a batch that starts with the keys. Stored state is
-   * sorted by it, so it must never change.
-   */
-  void computeStateKeys(RowBatch rows, KeyVector output) {
+  @Override
+  public void computeStateKeys(RowBatch rows, KeyVector output) {
     int rowCount = rows.rowCount();
     hashes.reset(rowCount);
     long[] values = hashes.getValues();

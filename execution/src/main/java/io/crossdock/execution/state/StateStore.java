@@ -1,13 +1,14 @@
 package io.crossdock.execution.state;
 
 import io.crossdock.execution.aggregate.AggregationTable;
-import io.crossdock.execution.operator.Resources;
-import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StateKey;
 import io.crossdock.vector.RowBatch;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +17,9 @@ import org.jspecify.annotations.Nullable;
  * input. A flush adds the stored states of its groups, and writes the results as the newest run, so
  * its writes follow the changed keys. Not thread-safe.
  */
-final class StateStore implements AutoCloseable {
+final class StateStore extends SortedStore {
   /** The keys, the permutation and the sorter's words of a flush. */
   private static final int SORT_BYTES_PER_GROUP = 36;
-
-  /** The scratch arrays for one batch would fill a smaller table. */
-  private static final long MIN_TABLE_BYTES = 512 << 10;
-
-  /** The rows of smaller merges are soon replaced again, so they are not worth compressing. */
-  private static final long MIN_COMPRESSED_MERGE_BYTES = 8L << 20;
 
   /** With more groups per changed one, the table is emptied, so that closed windows leave it. */
   private static final int MAX_RESIDENT_GROUPS_PER_CHANGE = 8;
@@ -41,82 +36,33 @@ final class StateStore implements AutoCloseable {
     default void onStatesMerged(AggregationTable table) {}
   }
 
-  private final StateContext context;
-  private final StepQueue steps;
   private final StateLayout layout;
-  private final SharedResources shared;
   private final @Nullable ResultProjector projector;
   private final FlushListener listener;
-  private final RunSet runs;
-  private final StateFileReader reader;
-  private final RunRewriter rewriter;
-  private final MergeScheduler merges;
+  private GroupChunk chunk;
   private SortedGroups groups;
   private ResidentGroups residents;
-  private @Nullable StateFileWriter writer;
-  private long unmergedBytes;
+
   private long firstRetainedWindow = Long.MIN_VALUE;
 
   /** The memory that a flush adds to each group, whose stored state can exceed its recent input. */
   private long flushBytesPerGroup;
 
-  /**
-   * What the stores of a key group share.
-   *
-   * @param tableCount the number of hash tables among which the budget is divided
-   */
-  record SharedResources(
-      StateContext context, CheckpointBuilder checkpoint, StateFileCache cache, int tableCount) {
-    long getMaxTableBytes() {
-      return Math.max(MIN_TABLE_BYTES, context.getBudgetBytes() / tableCount);
-    }
-  }
-
-  /**
-   * Restores a store, and adds the steps that take its share of the files that have keys of other
-   * key groups too, and that replace stale rows.
-   *
-   * @param manifests those of all stores of the key group
-   * @param projector null if the groups have no rows in the view
-   */
+  /** {@code projector} is null if the groups have no rows in the view. */
   StateStore(
       SharedResources shared,
       StateLayout layout,
       List<StateFileManifest> manifests,
       @Nullable ResultProjector projector,
       FlushListener listener) {
-    this.shared = shared;
+    super(shared, layout, manifests);
     this.layout = layout;
     this.projector = projector;
     this.listener = listener;
-    context = shared.context();
-    steps = context.steps();
-    runs =
-        new RunSet(
-            shared.checkpoint(),
-            manifests.stream()
-                .filter(file -> file.segment().storeIndex() == layout.getStoreIndex())
-                .toList(),
-            context.getKeyGroupCount());
-    reader = new StateFileReader(context, layout, shared.cache());
-    rewriter = new RunRewriter(context, this, layout, runs, reader);
-    merges = new MergeScheduler(context, runs, rewriter);
+    chunk = createChunk();
     residents = new ResidentGroups(runs.listFiles());
     groups = new SortedGroups(layout, shared.getMaxTableBytes());
     estimateFlushBytes();
-    runs.listFiles().forEach(shared.cache()::addRestoredFile);
-    if (runs.listRuns().size() > 1 && runs.listFiles().stream().allMatch(StateFile::hasStaleRows)) {
-      rewriter.addFullMergeSteps();
-    } else {
-      for (StateFile file : runs.listFiles()) {
-        if (file.hasStaleRows()
-            || !context.ownsHash(file.getSegment().minHash())
-            || !context.ownsHash(file.getSegment().maxHash())) {
-          rewriter.addRewriteSteps(file);
-        }
-      }
-    }
-    shared.cache().prefetchNewestFiles(runs.listFiles());
   }
 
   /** Returns the table for input, which a step can replace. */
@@ -173,16 +119,19 @@ final class StateStore implements AutoCloseable {
       steps.addAction(() -> groups.addSortSteps(changedIds, steps));
     }
     StateFileWriter output = createWriter(0);
-    steps.addAction(
-        () -> steps.addStep(output.createAppendStep(groups, new BitSet(), this::locateGroups)));
+    steps.addAction(() ->
+        steps.addStep(
+            output.createAppendStep(groups, projector, new BitSet(), this::locateGroups)));
     steps.addAction(() -> {
-      unmergedBytes += output.getSizeBytes();
-      addFile(output.finishFile().orElseThrow(), runs.createNewestRun());
+      finishFlush(output);
       estimateFlushBytes();
       listener.onStatesMerged(getTable());
     });
     steps.addAction(() -> {
+      // The previous result of a resident group would be unknown, and no merge could omit it.
       if (projector == null
+          || context.emitsChanges()
+          || subtracts()
           || groupCount / changedIds.length >= MAX_RESIDENT_GROUPS_PER_CHANGE
           || estimatePeakBytes() > shared.getMaxTableBytes() * 2 / 3) {
         clearTable();
@@ -190,14 +139,14 @@ final class StateStore implements AutoCloseable {
     });
   }
 
-  /** Adds the file of the latest writer. */
+  @Override
   void addFile(StateFile file, StateRun run) {
-    runs.addFile(file, run);
+    super.addFile(file, run);
     residents.assignFile(file);
   }
 
   /** Records that a merge of the runs up to {@code newestInput} has written {@code stored}. */
-  void relocateGroups(RowBatch stored, StateRun newestInput) {
+  private void relocateGroups(RowBatch stored, StateRun newestInput) {
     int[] ids = getTable().findGroups(getTable().getKeys(stored));
     int[] locations = StateLayout.getLocations(stored);
     for (int row = 0; row < stored.rowCount(); row++) {
@@ -207,36 +156,51 @@ final class StateStore implements AutoCloseable {
     }
   }
 
-  /** Adds the steps of the merging that the flushes since the last call require. */
-  void addMergeSteps() {
-    merges.addMergeSteps(unmergedBytes);
-    unmergedBytes = 0;
+  @Override
+  void addChunkRows(RowBatch stored, int[] rows, int count) {
+    chunk.addRows(stored, rows, count);
   }
 
-  /** Adds the steps that delete the keys before {@code firstWindow}. Follows a flush. */
-  void addExpirySteps(long firstWindow) {
-    if (firstWindow > firstRetainedWindow) {
-      firstRetainedWindow = firstWindow;
-      clearTable();
-      rewriter.addExpirySteps(new StateKey(firstWindow, 0));
+  @Override
+  void addChunkWriteSteps(StateFileWriter output, List<StateRun> inputs) {
+    boolean isOldestRun = runs.listRunsThrough(inputs.getLast().getNumber()).size() == 1;
+    chunk.addWriteSteps(
+        output,
+        isOldestRun,
+        projector,
+        (_, stored) -> relocateGroups(stored, inputs.getFirst()),
+        steps);
+    steps.addAction(chunk::clear);
+  }
+
+  @Override
+  void releaseChunk() {
+    chunk = createChunk();
+  }
+
+  /**
+   * Adds the steps that delete the keys before {@code firstWindow}. Follows a flush.
+   *
+   * @param expiryListener receives tables of the deleted groups, each valid until the steps that it
+   *     adds have run
+   */
+  void addExpirySteps(long firstWindow, @Nullable Consumer<AggregationTable> expiryListener) {
+    if (firstWindow <= firstRetainedWindow) {
+      return;
     }
-  }
-
-  /** Adds the steps that replace each file that has deleted rows. Follows a flush. */
-  void addCopyOnWriteSteps() {
-    runs.listFiles().stream()
-        .filter(StateFile::hasUnwrittenDeletions)
-        .forEach(rewriter::addRewriteSteps);
-  }
-
-  /** Starts a file, which belongs to a merge of {@code mergeBytes}, or with 0 to a flush. */
-  StateFileWriter createWriter(long mergeBytes) {
-    boolean isCompressed =
-        mergeBytes >= Math.min(MIN_COMPRESSED_MERGE_BYTES, context.getTargetFileBytes() / 2);
-    writer =
-        new StateFileWriter(
-            context, layout, shared.checkpoint(), shared.cache(), projector, isCompressed);
-    return writer;
+    firstRetainedWindow = firstWindow;
+    clearTable();
+    StateKey end = new StateKey(firstWindow, 0);
+    if (expiryListener == null) {
+      rewriter.addExpirySteps(end);
+    } else {
+      rewriter.addDrainSteps(
+          end,
+          () -> {
+            expiryListener.accept(chunk.getTable());
+            steps.addAction(chunk::clear);
+          });
+    }
   }
 
   /** Replaces the table by an empty one. */
@@ -245,16 +209,21 @@ final class StateStore implements AutoCloseable {
     groups = new SortedGroups(layout, shared.getMaxTableBytes());
   }
 
+  @Override
   long getRetainedBytes() {
-    return groups.getRetainedBytes()
+    return super.getRetainedBytes()
+        + groups.getRetainedBytes()
         + residents.getRetainedBytes()
-        + rewriter.getRetainedBytes()
-        + reader.getRetainedBytes();
+        + chunk.getRetainedBytes();
   }
 
-  @Override
-  public void close() {
-    Resources.closeAll(reader, writer);
+  private GroupChunk createChunk() {
+    return new GroupChunk(layout, subtracts());
+  }
+
+  private boolean subtracts() {
+    return context.stage().head() instanceof StageHead.Keyed(_, KeyedFunction.Aggregation function)
+        && function.subtracts();
   }
 
   private void locateGroups(int[] ids, RowBatch stored) {

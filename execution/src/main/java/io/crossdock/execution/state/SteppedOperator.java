@@ -1,7 +1,11 @@
 package io.crossdock.execution.state;
 
 import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -11,16 +15,27 @@ public abstract class SteppedOperator implements KeyedOperator {
   private @Nullable CompletableFuture<?> blocker;
   private @Nullable RowBatch output;
 
-  protected SteppedOperator(StepQueue steps) {
-    this.steps = steps;
+  /** Null if the stage's rows have a weight. */
+  private final @Nullable WeightExpander expander;
+
+  protected SteppedOperator(StateContext context) {
+    steps = context.steps();
+    List<DataType> types =
+        new ArrayList<>(StreamPlan.findLeaf(context.stage().transform()).getOutputTypes());
+    types.add(DataType.BIGINT);
+    expander =
+        context.stage().hasWeightedHead() ? null : new WeightExpander(types, types.size() - 1);
   }
 
   /**
-   * Adds a step that returns at most one batch, which must stay valid until the step after it runs.
+   * Adds a step that returns at most one batch of weighted rows, which must stay valid until the
+   * step after it runs. A stage that only appends repeats each row instead.
    */
   protected final void addOutputStep(RowBatch changes) {
-    if (changes.rowCount() > 0) {
+    if (expander == null) {
       steps.addAction(() -> output = changes);
+    } else {
+      steps.addStep(expander.createStep(changes, rows -> output = rows));
     }
   }
 

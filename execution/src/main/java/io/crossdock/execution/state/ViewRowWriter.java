@@ -49,6 +49,18 @@ final class ViewRowWriter implements ResultProjector.Listener, AutoCloseable {
     return locations;
   }
 
+  /** Writes rows that belong to no group, and returns their locations. */
+  IntVector writeRows(RowBatch rows) {
+    ViewSink.RowFileWriter writer = getWriter(Table.DATA);
+    int position = writer.getRowCount();
+    locations.reset(rows.rowCount());
+    for (int row = 0; row < rows.rowCount(); row++) {
+      locations.getValues()[row] = StateFile.encodeLocation(Table.DATA, position + row);
+    }
+    writer.appendBatch(rows);
+    return locations;
+  }
+
   @Override
   public void onRows(RowBatch rows, ColumnVector rowGroupIds) {
     ViewSink.RowFileWriter writer = getWriter(Table.DATA);

@@ -1,8 +1,8 @@
 package io.crossdock.execution.stream;
 
 import io.crossdock.execution.operator.TransformOperator;
+import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
-import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
@@ -23,10 +23,10 @@ final class AggregationInputCheck extends TransformOperator {
   private final List<Column> inputColumns;
   private final List<ComparedColumn> comparedColumns = new ArrayList<>();
 
-  AggregationInputCheck(AggregationPlan plan, List<Column> inputColumns) {
+  AggregationInputCheck(List<Column> keys, List<AggregateCall> calls, List<Column> inputColumns) {
     this.inputColumns = inputColumns;
-    plan.groupKeys().forEach(key -> addColumn(key, null));
-    plan.calls().stream()
+    keys.forEach(key -> addColumn(key, null));
+    calls.stream()
         .filter(call -> call.isDistinct() || !call.name().equals("count"))
         .forEach(call ->
             call.arguments().stream()

@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a sender does to the rows of one input of a keyed stage, in the order of the methods. */
 public interface ChannelFormat {
-  /** Sends the rows unchanged. */
-  record Rows(List<DataType> types, List<Integer> keyIndexes) implements ChannelFormat {}
 
   /**
    * Returns operators that pass their input on, but fail for a row that the function cannot take.

@@ -73,6 +73,13 @@ public final class IsolatingPipeline implements AutoCloseable {
     buffer = new RowBuffer(outputTypes);
   }
 
+  /** Throws {@code failure} unless the values of a row can have caused it. */
+  public static void checkCausedByRow(QueryException failure) {
+    if (ENVIRONMENT_ERROR_CLASSES.contains(failure.getSqlState().getCode().substring(0, 2))) {
+      throw failure;
+    }
+  }
+
   /** Processes the rows of {@code batch} from {@code startRow} on, in order. */
   public void processBatch(RowBatch batch, int startRow, Listener listener) {
     if (startRow < batch.rowCount()) {
@@ -95,9 +102,7 @@ public final class IsolatingPipeline implements AutoCloseable {
     try {
       output = runChain(chain, inputSelector.selectRange(batch, offset, count));
     } catch (QueryException e) {
-      if (ENVIRONMENT_ERROR_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
-        throw e;
-      }
+      checkCausedByRow(e);
       if (count == 1) {
         close();
         listener.onError(offset, e.getMessage());

@@ -47,7 +47,7 @@ public final class PartialAggregation implements ChannelFormat {
 
   @Override
   public List<Operator> createChecks() {
-    return List.of(new AggregationInputCheck(plan, inputColumns));
+    return List.of(new AggregationInputCheck(plan.groupKeys(), plan.calls(), inputColumns));
   }
 
   @Override

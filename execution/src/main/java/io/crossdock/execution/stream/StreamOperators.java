@@ -5,13 +5,20 @@ import io.crossdock.execution.join.JoinTable;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.pipeline.Operators;
+import io.crossdock.execution.window.WindowOperator;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.RankBound;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.text.ValueText;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Creates the operators of the linear plans of a stream. */
@@ -33,6 +40,29 @@ public final class StreamOperators {
     return PlanNode.Project.ofColumns(passOrigin(root), appendOrigin(root.getOutputColumns()));
   }
 
+  /** Returns for example {@code window_start=2026-01-01 00:00:00, hub_id=7}, for an error table. */
+  public static String describeRow(
+      List<Column> columns, List<? extends ColumnVector> values, int row) {
+    return IntStream.range(0, columns.size())
+        .mapToObj(i ->
+            columns.get(i).name()
+                + "="
+                + (values.get(i).isNull(row)
+                    ? "NULL"
+                    : ValueText.format(values.get(i), row, ZoneOffset.UTC)))
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Returns the operators of a plan without joins. */
+  public static List<Operator> createOperators(PlanNode root, OperatorContext context) {
+    return createOperators(
+        root,
+        _ -> {
+          throw new IllegalArgumentException("the plan of a keyed function has a join");
+        },
+        context);
+  }
+
   /** Returns the operators between the leaf and {@code root}; at least one. */
   public static List<Operator> createOperators(
       PlanNode root, Function<PlanNode.Join, JoinTable> joinTables, OperatorContext context) {
@@ -43,6 +73,11 @@ public final class StreamOperators {
                 : root);
     List<Operator> operators = new ArrayList<>();
     for (PlanNode step : steps) {
+      RankBound bound = step instanceof PlanNode.Filter filter ? RankBound.findBound(filter) : null;
+      if (bound != null) {
+        operators.removeLast().close();
+        operators.add(new WindowOperator(bound.window(), bound, context));
+      }
       operators.add(
           step instanceof PlanNode.Join join
               ? new JoinProbeOperator(join, joinTables.apply(join), context.getEvaluationContext())
@@ -84,6 +119,13 @@ public final class StreamOperators {
               join.markColumn(),
               appendOrigin(join.outputs()),
               join.isBroadcast());
+      case PlanNode.Expand expand ->
+          new PlanNode.Expand(
+              passOrigin(expand.input()),
+              appendOrigin(expand.outputs()),
+              expand.projections().stream()
+                  .map(values -> Stream.concat(values.stream(), Stream.of(ORIGIN_COLUMN)).toList())
+                  .toList());
       default -> node.mapInputs(StreamOperators::passOrigin);
     };
   }

@@ -21,7 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A view and its error table in memory, whose changes take effect at {@link #commitChanges}. */
-final class MemoryViewSink implements ViewSink {
+public final class MemoryViewSink implements ViewSink {
   private record DataFile(Table table, List<RowBatch> batches) {}
 
   private final Map<String, DataFile> files = new HashMap<>();
@@ -118,13 +118,13 @@ final class MemoryViewSink implements ViewSink {
         files.put("file-" + fileCount++, new DataFile(Table.ERRORS, List.of(rows.getBatch()))));
   }
 
-  void commitChanges(long checkpointId) {
+  public void commitChanges(long checkpointId) {
     Optional.ofNullable(newFilesByCheckpoint.remove(checkpointId)).ifPresent(files::putAll);
     pendingChanges.forEach(Runnable::run);
     pendingChanges.clear();
   }
 
-  void discardChanges() {
+  public void discardChanges() {
     pendingChanges.clear();
   }
 
@@ -140,7 +140,7 @@ final class MemoryViewSink implements ViewSink {
     return !deletedRowsByFile.isEmpty();
   }
 
-  List<List<Object>> readRows(Table table) {
+  public List<List<Object>> readRows(Table table) {
     List<List<Object>> rows = new ArrayList<>();
     Maps.filterValues(files, file -> file.table() == table)
         .forEach((path, file) -> {

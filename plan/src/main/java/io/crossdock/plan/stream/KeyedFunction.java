@@ -1,6 +1,65 @@
 package io.crossdock.plan.stream;
 
-/** What a keyed stage computes from its inputs and its state. */
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.DataType;
+import java.util.List;
+
+/**
+ * What a keyed stage computes from its inputs and its state. No list of columns includes a weight.
+ */
 public sealed interface KeyedFunction {
-  record Aggregation(AggregationPlan plan) implements KeyedFunction {}
+  /**
+   * Keeps one state for each group.
+   *
+   * @param subtracts whether all calls are exact sums over weighted rows, so that a group whose
+   *     sums are 0 is absent
+   */
+  record Aggregation(AggregationPlan plan, boolean subtracts) implements KeyedFunction {}
+
+  /** Keeps weighted rows in the files of a view. */
+  record Materialization(List<Column> columns) implements KeyedFunction {}
+
+  /** The rows of its input that a {@link Recomputation} keeps. */
+  enum StoredRows {
+    ALL,
+    /** Those of the result, whose leading columns are the input's. No other can return to it. */
+    RESULT,
+    /** Like {@link #RESULT}, but a key that has a result ignores further input. */
+    FIRST_RESULT
+  }
+
+  /**
+   * Runs a batch plan again on each changed key.
+   *
+   * @param plan operators with one input, over a leaf that has the input's columns. Its result for
+   *     several keys is the union of those for each
+   */
+  record Recomputation(PlanNode plan, StoredRows storedRows) implements KeyedFunction {}
+
+  /** Joins two inputs, whose columns are those of the inputs of {@code node}. */
+  record Join(PlanNode.Join node) implements KeyedFunction {}
+
+  /**
+   * Keeps the rows for which {@code time operator threshold} is true. The time is never NULL.
+   *
+   * @param threshold a timestamp that grows with {@link #CLOCK}, and reads no other column
+   */
+  record TimeFilter(
+      List<Column> columns, Column time, ComparisonOperator operator, Expression threshold)
+      implements KeyedFunction {
+    /** The time of the checkpoint. Its id is outside every plan's ids. */
+    public static final Column CLOCK =
+        new Column(Integer.MAX_VALUE - 3, "now", DataType.TIMESTAMPTZ);
+
+    /**
+     * Returns true if rows enter the result when the threshold passes them, and false if they leave
+     * it.
+     */
+    public boolean keepsPastRows() {
+      return operator.matchesOrder(-1);
+    }
+  }
 }

@@ -38,7 +38,7 @@ public record StreamPlan(List<StreamStage> stages, EvaluationContext context) {
     StageHead head =
         new StageHead.Keyed(
             List.of(new KeyedInput(List.of(0), keyIndexes)),
-            new KeyedFunction.Aggregation(aggregation));
+            new KeyedFunction.Aggregation(aggregation, false));
     return new StreamPlan(
         List.of(
             events,

@@ -275,6 +275,9 @@ final class ExpressionConverter {
       case WINDOW_START, WINDOW_END ->
           Objects.requireNonNull(multiplier)
               .getTimeWindowColumn(convertExpressions(operands), form == Form.WINDOW_START);
+      case SESSION_START, SESSION_END ->
+          Objects.requireNonNull(multiplier)
+              .getSessionColumn(convertExpressions(operands), form == Form.SESSION_START);
       case OVERLAPS -> predicates.testOverlap(convertExpressions(operands));
       case WITH_TIES, DIRECT_ARGUMENT -> convertExpression(operands.getFirst());
       case SHARED ->

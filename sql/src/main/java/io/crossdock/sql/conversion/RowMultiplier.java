@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the items of one select list that return several rows per input row: set-returning
- * functions, which advance in lockstep, and the columns of TUMBLE and HOP.
+ * functions, which advance in lockstep, and the columns of TUMBLE, HOP and SESSION.
  */
 public final class RowMultiplier {
   private static final int MAX_WINDOWS_PER_ROW = 100_000;
@@ -41,6 +41,7 @@ public final class RowMultiplier {
   private boolean flattensArray;
   private @Nullable Column ordinality;
   private PlanNode.@Nullable TimeWindow timeWindow;
+  private @Nullable List<Column> sessionBounds;
 
   RowMultiplier(QueryContext context, PlanBuilder builder) {
     this.context = context;
@@ -160,11 +161,7 @@ public final class RowMultiplier {
   Column getTimeWindowColumn(List<Expression> arguments, boolean isStart) {
     if (timeWindow == null) {
       DataType type = arguments.getFirst().type();
-      if (!type.equals(DataType.TIMESTAMP) && !type.equals(DataType.TIMESTAMPTZ)) {
-        throw new QueryException(
-            SqlState.DATATYPE_MISMATCH,
-            "the time column of TUMBLE or HOP must be a timestamp, not type " + type);
-      }
+      checkTimeType(type, "TUMBLE or HOP");
       long slideMicros = evaluateDuration(arguments.get(1));
       long sizeMicros = evaluateDuration(arguments.get(2));
       if (sizeMicros / slideMicros > MAX_WINDOWS_PER_ROW) {
@@ -184,6 +181,29 @@ public final class RowMultiplier {
       builder.setNode(timeWindow);
     }
     return isStart ? timeWindow.startColumn() : timeWindow.endColumn();
+  }
+
+  /** {@code arguments} are the time, the gap and the partition keys. */
+  Column getSessionColumn(List<Expression> arguments, boolean isStart) {
+    if (sessionBounds == null) {
+      checkTimeType(arguments.getFirst().type(), "SESSION");
+      sessionBounds =
+          SessionWindows.addBounds(
+              context,
+              builder,
+              arguments.subList(2, arguments.size()),
+              arguments.getFirst(),
+              evaluateDuration(arguments.get(1)));
+    }
+    return sessionBounds.get(isStart ? 0 : 1);
+  }
+
+  private static void checkTimeType(DataType type, String functionName) {
+    if (!type.equals(DataType.TIMESTAMP) && !type.equals(DataType.TIMESTAMPTZ)) {
+      throw new QueryException(
+          SqlState.DATATYPE_MISMATCH,
+          "the time column of %s must be a timestamp, not type %s".formatted(functionName, type));
+    }
   }
 
   private long evaluateDuration(Expression interval) {

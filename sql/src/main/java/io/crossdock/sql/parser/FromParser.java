@@ -283,7 +283,9 @@ final class FromParser {
   private SqlNode parseFunction(String name) throws ParseException {
     if (name.equals("tumble") || name.equals("hop")) {
       return parseTimeWindow(name.equals("hop"));
-    } else if (name.equals("session") || name.equals("cumulate")) {
+    } else if (name.equals("session")) {
+      return parseSessionWindow();
+    } else if (name.equals("cumulate")) {
       throw QueryException.createUnsupported("the time window function " + name);
     } else if (name.equals("pg_get_keywords") && cursor.acceptTokens("(", ")")) {
       List<SqlNode> words =
@@ -324,16 +326,50 @@ final class FromParser {
     throw QueryException.createUnsupported(functionName + " with arguments other than literals");
   }
 
-  private SqlNode parseTimeWindow(boolean hasSlide) throws ParseException {
+  private SqlNode parseWindowInput() throws ParseException {
     cursor.expectTokens("(");
     cursor.acceptTokens("table");
-    SqlNode input =
-        cursor.isAtQuery()
-            ? addAlias(cursor.parseParenthesizedQuery(), createAnonymousName())
-            : parseTableName();
+    return cursor.isAtQuery()
+        ? addAlias(cursor.parseParenthesizedQuery(), createAnonymousName())
+        : parseTableName();
+  }
+
+  private SqlNode parseTimeDescriptor() throws ParseException {
     cursor.expectTokens(",", "descriptor", "(");
     SqlNode time = createIdentifier(cursor.parseIdentifier());
     cursor.expectTokens(")", ",");
+    return time;
+  }
+
+  private SqlNode parseSessionWindow() throws ParseException {
+    SqlNode input = parseWindowInput();
+    List<SqlNode> operands = new ArrayList<>();
+    if (cursor.acceptTokens("partition", "by")) {
+      boolean isParenthesized = cursor.acceptTokens("(");
+      do {
+        operands.add(createIdentifier(cursor.parseIdentifier()));
+      } while (!cursor.isAt(",", "descriptor", "(") && cursor.acceptTokens(","));
+      if (isParenthesized) {
+        cursor.expectTokens(")");
+      }
+    }
+    SqlNode time = parseTimeDescriptor();
+    operands.addAll(0, List.of(time, parseExpression()));
+    cursor.expectTokens(")");
+    SqlSelect select =
+        Queries.createSelect(
+            List.of(
+                SqlIdentifier.star(ZERO),
+                addAlias(createCall(Form.SESSION_START, operands), "window_start"),
+                addAlias(createCall(Form.SESSION_END, operands), "window_end")),
+            input);
+    select.setWhere(TextParser.parseMacro("$1 IS NOT NULL", _ -> time));
+    return select;
+  }
+
+  private SqlNode parseTimeWindow(boolean hasSlide) throws ParseException {
+    SqlNode input = parseWindowInput();
+    SqlNode time = parseTimeDescriptor();
     SqlNode slide = parseExpression();
     SqlNode size = slide;
     if (hasSlide) {

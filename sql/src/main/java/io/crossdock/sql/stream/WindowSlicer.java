@@ -103,6 +103,8 @@ final class WindowSlicer {
       case PlanNode.Project project -> project.assignments().forEach(this::traceAssignment);
       case PlanNode.Filter filter -> noteEvaluation(filter.predicate());
       case PlanNode.Unnest unnest -> unnest.arrays().forEach(this::noteEvaluation);
+      case PlanNode.Expand expand ->
+          expand.projections().forEach(values -> values.forEach(this::noteEvaluation));
       case PlanNode.Join join -> {
         join.keys().forEach(key -> noteEvaluation(key.left()));
         noteEvaluation(join.filter());

@@ -46,6 +46,10 @@ public sealed interface Construct {
     WINDOW_START,
     /** Like {@link #WINDOW_START}. */
     WINDOW_END,
+    /** A column of SESSION. Operands: the time, the gap and the partition keys. */
+    SESSION_START,
+    /** Like {@link #SESSION_START}. */
+    SESSION_END,
     /** Operands: the start and the end or length of each of two periods. */
     OVERLAPS,
     /** {@code (row).*}, which is valid as a select item. */

@@ -20,7 +20,6 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.table.StoredNumerics;
@@ -36,6 +35,7 @@ import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.stream.StreamPlanner;
+import io.crossdock.sql.stream.StreamTarget;
 import io.crossdock.streaming.StreamService;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -111,20 +111,12 @@ final class OutputCreator {
         statement.options(),
         Set.of(StreamOptions.RETENTION, StreamOptions.PARALLELISM, StreamOptions.UPDATE_MODE));
     LogicalPlan logical = createPlanner().planQuery(statement.query(), List.of());
-    StreamPlan plan = planStream(logical);
-    AggregationPlan aggregation = plan.findFinalAggregation();
     Duration retention = StreamOptions.getRetention(statement.options());
-    if (!retention.isZero()
-        && (aggregation == null
-            || aggregation.window() == null
-            || plan.stages().stream()
-                .flatMap(stage -> StreamPlan.listSteps(stage.transform()).stream())
-                .anyMatch(step ->
-                    step instanceof PlanNode.TimeWindow window
-                        && window.slideMicros() < window.sizeMicros()))) {
-      throw QueryException.createUnsupported(
-          "retention on a view that is not grouped by window_start or window_end, or that uses the bounds of a HOP in expressions before the aggregation");
-    }
+    StreamPlan plan =
+        planStream(
+            logical,
+            new StreamTarget(
+                StreamTarget.Kind.VIEW, TimeUnit.MICROSECONDS.convert(retention), null));
     int keyGroupCount =
         StreamOptions.getKeyGroupCount(
             statement.options(), plan, master.membership().getLiveWorkers().size());
@@ -200,7 +192,8 @@ final class OutputCreator {
                     statement.query(),
                     loadTable(table).getColumns(),
                     statement.columnNames(),
-                    List.of()));
+                    List.of()),
+            new StreamTarget(StreamTarget.Kind.APPEND, 0, null));
     if (!plan.isAppendOnly()) {
       throw QueryException.createUnsupported(
           "an aggregation or another query that revises its rows in a sink, which only appends; use a materialized view");
@@ -216,7 +209,7 @@ final class OutputCreator {
     return plan;
   }
 
-  private StreamPlan planStream(LogicalPlan logical) {
+  private StreamPlan planStream(LogicalPlan logical, StreamTarget target) {
     // A stream's plan has no stages, so the size of the cluster does not affect it.
     Optimizer optimizer =
         new Optimizer(
@@ -225,7 +218,12 @@ final class OutputCreator {
             getOwnerContext().toStreamContext(),
             new OptimizerSettings(1, 1, 1L << 30));
     return StreamPlanner.planStream(
-        checkStoredNumbers(logical.root()), optimizer::optimizeLogical, getOwnerContext());
+        checkStoredNumbers(logical.root()),
+        optimizer::optimizeLogical,
+        getOwnerContext(),
+        ids,
+        target,
+        _ -> null);
   }
 
   private Relation createErrorTable(QualifiedName name, StreamPlan plan) {

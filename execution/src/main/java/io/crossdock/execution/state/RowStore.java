@@ -1,0 +1,138 @@
+package io.crossdock.execution.state;
+
+import io.crossdock.execution.stream.Step;
+import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StateKey;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A multiset of rows of any size, with lookups by key. A write reads nothing: it adds weighted rows
+ * as a run, and a row's multiplicity is the sum over all runs. Not thread-safe.
+ */
+class RowStore extends SortedStore {
+  final RowLayout layout;
+  private WeightedRows chunk;
+  private @Nullable StateFileWriter runWriter;
+
+  RowStore(SharedResources shared, RowLayout layout, List<StateFileManifest> manifests) {
+    super(shared, layout, manifests);
+    this.layout = layout;
+    chunk = new WeightedRows(layout);
+  }
+
+  /**
+   * Adds the steps that load the rows of ascending {@code keyHashes} into {@code buffer}, and
+   * consolidate them, one interval of hashes at a time. Keys can share a hash.
+   *
+   * @param keepsKeysWhole whether an interval must have all rows of its keys, and so can exceed the
+   *     budget
+   * @param listener receives the exclusive end of each interval. The last is {@link Long#MAX_VALUE}
+   */
+  final void addLoadSteps(
+      long[] keyHashes, boolean keepsKeysWhole, WeightedRows buffer, LongConsumer listener) {
+    new RowLookup(this, keyHashes)
+        .addSteps(
+            keepsKeysWhole,
+            (_, stored, rows, count) -> buffer.addStoredRows(stored, rows, 0, count),
+            endHash -> {
+              buffer.addConsolidationSteps(steps);
+              steps.addAction(() -> listener.accept(endHash));
+              steps.addAction(buffer::clear);
+            });
+  }
+
+  /**
+   * Adds the step that appends sorted {@code rows}, which follow the earlier ones, to the next run.
+   */
+  final void addAppendStep(WeightedRows changes, int[] rows) {
+    if (rows.length > 0) {
+      runWriter = runWriter == null ? createWriter(0) : runWriter;
+      addWriteStep(runWriter, changes, rows);
+    }
+  }
+
+  /** Adds the step that ends the run, which lookups then read. */
+  final void addFinishRunStep() {
+    steps.addAction(() -> {
+      if (runWriter != null) {
+        finishFlush(runWriter);
+        runWriter = null;
+      }
+    });
+  }
+
+  /**
+   * Adds the steps that remove the rows whose time is before {@code endTime}, and pass them on,
+   * consolidated.
+   */
+  final void addDrainSteps(long endTime, Consumer<WeightedRows> listener) {
+    rewriter.addDrainSteps(
+        new StateKey(endTime, 0), () -> addChunkSteps(() -> listener.accept(chunk)));
+  }
+
+  @Override
+  final void addChunkRows(RowBatch stored, int[] rows, int count) {
+    chunk.addStoredRows(stored, rows, 0, count);
+  }
+
+  @Override
+  final void addChunkWriteSteps(StateFileWriter output, List<StateRun> inputs) {
+    addChunkSteps(() -> addWriteStep(output, chunk, chunk.getSortedRows()));
+  }
+
+  @Override
+  final void releaseChunk() {
+    chunk = new WeightedRows(layout);
+  }
+
+  @Override
+  final long getRetainedBytes() {
+    return super.getRetainedBytes() + chunk.getRetainedBytes();
+  }
+
+  /** Adds the steps that order the rows of a merge. */
+  void addOrderSteps(WeightedRows rows) {
+    rows.addConsolidationSteps(steps);
+  }
+
+  /** Returns the location of each of {@code rows}, whose leading columns are the values. */
+  ColumnVector locateRows(StateFileWriter output, RowBatch rows) {
+    return ConstantVector.of(
+        DataType.INTEGER, new ScalarValue.LongValue(StateFile.NO_LOCATION), rows.rowCount());
+  }
+
+  /**
+   * Writes sorted rows of the stored columns without the location, and adds a step that waits for
+   * the disk.
+   */
+  final void writeRows(StateFileWriter output, RowBatch rows) {
+    List<ColumnVector> columns = new ArrayList<>(rows.columns());
+    columns.add(locateRows(output, rows));
+    output.appendRows(new RowBatch(columns, rows.rowCount()), layout.getStateKeys(rows));
+    if (layout.timeIndex() < 0) {
+      output.addFilterKeys(layout.getHashes(rows), rows.rowCount());
+    }
+    steps.addStep(Step.ofLoop(() -> true, output::getBlockingFuture));
+  }
+
+  private void addChunkSteps(Runnable action) {
+    addOrderSteps(chunk);
+    steps.addAction(action);
+    steps.addAction(chunk::clear);
+  }
+
+  private void addWriteStep(StateFileWriter output, WeightedRows source, int[] rows) {
+    steps.addStep(
+        source.createReadStep(
+            rows, source.getBatch().getColumnCount(), batch -> writeRows(output, batch)));
+  }
+}

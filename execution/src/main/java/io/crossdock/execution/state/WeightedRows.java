@@ -1,0 +1,322 @@
+package io.crossdock.execution.state;
+
+import com.google.common.primitives.Ints;
+import io.crossdock.execution.sort.BatchSorter;
+import io.crossdock.execution.stream.Step;
+import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.stream.KeyedInput;
+import io.crossdock.plan.stream.StateKey;
+import io.crossdock.vector.ArrayVector;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
+import io.crossdock.vector.RowSelector;
+import io.crossdock.vector.RowVector;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ValueOrder;
+import io.crossdock.vector.VectorHasher;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * A multiset of rows with signed weights, in memory. <i>Consolidation</i> sorts the rows by their
+ * {@link StateKey}, adds the weights of identical rows, and omits those whose sum is 0. Not
+ * thread-safe.
+ */
+final class WeightedRows {
+  private final RowLayout layout;
+  private final int columnCount;
+  private final int[] keyIndexes;
+  private final int[] otherIndexes;
+  private final VectorHasher keyHasher = new VectorHasher();
+  private final VectorHasher otherHasher = new VectorHasher();
+  private final LongVector keyHashes = new LongVector(DataType.BIGINT);
+  private final LongVector otherHashes = new LongVector(DataType.BIGINT);
+  private final RowSelector selector;
+  private final BatchSorter sorter = new BatchSorter(KeyVector.COLUMNS, List.of());
+
+  /** The stored columns without the location. */
+  private final RowBuffer buffer;
+
+  private int[] sortedRows = new int[0];
+  private long maxAddedBytes;
+
+  WeightedRows(RowLayout layout) {
+    this.layout = layout;
+    columnCount = layout.types().size();
+    keyIndexes = Ints.toArray(layout.keyIndexes());
+    otherIndexes =
+        KeyedInput.listHashableIndexes(layout.types()).stream()
+            .filter(index -> !layout.keyIndexes().contains(index))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    List<DataType> types = layout.getStoredTypes().subList(0, columnCount + 3);
+    buffer = new RowBuffer(types);
+    selector = new RowSelector(types);
+  }
+
+  static ColumnVector createConstant(long value, int rowCount) {
+    return ConstantVector.of(DataType.BIGINT, new ScalarValue.LongValue(value), rowCount);
+  }
+
+  /** Adds rows that have a weight column, or else the weight 1. */
+  void addChanges(RowBatch changes) {
+    if (changes.getColumnCount() > columnCount) {
+      addRows(changes, changes.columns().getLast());
+    } else {
+      addRows(changes, 1);
+    }
+  }
+
+  /** Adds the leading columns of {@code rows}. */
+  void addRows(RowBatch rows, long weight) {
+    addRows(rows, createConstant(weight, rows.rowCount()));
+  }
+
+  private void addRows(RowBatch rows, ColumnVector weights) {
+    int rowCount = rows.rowCount();
+    keyHashes.reset(rowCount);
+    otherHashes.reset(rowCount);
+    long[] hashes = keyHashes.getValues();
+    long[] others = otherHashes.getValues();
+    keyHasher.hashRows(rows.selectColumns(keyIndexes).columns(), rowCount, hashes);
+    otherHasher.hashRows(rows.selectColumns(otherIndexes).columns(), rowCount, others);
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = (hashes[row] >>> StateKey.HASH_SHIFT) ^ (others[row] & RowLayout.ROW_HASH_MASK);
+    }
+    List<ColumnVector> columns = new ArrayList<>(rows.columns().subList(0, columnCount));
+    columns.add(weights);
+    columns.add(
+        layout.timeIndex() < 0 ? createConstant(0, rowCount) : rows.getColumn(layout.timeIndex()));
+    columns.add(keyHashes);
+    RowBatch added = new RowBatch(columns, rowCount);
+    maxAddedBytes += added.getMaxRowBytes() * rowCount;
+    buffer.appendBatch(added);
+  }
+
+  /** Adds rows of a stored batch, or of {@link #getBatch} of the same layout. */
+  void addStoredRows(RowBatch stored, int[] rows, int offset, int count) {
+    buffer.appendRows(stored, rows, offset, count);
+  }
+
+  void addConsolidationSteps(StepQueue steps) {
+    addSortSteps(steps);
+    steps.addAction(this::sumWeights);
+  }
+
+  void addSortSteps(StepQueue steps) {
+    steps.addAction(() -> {
+      sortedRows = new int[buffer.getRowCount()];
+      Arrays.setAll(sortedRows, row -> row);
+      sorter.startSort(layout.getStateKeys(getBatch()), sortedRows, sortedRows.length);
+    });
+    steps.addStep(() -> {
+      if (!sorter.isFinished()) {
+        sorter.runStep();
+      }
+      return sorter.isFinished();
+    });
+  }
+
+  /** Returns the rows that the latest consolidation has left. */
+  int[] getSortedRows() {
+    return sortedRows;
+  }
+
+  int[] selectSortedRows(IntPredicate isSelected) {
+    int[] rows = new int[sortedRows.length];
+    int count = 0;
+    for (int row : sortedRows) {
+      rows[count] = row;
+      count += isSelected.test(row) ? 1 : 0;
+    }
+    return count == rows.length ? rows : Arrays.copyOf(rows, count);
+  }
+
+  /** Returns the distinct key hashes of the sorted {@code rows}. */
+  long[] listKeyHashes(int[] rows) {
+    long[] hashes = getHashes();
+    long[] keys = new long[rows.length];
+    int count = 0;
+    for (int row : rows) {
+      keys[count] = RowLayout.getKeyHash(hashes[row]);
+      count += count == 0 || keys[count] != keys[count - 1] ? 1 : 0;
+    }
+    return Arrays.copyOf(keys, count);
+  }
+
+  /** Returns how many of the sorted {@code rows} have a hash below {@code hash}. */
+  int countRowsBefore(int[] rows, long hash) {
+    long[] hashes = getHashes();
+    return KeyVector.findPartitionPoint(0, rows.length, index -> hashes[rows[index]] < hash);
+  }
+
+  /** Returns all added rows, in the stored columns without the location. */
+  RowBatch getBatch() {
+    return buffer.getBatch();
+  }
+
+  FlatVector getColumn(int index) {
+    return buffer.getColumn(index);
+  }
+
+  int getRowCount() {
+    return buffer.getRowCount();
+  }
+
+  /** Returns the weights by row, which the caller may change. */
+  long[] getWeights() {
+    return ((LongVector) buffer.getColumn(columnCount)).getValues();
+  }
+
+  void negateWeights() {
+    long[] weights = getWeights();
+    for (int row = 0; row < getRowCount(); row++) {
+      weights[row] = -weights[row];
+    }
+  }
+
+  long[] getHashes() {
+    return layout.getHashes(getBatch());
+  }
+
+  /** Returns a step that passes on the values and weights of {@code rows}, in batches. */
+  Step createReadStep(int[] rows, Consumer<RowBatch> consumer) {
+    return createReadStep(rows, columnCount + 1, consumer);
+  }
+
+  /**
+   * Each batch has the first {@code readColumnCount} columns, and is valid until the steps that it
+   * adds have run.
+   */
+  Step createReadStep(int[] rows, int readColumnCount, Consumer<RowBatch> consumer) {
+    int[] offset = {0};
+    int[] maxCount = {RowBatch.MAX_ROW_COUNT};
+    return () -> {
+      int count = Math.min(maxCount[0], rows.length - offset[0]);
+      if (count == 0) {
+        return true;
+      }
+      int[] batchRows = Arrays.copyOfRange(rows, offset[0], offset[0] + count);
+      ColumnVector[] columns = new ColumnVector[readColumnCount];
+      Arrays.setAll(columns, i -> selector.selectRows(i, buffer.getColumn(i), batchRows, count));
+      RowBatch batch = RowBatch.of(count, columns);
+      int fittingCount = batch.countRowsWithin(0, RowBatch.MAX_BYTES);
+      if (fittingCount < count) {
+        maxCount[0] = fittingCount;
+        return false;
+      }
+      maxCount[0] = Math.min(2 * count, RowBatch.MAX_ROW_COUNT);
+      offset[0] += count;
+      consumer.accept(batch);
+      return offset[0] == rows.length;
+    };
+  }
+
+  /**
+   * Returns true if {@code row} has the values of {@code otherRow} of {@code other}, in the same
+   * form.
+   */
+  boolean isIdentical(int row, RowBatch other, int otherRow) {
+    for (int i = 0; i < columnCount; i++) {
+      ColumnVector column = other.getColumn(i);
+      if (!areIdentical(
+          buffer.getColumn(i), row, column.getBase(), column.getBaseIndex(otherRow))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns true if the rows, and not only the arrays that earlier ones left, take about {@code
+   * maxBytes}.
+   */
+  boolean isFull(long maxBytes) {
+    return maxAddedBytes > maxBytes && buffer.getRetainedBytes() > maxBytes;
+  }
+
+  /** Removes all rows and keeps the arrays for reuse. */
+  void clear() {
+    buffer.clear();
+    sortedRows = new int[0];
+    maxAddedBytes = 0;
+  }
+
+  long getRetainedBytes() {
+    // The sorter has up to two words for each hash.
+    return buffer.getRetainedBytes()
+        + 2 * buffer.getColumn(columnCount).getRetainedBytes()
+        + (long) sortedRows.length * Integer.BYTES;
+  }
+
+  private void sumWeights() {
+    RowBatch batch = getBatch();
+    long[] hashes = getHashes();
+    long[] weights = getWeights();
+    int[] rows = sortedRows;
+    int count = 0;
+    // The kept rows from this index on have the current hash.
+    int tieStart = 0;
+    long tieHash = -1;
+    for (int row : rows) {
+      if (hashes[row] != tieHash) {
+        tieHash = hashes[row];
+        tieStart = count;
+      }
+      int match = tieStart;
+      while (match < count && !isIdentical(rows[match], batch, row)) {
+        match++;
+      }
+      if (match == count) {
+        rows[count++] = row;
+      } else {
+        weights[rows[match]] += weights[row];
+        weights[row] = 0;
+      }
+      if (weights[rows[match]] == 0) {
+        rows[match] = rows[--count];
+      }
+    }
+    sortedRows = count == rows.length ? rows : Arrays.copyOf(rows, count);
+  }
+
+  /** Unlike an order, it tells -0 from 0, and never parses JSON. */
+  private static boolean areIdentical(FlatVector left, int i, FlatVector right, int j) {
+    if (left.isNull(i) || right.isNull(j)) {
+      return left.isNull(i) == right.isNull(j);
+    }
+    return switch (left) {
+      case LongVector longs -> longs.getLong(i) == right.getLong(j);
+      case BytesVector bytes -> ValueOrder.compareBytes(bytes, i, (BytesVector) right, j) == 0;
+      case ArrayVector arrays -> {
+        ArrayVector others = (ArrayVector) right;
+        yield arrays.getLengths()[i] == others.getLengths()[j]
+            && IntStream.range(0, arrays.getLengths()[i])
+                .allMatch(k ->
+                    areIdentical(
+                        arrays.getElements(),
+                        arrays.getStarts()[i] + k,
+                        others.getElements(),
+                        others.getStarts()[j] + k));
+      }
+      case RowVector rows ->
+          IntStream.range(0, rows.getFields().size())
+              .allMatch(k ->
+                  areIdentical(
+                      rows.getFields().get(k), i, ((RowVector) right).getFields().get(k), j));
+      default ->
+          ValueOrder.compareRows(left, i, right, j) == 0
+              && ValueOrder.compareRepresentations(left, i, right, j) == 0;
+    };
+  }
+}

@@ -1,0 +1,163 @@
+package io.crossdock.sqltests.stream;
+
+import io.crossdock.exchange.SegmentStore;
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.rpc.NettyTransport;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.TransportConfig;
+import io.crossdock.sql.stream.StreamTarget;
+import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.memory.MemoryPool;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * The outputs over the sources {@code x} and {@code y}, which have the columns of {@link
+ * NestedQueryGenerator}.
+ */
+final class SimulatedJob implements AutoCloseable {
+  static final long START_MICROS =
+      TimeUnit.SECONDS.toMicros(Instant.parse("2026-01-01T00:00:00Z").getEpochSecond());
+  static final StreamTarget VIEW = new StreamTarget(StreamTarget.Kind.VIEW, 0, null);
+
+  private static final List<DataType.Field> FIELDS =
+      List.of(
+          new DataType.Field("ts", DataType.TIMESTAMP),
+          new DataType.Field("k", DataType.INTEGER),
+          new DataType.Field("s", DataType.TEXT),
+          new DataType.Field("v", DataType.BIGINT),
+          new DataType.Field("d", DataType.DOUBLE));
+
+  private final Path directory;
+  private final Random random;
+  private final IoScheduler ioScheduler = new IoScheduler(4);
+  private final NettyTransport transport;
+  private final SegmentStore store;
+  private final SimulatedCatalog catalog = new SimulatedCatalog();
+  private final Map<String, List<List<Object>>> eventsBySource =
+      Map.of("x", new ArrayList<>(), "y", new ArrayList<>());
+  private final Map<String, SimulatedOutput> outputs = new LinkedHashMap<>();
+
+  /** The outputs that have not read the earlier rows of their inputs. */
+  private final Set<String> newOutputNames = new HashSet<>();
+
+  private StepTime time = new StepTime(START_MICROS, Long.MIN_VALUE);
+
+  SimulatedJob(Path directory, Random random) throws IOException {
+    this.directory = directory;
+    this.random = random;
+    transport =
+        NettyTransport.bind(new TransportConfig(new NodeAddress("127.0.0.1", 0), "secret", 1));
+    store =
+        new SegmentStore(
+            directory.resolve("local"),
+            1L << 32,
+            new MemoryPool(1 << 20),
+            ioScheduler,
+            BlobStores.create(null),
+            transport);
+    eventsBySource.keySet().forEach(name -> catalog.addSource(name, FIELDS));
+  }
+
+  SimulatedOutput createOutput(String name, String sql, StreamTarget target) {
+    OutputSpec spec =
+        new OutputSpec(
+            name,
+            "job",
+            List.of(),
+            catalog.planOutput(name, sql, target),
+            null,
+            null,
+            directory.resolve("blobs").toString(),
+            1,
+            target.retentionMicros(),
+            random.nextInt(5) == 0);
+    outputs.put(
+        name,
+        new SimulatedOutput(
+            spec, catalog, store, random, random.nextBoolean() ? 48 << 10 : 4 << 20));
+    newOutputNames.add(name);
+    restoreCheckpoint();
+    return outputs.get(name);
+  }
+
+  /** Restarts the job with new key group counts, and sometimes without its local files. */
+  void restoreCheckpoint() {
+    outputs.forEach((name, output) ->
+        output.restoreCheckpoint(
+            1 + random.nextInt(3),
+            outputs.values().stream()
+                .anyMatch(reader -> reader.getPlan().listViewIds().contains(name)),
+            random.nextInt(6) == 0,
+            time));
+    if (random.nextInt(3) == 0) {
+      store.deleteSegments("job", "");
+    }
+  }
+
+  /** Runs a step whose checkpoint is aborted. */
+  void abortStep(Map<String, List<List<Object>>> events, StepTime endTime) {
+    runStep(events, endTime);
+    restoreCheckpoint();
+  }
+
+  void commitStep(Map<String, List<List<Object>>> events, StepTime endTime) throws IOException {
+    runStep(events, endTime);
+    for (SimulatedOutput output : outputs.values()) {
+      output.commitStep();
+      output.startMerges();
+    }
+    events.forEach((name, rows) -> eventsBySource.get(name).addAll(rows));
+    newOutputNames.clear();
+    time = endTime;
+  }
+
+  /** Runs a batch query over the committed events and rows. */
+  List<List<Object>> runQuery(String sql) {
+    return catalog.runQuery(sql, time.nowMicros(), this::readRows);
+  }
+
+  @Override
+  public void close() {
+    Resources.closeAll(() -> Resources.closeAll(outputs.values()), transport, store, ioScheduler);
+  }
+
+  private void runStep(Map<String, List<List<Object>>> events, StepTime endTime) {
+    Map<String, List<List<Object>>> changes = new HashMap<>(events);
+    outputs.forEach((name, output) ->
+        changes.put(
+            name,
+            output.runStep(
+                input ->
+                    Stream.concat(
+                            newOutputNames.contains(name) ? readAsChanges(input) : Stream.empty(),
+                            changes.getOrDefault(input, List.of()).stream())
+                        .toList(),
+                endTime)));
+  }
+
+  private Stream<List<Object>> readAsChanges(String name) {
+    boolean isWeighted = outputs.containsKey(name) && !outputs.get(name).getPlan().isAppendOnly();
+    return readRows(name).stream()
+        .map(row -> isWeighted ? Stream.concat(row.stream(), Stream.of(1L)).toList() : row);
+  }
+
+  private List<List<Object>> readRows(String name) {
+    return outputs.containsKey(name) ? outputs.get(name).readRows() : eventsBySource.get(name);
+  }
+}

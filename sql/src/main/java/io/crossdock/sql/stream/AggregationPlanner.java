@@ -1,0 +1,130 @@
+package io.crossdock.sql.stream;
+
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.KeyedInput;
+import io.crossdock.vector.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the aggregations that keep one state for each group, instead of their input rows. */
+final class AggregationPlanner {
+  private final StageGraph graph;
+  private final IdAllocator ids;
+  private final StreamTarget target;
+
+  AggregationPlanner(StageGraph graph, IdAllocator ids, StreamTarget target) {
+    this.graph = graph;
+    this.ids = ids;
+    this.target = target;
+  }
+
+  /**
+   * Returns the aggregation below the filters and projections at {@code root}, if they do not read
+   * the clock.
+   */
+  static PlanNode.@Nullable Aggregate findAggregate(PlanNode root) {
+    return switch (root) {
+      case PlanNode.Aggregate aggregate -> aggregate;
+      case PlanNode.Project project -> findAggregate(project.input());
+      case PlanNode.Filter filter when !ClockConditions.readsClock(filter.predicate()) ->
+          findAggregate(filter.input());
+      default -> null;
+    };
+  }
+
+  static boolean canKeepStates(PlanNode.Aggregate aggregate, Flow input) {
+    return aggregate.calls().stream()
+        .allMatch(call -> input.isWeighted() ? SignedSums.canSubtract(call) : canMerge(call));
+  }
+
+  /**
+   * Plans {@code aggregate} and the operators up to {@code root}.
+   *
+   * @param maintainsTable whether the result is that of a view
+   */
+  Flow planAggregation(
+      PlanNode root, PlanNode.Aggregate aggregate, Flow input, boolean maintainsTable) {
+    if (!input.isWeighted()) {
+      return createStage(root, aggregate, input, maintainsTable);
+    }
+    SignedSums.Result sums = SignedSums.rewriteAggregate(input, aggregate, ids);
+    return createStage(
+        StreamPlanner.replaceNode(root, aggregate, sums.output()),
+        sums.aggregate(),
+        sums.input(),
+        maintainsTable);
+  }
+
+  /** Returns a stage that ignores the rows of {@code input}, and appends one row at its start. */
+  Flow planSingleRow(Flow input) {
+    Column count = ids.createColumn("count", DataType.BIGINT);
+    AggregationPlan plan =
+        new AggregationPlan(
+            null,
+            List.of(),
+            List.of(AggregateCall.of(count, "count", List.of())),
+            new PlanNode.Values(List.of(count), List.of()));
+    KeyedInput noRows =
+        graph.partitionFlow(
+            input.addFilter(List.of(Expression.Literal.ofBoolean(false))), List.of());
+    return Flow.ofFunction(
+        List.of(noRows), new KeyedFunction.Aggregation(plan, false), List.of(count), false);
+  }
+
+  private Flow createStage(
+      PlanNode root, PlanNode.Aggregate aggregate, Flow input, boolean maintainsTable) {
+    List<WindowSlicer.Result> results =
+        input.branches().stream()
+            .map(branch -> WindowSlicer.sliceWindows(branch.transform(), aggregate))
+            .toList();
+    boolean hasOneLayout =
+        results.stream().map(WindowSlicer.Result::window).distinct().count() == 1;
+    Flow sliced =
+        hasOneLayout
+            ? input.mapBranches(
+                input.columns(),
+                input.isWeighted(),
+                transform -> WindowSlicer.sliceWindows(transform, aggregate).input())
+            : input;
+    AggregationPlan plan =
+        new AggregationPlan(
+            hasOneLayout ? results.getFirst().window() : null,
+            hasOneLayout ? results.getFirst().groupKeys() : aggregate.groupKeys(),
+            aggregate.calls(),
+            StreamPlanner.replaceNode(
+                root, aggregate, new PlanNode.Values(aggregate.getOutputColumns(), List.of())));
+    // A view replaces a key by a lesser form of it, such as 0 by -0. A sink keeps the first.
+    boolean onlyAddsGroups =
+        !input.isWeighted()
+            && !maintainsTable
+            && plan.calls().isEmpty()
+            && (plan.window() == null || target.retentionMicros() == 0)
+            && (target.kind() == StreamTarget.Kind.APPEND
+                || plan.groupKeys().stream().allMatch(Column::hasExactEquality));
+    return Flow.ofFunction(
+        List.of(graph.partitionFlow(sliced, plan.groupKeys())),
+        new KeyedFunction.Aggregation(plan, input.isWeighted()),
+        root.getOutputColumns(),
+        !onlyAddsGroups);
+  }
+
+  private static boolean canMerge(AggregateCall call) {
+    DataType type = call.output().type();
+    // A query aggregates the least form of equal values, such as 1.0 and 1.00, but a state cannot
+    // retract the first one.
+    boolean dependsOnForm =
+        call.isDistinct()
+            && (type.isUnconstrainedNumeric() || type.equals(DataType.INTERVAL))
+            && call.arguments().getFirst().type().equals(type);
+    return call.sortKeys().isEmpty()
+        && AggregateRegistry.resolve(call).isMergeable()
+        && !dependsOnForm;
+  }
+}

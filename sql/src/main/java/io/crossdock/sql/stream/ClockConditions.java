@@ -1,0 +1,193 @@
+package io.crossdock.sql.stream;
+
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.function.cast.Casts;
+import io.crossdock.execution.function.cast.TypeCoercion;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.vector.DataType;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the conditions that compare a row's time with the clock, and refuses any other use of the
+ * clock.
+ */
+final class ClockConditions {
+  private static final Set<String> INSTANT_FUNCTIONS =
+      Set.of(
+          "now",
+          "current_timestamp",
+          "current_date",
+          "localtimestamp",
+          "transaction_timestamp",
+          "statement_timestamp");
+  private static final Set<String> OTHER_CLOCK_FUNCTIONS =
+      Set.of("current_time", "localtime", "scheduled_time");
+  private static final Set<DataType> TIME_TYPES =
+      Set.of(DataType.DATE, DataType.TIMESTAMP, DataType.TIMESTAMPTZ);
+
+  /** Stands for the clock during optimization, which neither folds nor moves a volatile call. */
+  private static final Expression PLACEHOLDER =
+      new Expression.Call("clock_timestamp", List.of(), DataType.TIMESTAMPTZ);
+
+  /**
+   * {@code time operator threshold}, where the threshold grows with {@link
+   * KeyedFunction.TimeFilter#CLOCK}.
+   */
+  record Condition(Expression time, ComparisonOperator operator, Expression threshold) {}
+
+  private ClockConditions() {}
+
+  /**
+   * Returns {@code node} with placeholders in its conditions on the clock, and checks its other
+   * functions.
+   */
+  static PlanNode insertPlaceholders(PlanNode node) {
+    PlanNode result =
+        switch (node) {
+          case PlanNode.Filter filter ->
+              new PlanNode.Filter(filter.input(), insertPlaceholders(filter.predicate()));
+          case PlanNode.Join join when join.filter() != null ->
+              new PlanNode.Join(
+                  join.type(),
+                  join.left(),
+                  join.right(),
+                  join.keys(),
+                  insertPlaceholders(join.filter()),
+                  join.markColumn(),
+                  join.outputs(),
+                  join.isBroadcast());
+          default -> {
+            listExpressions(node).forEach(ClockConditions::checkFunctions);
+            yield node;
+          }
+        };
+    return result.mapInputs(ClockConditions::insertPlaceholders);
+  }
+
+  private static Expression insertPlaceholders(Expression predicate) {
+    if (predicate instanceof Expression.And) {
+      return predicate.mapChildren(ClockConditions::insertPlaceholders);
+    }
+    Expression replaced = replaceClock(predicate, PLACEHOLDER);
+    if (findCondition(replaced) == null) {
+      checkFunctions(predicate);
+      return predicate;
+    }
+    checkFunctions(replaceClock(predicate, KeyedFunction.TimeFilter.CLOCK));
+    return replaced;
+  }
+
+  static boolean readsClock(@Nullable Expression expression) {
+    return expression != null && Expressions.containsMatch(expression, PLACEHOLDER::equals);
+  }
+
+  /** Refuses a plan in which a placeholder remains. */
+  static void checkNoClock(PlanNode plan) {
+    if (plan.findNodes(PlanNode.class).stream()
+        .flatMap(ClockConditions::listExpressions)
+        .anyMatch(ClockConditions::readsClock)) {
+      throw StreamPlanner.refuse(
+          "the function now in a condition on a joined table, or on both inputs of an outer, semi or anti join");
+    }
+  }
+
+  static @Nullable Condition findCondition(Expression conjunct) {
+    if (!(conjunct
+            instanceof
+            Expression.Comparison(ComparisonOperator operator, Expression left, Expression right))
+        || !Set.of(
+                ComparisonOperator.LESS,
+                ComparisonOperator.LESS_OR_EQUAL,
+                ComparisonOperator.GREATER,
+                ComparisonOperator.GREATER_OR_EQUAL)
+            .contains(operator)
+        || readsClock(left) == readsClock(right)) {
+      return null;
+    }
+    if (readsClock(left)) {
+      return findCondition(new Expression.Comparison(operator.swapOperands(), right, left));
+    }
+    return growsWithClock(right)
+        ? new Condition(toTimestamp(left), operator, toTimestamp(bindPlaceholder(right)))
+        : null;
+  }
+
+  /**
+   * Refuses functions whose value would be that of the creation time, or would change on replay.
+   */
+  static void checkFunctions(Expression expression) {
+    if (expression instanceof Expression.Cast(Expression.Literal literal, DataType type)
+        && TypeCoercion.canCastImplicitly(type, DataType.TIMESTAMPTZ)
+        && Casts.isRelativeTime(literal.value().toString())) {
+      throw StreamPlanner.refuse("the time '%s'".formatted(literal.value()));
+    }
+    if (expression instanceof Expression.Call call && INSTANT_FUNCTIONS.contains(call.name())) {
+      throw StreamPlanner.refuse(
+          "the function %s, except in a condition such as \"time < now() - interval\","
+              .formatted(call.name()));
+    }
+    if (expression instanceof Expression.Call call
+        && (OTHER_CLOCK_FUNCTIONS.contains(call.name())
+            || (call.name().equals("age") && call.arguments().size() == 1)
+            || (call.name().equals("date")
+                && call.arguments().getFirst() instanceof Expression.Literal literal
+                && Casts.isRelativeTime(literal.value().toString()))
+            || !FunctionRegistry.isDeterministic(call.name()))) {
+      throw StreamPlanner.refuse("the function " + call.name());
+    }
+    expression.getChildren().forEach(ClockConditions::checkFunctions);
+  }
+
+  private static Stream<Expression> listExpressions(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Filter filter -> Stream.of(filter.predicate());
+      case PlanNode.TableScan scan -> Stream.ofNullable(scan.filter());
+      case PlanNode.Join join -> Stream.ofNullable(join.filter());
+      case PlanNode.Project project ->
+          project.assignments().stream().map(PlanNode.Assignment::expression);
+      case PlanNode.Unnest unnest -> unnest.arrays().stream();
+      default -> Stream.empty();
+    };
+  }
+
+  private static Expression replaceClock(Expression expression, Expression clock) {
+    if (expression instanceof Expression.Call call
+        && INSTANT_FUNCTIONS.contains(call.name())
+        && call.arguments().isEmpty()) {
+      return call.type().equals(clock.type()) ? clock : new Expression.Cast(clock, call.type());
+    }
+    return expression.mapChildren(child -> replaceClock(child, clock));
+  }
+
+  private static Expression bindPlaceholder(Expression expression) {
+    return expression.equals(PLACEHOLDER)
+        ? KeyedFunction.TimeFilter.CLOCK
+        : expression.mapChildren(ClockConditions::bindPlaceholder);
+  }
+
+  private static boolean growsWithClock(Expression expression) {
+    if (expression.equals(PLACEHOLDER)) {
+      return true;
+    }
+    List<Expression> clocks =
+        expression.getChildren().stream().filter(ClockConditions::readsClock).toList();
+    return TIME_TYPES.contains(expression.type())
+        && Expressions.findColumns(expression).isEmpty()
+        && clocks.size() == 1
+        && growsWithClock(clocks.getFirst())
+        && (expression instanceof Expression.Cast
+            || (expression instanceof Expression.Call call
+                && Set.of("+", "-", "date", "date_trunc", "timezone").contains(call.name())));
+  }
+
+  private static Expression toTimestamp(Expression time) {
+    return time.type().equals(DataType.DATE) ? new Expression.Cast(time, DataType.TIMESTAMP) : time;
+  }
+}

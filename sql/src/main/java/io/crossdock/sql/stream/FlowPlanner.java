@@ -1,0 +1,359 @@
+package io.crossdock.sql.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.JoinKey;
+import io.crossdock.plan.JoinType;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.KeyedInput;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.vector.QueryException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Translates each node of an optimized plan into stages, and infers which of them only append. */
+final class FlowPlanner {
+  private final StageGraph graph;
+  private final IdAllocator ids;
+  private final StreamTarget target;
+  private final Function<PlanNode.TableScan, @Nullable ViewInput> views;
+  private final AggregationPlanner aggregations;
+  private final RecomputationPlanner recomputations;
+
+  FlowPlanner(
+      StageGraph graph,
+      IdAllocator ids,
+      StreamTarget target,
+      Function<PlanNode.TableScan, @Nullable ViewInput> views) {
+    this.graph = graph;
+    this.ids = ids;
+    this.target = target;
+    this.views = views;
+    aggregations = new AggregationPlanner(graph, ids, target);
+    recomputations = new RecomputationPlanner(graph);
+  }
+
+  /** Returns true if {@code node} reads a source, or the changes of a view. */
+  boolean isStream(PlanNode node) {
+    return node.findNodes(PlanNode.TableScan.class).stream()
+        .anyMatch(scan -> scan.source() instanceof ScanSource.Kafka || views.apply(scan) != null);
+  }
+
+  /** Returns the final stages of the target. */
+  Flow planOutput(PlanNode root) {
+    boolean isView = target.kind() == StreamTarget.Kind.VIEW;
+    Flow flow = planNode(root, isView);
+    if (flow.isWeighted() && target.kind() == StreamTarget.Kind.APPEND) {
+      throw QueryException.createUnsupported(
+          "an aggregation, outer join or other operator that revises its rows in a sink, which only appends; use a materialized view");
+    }
+    Flow.Branch first = flow.branches().getFirst();
+    boolean endsWithAggregation =
+        flow.branches().size() == 1
+            && first.transform().getInputs().isEmpty()
+            && first.head() instanceof StageHead.Keyed(_, KeyedFunction.Aggregation _);
+    return isView && flow.isWeighted() && !endsWithAggregation
+        ? Flow.ofFunction(
+            List.of(graph.partitionByRow(flow)),
+            new KeyedFunction.Materialization(flow.columns()),
+            flow.columns(),
+            true)
+        : flow;
+  }
+
+  private Flow planNode(PlanNode node) {
+    return planNode(node, false);
+  }
+
+  private Flow planNode(PlanNode node, boolean isViewResult) {
+    PlanNode.Aggregate aggregate = AggregationPlanner.findAggregate(node);
+    if (aggregate != null) {
+      return planAggregation(node, aggregate, isViewResult);
+    }
+    return switch (node) {
+      case PlanNode.TableScan scan ->
+          addConditions(planScan(scan), Expressions.splitConjuncts(scan.filter()))
+              .selectColumns(scan.outputs());
+      case PlanNode.Project(PlanNode.Filter filter, List<PlanNode.Assignment> assignments) ->
+          planFilter(filter, assignments.stream().map(PlanNode.Assignment::expression).toList())
+              .addNode(node);
+      case PlanNode.Filter filter -> planFilter(filter, filter.getOutputColumns());
+      case PlanNode.Project _, PlanNode.TimeWindow _, PlanNode.Unnest _, PlanNode.Expand _ ->
+          planNode(node.getInputs().getFirst()).addNode(node);
+      case PlanNode.UnionAll union -> planUnion(union);
+      case PlanNode.Join join ->
+          isStream(join.left()) && isStream(join.right())
+              ? planStreamJoin(join)
+              : planLookupJoin(isStream(join.left()) ? join : swapInputs(join));
+      case PlanNode.Window window ->
+          recomputations.planRecomputation(
+              node, window.input(), planNode(window.input()), window.partitionKeys());
+      case PlanNode.TopN topN -> recomputations.planTopN(topN, planNode(topN.input()));
+      case PlanNode.Limit limit -> planLimit(limit);
+      // The rows of a table have no order.
+      case PlanNode.Sort sort -> planNode(sort.input(), isViewResult);
+      default -> throw StreamPlanner.refuse(node.getClass().getSimpleName());
+    };
+  }
+
+  /** Returns all columns of {@code scan}, without its filter. */
+  private Flow planScan(PlanNode.TableScan scan) {
+    if (!(scan.source() instanceof ScanSource.Kafka)) {
+      ViewInput view = requireNonNull(views.apply(scan));
+      List<Integer> indexes =
+          scan.columns().stream()
+              .map(column -> view.columnNames().indexOf(column.source().name()))
+              .toList();
+      return Flow.ofHead(
+          new StageHead.ViewChanges(view.outputId(), indexes),
+          scan.columns().stream().map(PlanNode.ScanColumn::column).toList(),
+          !view.isAppendOnly());
+    }
+    PlanNode leaf = PlanNode.TableScan.of(scan.scanId(), scan.source(), scan.columns());
+    return new Flow(
+        List.of(new Flow.Branch(new StageHead.SourceEvents(), leaf)),
+        leaf.getOutputColumns(),
+        false);
+  }
+
+  /** The result has at least the columns that {@code uses} read. */
+  private Flow planFilter(PlanNode.Filter filter, List<? extends Expression> uses) {
+    List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(filter.predicate()));
+    Expression.Comparison rankCondition = RecomputationPlanner.findRankCondition(filter);
+    if (rankCondition == null) {
+      return addConditions(planNode(filter.input()), conjuncts);
+    }
+    if (RecomputationPlanner.keepsPrefix(rankCondition)) {
+      conjuncts.remove(rankCondition);
+    }
+    Set<Column> usedColumns = new HashSet<>();
+    Plans.<Expression>concatenate(uses, conjuncts)
+        .forEach(use -> Expressions.collectColumns(use, usedColumns));
+    PlanNode.Window window = (PlanNode.Window) filter.input();
+    return addConditions(
+        recomputations.planRankLimit(
+            window,
+            rankCondition,
+            planNode(window.input()),
+            usedColumns,
+            target.kind() == StreamTarget.Kind.APPEND),
+        conjuncts);
+  }
+
+  /** Filters {@code input}, with one more stage for each condition on the clock. */
+  private Flow addConditions(Flow input, List<Expression> conjuncts) {
+    Flow flow =
+        input.addFilter(
+            conjuncts.stream().filter(conjunct -> !ClockConditions.readsClock(conjunct)).toList());
+    for (Expression conjunct : conjuncts.stream().filter(ClockConditions::readsClock).toList()) {
+      ClockConditions.Condition condition = ClockConditions.findCondition(conjunct);
+      if (condition == null) {
+        throw StreamPlanner.refuse("this condition on the function now");
+      }
+      Column time =
+          condition.time() instanceof Column column
+              ? column
+              : ids.createColumn("time", condition.time().type());
+      flow =
+          flow.addColumns(
+                  time.equals(condition.time())
+                      ? List.of()
+                      : List.of(new PlanNode.Assignment(time, condition.time())))
+              .addFilter(List.of(new Expression.Not(new Expression.IsNull(time))));
+      KeyedFunction.TimeFilter function =
+          new KeyedFunction.TimeFilter(
+              flow.columns(), time, condition.operator(), condition.threshold());
+      flow =
+          Flow.ofFunction(
+                  List.of(graph.partitionByRow(flow)),
+                  function,
+                  flow.columns(),
+                  flow.isWeighted() || !function.keepsPastRows())
+              .selectColumns(input.columns());
+    }
+    return flow;
+  }
+
+  private Flow planAggregation(PlanNode root, PlanNode.Aggregate aggregate, boolean isViewResult) {
+    // An accumulator refuses the arguments that must be constants and are not.
+    aggregate.calls().forEach(AggregateRegistry::createAccumulator);
+    Flow input = planNode(aggregate.input());
+    if (AggregationPlanner.canKeepStates(aggregate, input)
+        && !recomputations.canExtend(aggregate, aggregate.groupKeys())) {
+      return aggregations.planAggregation(root, aggregate, input, isViewResult);
+    }
+    Flow flow =
+        recomputations.planRecomputation(
+            aggregate, aggregate.input(), input, aggregate.groupKeys());
+    for (PlanNode step :
+        StreamPlan.listSteps(StreamPlanner.replaceNode(root, aggregate, flow.createLeaf()))) {
+      flow = flow.addNode(step);
+    }
+    return flow;
+  }
+
+  private Flow planUnion(PlanNode.UnionAll union) {
+
+    List<Flow> inputs = new ArrayList<>();
+    for (PlanNode input : union.inputs()) {
+      List<PlanNode.Assignment> assignments =
+          IntStream.range(0, union.outputs().size())
+              .mapToObj(i ->
+                  new PlanNode.Assignment(union.outputs().get(i), input.getOutputColumns().get(i)))
+              .toList();
+      inputs.add(
+          (isStream(input) ? planNode(input) : planConstantRows(input, union))
+              .addNode(new PlanNode.Project(input, assignments)));
+    }
+    boolean isWeighted = inputs.stream().anyMatch(Flow::isWeighted);
+    return new Flow(
+        inputs.stream()
+            .flatMap(input -> (isWeighted ? input.toWeighted() : input).branches().stream())
+            .toList(),
+        union.outputs(),
+        isWeighted);
+  }
+
+  /**
+   * Joins {@code rows} with the only row of an aggregation, which takes its barriers from an input
+   * of {@code union}.
+   */
+  private Flow planConstantRows(PlanNode rows, PlanNode.UnionAll union) {
+    if (!rows.findNodes(PlanNode.TableScan.class).isEmpty()) {
+      throw StreamPlanner.refuse("a union with a table");
+    }
+    PlanNode.TableScan scan =
+        union.findNodes(PlanNode.TableScan.class).stream()
+            .filter(this::isStream)
+            .findFirst()
+            .orElseThrow();
+    Flow row = aggregations.planSingleRow(planScan(scan));
+    return row.addNode(PlanNode.Join.of(JoinType.INNER, row.createLeaf(), rows, null, null));
+  }
+
+  private Flow planLimit(PlanNode.Limit limit) {
+    PlanNode ordered = limit.input();
+    while (ordered instanceof PlanNode.Project project) {
+      ordered = project.input();
+    }
+    if (!(ordered instanceof PlanNode.TopN || ordered instanceof PlanNode.Sort)) {
+      throw StreamPlanner.refuse("LIMIT and OFFSET without ORDER BY");
+    }
+    PlanNode input = ordered.getInputs().getFirst();
+    return recomputations.planRecomputation(limit, input, planNode(input), List.of());
+  }
+
+  private Flow planStreamJoin(PlanNode.Join join) {
+    JoinType type = join.type();
+    if (type == JoinType.MARK) {
+      throw StreamPlanner.refuse(
+          "NOT IN, or IN or EXISTS within an expression, whose subquery reads a stream");
+    }
+    List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(join.filter()));
+    boolean emitsUnmatchedLeft =
+        type == JoinType.LEFT || type == JoinType.FULL || type == JoinType.ANTI;
+    boolean emitsUnmatchedRight =
+        type == JoinType.RIGHT || type == JoinType.FULL || type == JoinType.RIGHT_ANTI;
+    Flow left = planJoinInput(join.left(), emitsUnmatchedLeft ? new ArrayList<>() : conjuncts);
+    Flow right = planJoinInput(join.right(), emitsUnmatchedRight ? new ArrayList<>() : conjuncts);
+    List<Expression> laterConjuncts =
+        type == JoinType.INNER
+            ? conjuncts.stream().filter(ClockConditions::readsClock).toList()
+            : List.of();
+    conjuncts.removeAll(laterConjuncts);
+    List<Column> outputs =
+        laterConjuncts.isEmpty()
+            ? join.outputs()
+            : Plans.concatenate(left.columns(), right.columns());
+    PlanNode.Join node =
+        new PlanNode.Join(
+            type,
+            left.createLeaf(),
+            right.createLeaf(),
+            join.keys(),
+            Expressions.combineConjuncts(conjuncts),
+            null,
+            outputs,
+            false);
+    ClockConditions.checkNoClock(node);
+    List<KeyedInput> inputs =
+        List.of(
+            graph.partitionFlow(left, join.keys().stream().map(JoinKey::left).toList()),
+            graph.partitionFlow(right, join.keys().stream().map(JoinKey::right).toList()));
+    boolean isWeighted =
+        left.isWeighted() || right.isWeighted() || emitsUnmatchedLeft || emitsUnmatchedRight;
+    return addConditions(
+            Flow.ofFunction(inputs, new KeyedFunction.Join(node), outputs, isWeighted),
+            laterConjuncts)
+        .selectColumns(join.outputs());
+  }
+
+  /**
+   * Moves the {@code conjuncts} that compare only columns of {@code input} with the clock to it.
+   */
+  private Flow planJoinInput(PlanNode input, List<Expression> conjuncts) {
+    List<Expression> moved =
+        conjuncts.stream()
+            .filter(conjunct ->
+                ClockConditions.readsClock(conjunct)
+                    && Plans.readsOnly(conjunct, input.getOutputColumns()))
+            .toList();
+    conjuncts.removeAll(moved);
+    return addConditions(planNode(input), moved);
+  }
+
+  /** Plans a join whose right input reads only tables. */
+  private Flow planLookupJoin(PlanNode.Join join) {
+    if (join.type().tracksBuildMatches()) {
+      throw refuseUnmatchedTableRows();
+    }
+    Flow left = planNode(join.left());
+    for (PlanNode.TableScan scan : join.right().findNodes(PlanNode.TableScan.class)) {
+      if (scan.source() instanceof ScanSource.ParquetFiles
+          || scan.source() instanceof ScanSource.TextFiles) {
+        throw StreamPlanner.refuse("a join with read_parquet, read_csv or read_json");
+      }
+      // A retraction must match the rows that its insertion matched.
+      if (left.isWeighted() && scan.source() instanceof ScanSource.IcebergTable) {
+        throw StreamPlanner.refuse(
+            "a join of a table with the result of an aggregation, outer join or other operator that revises its rows");
+      }
+    }
+    return left.addNode(join);
+  }
+
+  private static PlanNode.Join swapInputs(PlanNode.Join join) {
+    JoinType type =
+        switch (join.type()) {
+          case INNER -> JoinType.INNER;
+          case RIGHT -> JoinType.LEFT;
+          case RIGHT_SEMI -> JoinType.SEMI;
+          case RIGHT_ANTI -> JoinType.ANTI;
+          default -> throw refuseUnmatchedTableRows();
+        };
+    List<JoinKey> keys =
+        join.keys().stream()
+            .map(key -> new JoinKey(key.right(), key.left(), key.matchesNull()))
+            .toList();
+    return new PlanNode.Join(
+        type, join.right(), join.left(), keys, join.filter(), null, join.outputs(), true);
+  }
+
+  private static QueryException refuseUnmatchedTableRows() {
+    return StreamPlanner.refuse("a join that returns table rows without a matching event");
+  }
+}

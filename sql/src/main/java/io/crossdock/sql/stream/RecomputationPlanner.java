@@ -1,0 +1,152 @@
+package io.crossdock.sql.stream;
+
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.RankBound;
+import io.crossdock.plan.SortKey;
+import io.crossdock.plan.WindowCall;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.KeyedFunction.StoredRows;
+import io.crossdock.plan.stream.KeyedInput;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the operators that run again on each changed key: windows, top-N and some aggregations. */
+final class RecomputationPlanner {
+  private final StageGraph graph;
+
+  /** A planned recomputation, whose plan is the operators above {@code input}. */
+  private record Origin(PlanNode input, List<Column> keys, KeyedInput rows) {}
+
+  private final Map<PlanNode, Origin> originsByNode = new HashMap<>();
+
+  RecomputationPlanner(StageGraph graph) {
+    this.graph = graph;
+  }
+
+  /** Returns true if {@code node} can be added to the recomputation that produces its input. */
+  boolean canExtend(PlanNode node, List<Column> keys) {
+    return findOrigin(node.getInputs().getFirst(), keys) != null;
+  }
+
+  /**
+   * Plans the operators from {@code inputNode}, whose rows are {@code input}, to {@code root}. They
+   * treat the values of {@code keys} separately.
+   */
+  Flow planRecomputation(PlanNode root, PlanNode inputNode, Flow input, List<Column> keys) {
+    Origin origin = findOrigin(inputNode, keys);
+    if (origin == null) {
+      origin = new Origin(inputNode, keys, graph.partitionFlow(input, keys));
+    }
+    originsByNode.put(root, origin);
+    PlanNode plan =
+        StreamPlanner.replaceNode(
+            root,
+            origin.input(),
+            new PlanNode.Values(origin.input().getOutputColumns(), List.of()));
+    return createFlow(origin.rows(), plan, StoredRows.ALL);
+  }
+
+  /** Plans {@code ORDER BY} with {@code LIMIT}. */
+  Flow planTopN(PlanNode.TopN topN, Flow input) {
+    return createFlow(
+        graph.partitionFlow(input, List.of()),
+        topN.mapInputs(_ -> input.createLeaf()),
+        input.isWeighted() ? StoredRows.ALL : StoredRows.RESULT);
+  }
+
+  /**
+   * Returns the condition by which {@code filter} keeps only rows of the first ranks of each
+   * partition, if any.
+   */
+  static Expression.@Nullable Comparison findRankCondition(PlanNode.Filter filter) {
+    if (!(filter.input() instanceof PlanNode.Window window)) {
+      return null;
+    }
+    // Rows that the window does not order are ranked by all their columns.
+    PlanNode ordered =
+        new PlanNode.Window(
+            window.input(),
+            window.partitionKeys(),
+            List.of(SortKey.ofAscending(Flow.WEIGHT)),
+            window.calls());
+    return (Expression.Comparison)
+        Expressions.splitConjuncts(filter.predicate()).stream()
+            .filter(conjunct -> RankBound.findBound(new PlanNode.Filter(ordered, conjunct)) != null)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Returns true if {@code condition} keeps all rows up to some rank. */
+  static boolean keepsPrefix(Expression.Comparison condition) {
+    return condition.operator() != ComparisonOperator.EQUAL || isFirstRank(condition);
+  }
+
+  /**
+   * Plans {@code window} for the rows up to the last rank that {@code condition} accepts.
+   *
+   * @param usedColumns the result has the ranks only if they are among these
+   */
+  Flow planRankLimit(
+      PlanNode.Window window,
+      Expression.Comparison condition,
+      Flow input,
+      Set<Column> usedColumns,
+      boolean mustAppend) {
+    List<Column> ranks =
+        window.calls().stream().map(WindowCall::output).filter(usedColumns::contains).toList();
+    boolean hasConstantRank = isFirstRank(condition) && window.calls().size() == 1;
+    PlanNode plan =
+        new PlanNode.Filter(
+            window.mapInputs(_ -> input.createLeaf()),
+            keepsPrefix(condition)
+                ? condition
+                : new Expression.Comparison(
+                    ComparisonOperator.LESS_OR_EQUAL, condition.left(), condition.right()));
+    if (ranks.isEmpty() || hasConstantRank) {
+      plan = PlanNode.Project.ofColumns(plan, input.columns());
+    }
+    boolean acceptsAnyRow =
+        hasConstantRank
+            && window.calls().getFirst().name().equals("row_number")
+            && window.sortKeys().stream()
+                .allMatch(key -> window.partitionKeys().contains(key.column()));
+    StoredRows storedRows =
+        input.isWeighted()
+            ? StoredRows.ALL
+            : acceptsAnyRow && mustAppend ? StoredRows.FIRST_RESULT : StoredRows.RESULT;
+    Flow flow = createFlow(graph.partitionFlow(input, window.partitionKeys()), plan, storedRows);
+    return hasConstantRank
+        ? flow.addColumns(
+            ranks.stream().map(rank -> new PlanNode.Assignment(rank, condition.right())).toList())
+        : flow;
+  }
+
+  private static boolean isFirstRank(Expression.Comparison condition) {
+    return condition.right().equals(Expression.Literal.ofLong(condition.left().type(), 1));
+  }
+
+  private static Flow createFlow(KeyedInput input, PlanNode plan, StoredRows storedRows) {
+    return Flow.ofFunction(
+        List.of(input),
+        new KeyedFunction.Recomputation(plan, storedRows),
+        plan.getOutputColumns(),
+        storedRows != StoredRows.FIRST_RESULT);
+  }
+
+  private @Nullable Origin findOrigin(PlanNode node, List<Column> keys) {
+    if (node instanceof PlanNode.Project
+        || (node instanceof PlanNode.Filter filter
+            && !ClockConditions.readsClock(filter.predicate()))) {
+      return findOrigin(node.getInputs().getFirst(), keys);
+    }
+    Origin origin = originsByNode.get(node);
+    return origin != null && keys.containsAll(origin.keys()) ? origin : null;
+  }
+}

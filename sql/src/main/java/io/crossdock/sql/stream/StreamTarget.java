@@ -1,0 +1,21 @@
+package io.crossdock.sql.stream;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What receives the result of a streaming query.
+ *
+ * @param retentionMicros 0 if nothing expires by the clock
+ * @param allowedLatenessMicros null if an event counts however late it is
+ */
+public record StreamTarget(Kind kind, long retentionMicros, @Nullable Long allowedLatenessMicros) {
+  /** How the target treats retractions. */
+  public enum Kind {
+    /** The plan maintains the rows of a table. */
+    VIEW,
+    /** The result must only gain rows. */
+    APPEND,
+    /** The final stages can have weights. */
+    CHANGES
+  }
+}
