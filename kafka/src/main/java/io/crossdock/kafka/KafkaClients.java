@@ -11,12 +11,14 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.KafkaAdminClient;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.ChannelMetadataRegistry;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.security.authenticator.SaslClientAuthenticator;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Deserializer;
 
 /**
@@ -95,6 +97,17 @@ public final class KafkaClients {
         new KafkaConsumer<>(properties, keyDeserializer, valueDeserializer);
     limitFirstReplies(readFieldPath(consumer, "delegate", "client", "client", "selector"));
     return consumer;
+  }
+
+  /**
+   * The producer's thread can connect before the limit is set, so first reach the server with
+   * another client.
+   */
+  public static KafkaProducer<byte[], byte[]> createProducer(Map<String, Object> properties) {
+    KafkaProducer<byte[], byte[]> producer =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    limitFirstReplies(readFieldPath(producer, "sender", "client", "selector"));
+    return producer;
   }
 
   private static void limitFirstReplies(Object selector) {

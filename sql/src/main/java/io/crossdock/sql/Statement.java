@@ -147,6 +147,15 @@ public sealed interface Statement {
       ParsedQuery query)
       implements Statement {}
 
+  /** A sink into a Kafka topic. See {@link CreateSource} for {@code secretNames}. */
+  record CreateKafkaSink(
+      QualifiedName name,
+      boolean ifNotExists,
+      Map<String, String> options,
+      Map<String, String> secretNames,
+      ParsedQuery query)
+      implements Statement {}
+
   /**
    * A durable job.
    *

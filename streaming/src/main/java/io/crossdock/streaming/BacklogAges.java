@@ -12,7 +12,7 @@ import java.time.Duration;
  * Thread-safe.
  */
 final class BacklogAges {
-  private record Key(String inputKey, int partitionId) {}
+  private record Key(String outputId, String sourceId, int partitionId) {}
 
   private record Observation(long committedOffset, long timeNanos) {}
 
@@ -21,12 +21,12 @@ final class BacklogAges {
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
 
   /** Returns the time since the partition was first seen to end after {@code committedOffset}. */
-  Duration recordBacklog(String inputKey, int partitionId, long committedOffset) {
+  Duration recordBacklog(String outputId, String sourceId, int partitionId, long committedOffset) {
     Observation first =
         firstObservations
             .asMap()
             .merge(
-                new Key(inputKey, partitionId),
+                new Key(outputId, sourceId, partitionId),
                 new Observation(committedOffset, System.nanoTime()),
                 (earlier, current) ->
                     earlier.committedOffset() == committedOffset ? earlier : current);

@@ -7,10 +7,12 @@ import io.crossdock.metastore.job.JobState;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
+import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.ViewCursor;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
@@ -71,7 +73,8 @@ final class StreamSystemTables {
       StreamOutput.Status state,
       String userName,
       @Nullable String error,
-      long checkpointIntervalMs) {}
+      long checkpointIntervalMs,
+      @Nullable Integer unpublishedCheckpoints) {}
 
   private final MetadataLog log;
   private final TopicInspector topics;
@@ -152,7 +155,7 @@ final class StreamSystemTables {
                 state,
                 output.ownerName(),
                 output.sql(),
-                output.isRunning() ? history.getLastError() : output.error(),
+                output.isRunning() ? history.findError(output.getId()) : output.error(),
                 state == JobState.QUEUED ? "paused" : null,
                 Instant.ofEpochMilli(output.createdMillis()),
                 0,
@@ -177,7 +180,10 @@ final class StreamSystemTables {
               output.status(),
               output.ownerName(),
               output.error(),
-              getInterval(snapshot, output, intervals).toMillis()));
+              getInterval(snapshot, output, intervals).toMillis(),
+              output.spec().topic() == null
+                  ? null
+                  : Outbox.listBatches(snapshot, output.getId()).size()));
     }
     return rows;
   }
@@ -193,14 +199,15 @@ final class StreamSystemTables {
     Map<String, SourceOffsets> endOffsets = readAllEndOffsets(snapshot, _ -> true);
     List<SourceOffsetRow> rows = new ArrayList<>();
     for (StreamOutput output : snapshot.list(StreamCatalog.OUTPUTS).values()) {
-      for (SourceInput input : output.listInputs()) {
-        addOffsetRows(
-            snapshot,
-            input,
-            StreamCatalog.getOffsets(snapshot, input),
-            endOffsets.getOrDefault(input.sourceId(), SourceOffsets.UNRESOLVED),
-            rows);
-      }
+      ViewCursor.findOffsets(snapshot, output)
+          .forEach((sourceId, committed) ->
+              addOffsetRows(
+                  snapshot,
+                  output,
+                  sourceId,
+                  committed,
+                  endOffsets.getOrDefault(sourceId, SourceOffsets.UNRESOLVED),
+                  rows));
     }
     return rows;
   }
@@ -226,7 +233,7 @@ final class StreamSystemTables {
             endOffsets.forEach((partitionId, endOffset) -> {
               long committedOffset = committedOffsets.getOrDefault(partitionId, 0L);
               if (committedOffset < endOffset) {
-                backlogAges.recordBacklog(input.key(), partitionId, committedOffset);
+                backlogAges.recordBacklog(input.outputId(), sourceId, partitionId, committedOffset);
               }
             });
             progress.add(
@@ -242,13 +249,14 @@ final class StreamSystemTables {
 
   private void addOffsetRows(
       MetadataSnapshot snapshot,
-      SourceInput input,
+      StreamOutput output,
+      String sourceId,
       SourceOffsets committed,
       SourceOffsets endOffsets,
       List<SourceOffsetRow> rows) {
-    StreamOutput output = input.findOutput(snapshot);
+
     String topic =
-        KafkaSettings.getTopic(snapshot.get(StreamCatalog.SOURCES, input.sourceId()).orElseThrow());
+        KafkaSettings.getTopic(snapshot.get(StreamCatalog.SOURCES, sourceId).orElseThrow());
     QualifiedName name = StreamCatalog.getOutputName(snapshot, output);
     Long checkpointId =
         snapshot
@@ -276,7 +284,8 @@ final class StreamSystemTables {
                 ? 0
                 : Math.max(
                         backlogAges
-                            .recordBacklog(input.key(), partitionId, position.nextOffset())
+                            .recordBacklog(
+                                output.getId(), sourceId, partitionId, position.nextOffset())
                             .toMillis(),
                         System.currentTimeMillis() - position.timeMillis())
                     / 1000.0;

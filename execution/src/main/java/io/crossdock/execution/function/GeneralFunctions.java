@@ -78,14 +78,17 @@ final class GeneralFunctions {
             "True, or error 21000 of `MERGE` if the number of matches of a target row exceeds 1.")
         .addRowFunction(
             "bigint -> boolean",
-            row -> {
-              if (row.getLong(0) > 1) {
-                throw new QueryException(
-                    SqlState.CARDINALITY_VIOLATION,
-                    "MERGE command cannot affect row a second time: several source rows match one target row");
-              }
-              return true;
-            });
+            row ->
+                checkAtMostOne(
+                    row.getLong(0),
+                    "MERGE command cannot affect row a second time: several source rows match one target row"));
+    table
+        .define(
+            "check_unique_key",
+            "True, or error 21000 of an upsert sink if the number of rows of a key exceeds 1.")
+        .addRowFunction(
+            "bigint -> boolean",
+            row -> checkAtMostOne(row.getLong(0), "several rows have the same key"));
     table
         .define(
             "check_replacement_row",
@@ -197,6 +200,13 @@ final class GeneralFunctions {
     return (arguments, rowCount, result) ->
         PartitionTransforms.applyTransform(
             transform, parameter.intValue(), arguments[0], rowCount, result);
+  }
+
+  private static boolean checkAtMostOne(long rowCount, String message) {
+    if (rowCount > 1) {
+      throw new QueryException(SqlState.CARDINALITY_VIOLATION, message);
+    }
+    return true;
   }
 
   private static void checkSingleRow(FlatVector[] arguments, int rowCount, FlatVector result) {

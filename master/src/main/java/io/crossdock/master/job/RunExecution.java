@@ -14,6 +14,7 @@ import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.DurablePin;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.job.DurableJob;
@@ -272,8 +273,7 @@ final class RunExecution {
                 job.jobId(),
                 plan.getRewrittenTableId())
             .addTo(view, runId);
-        view.put(
-            SnapshotPins.DURABLE_PINS, runId, new SnapshotPins.DurablePin(plan.listReadVersions()));
+        view.put(DurablePin.KEYSPACE, runId, new DurablePin(plan.listReadVersions()));
       });
     });
     return planned;

@@ -11,6 +11,7 @@ import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.DurablePin;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.TemporarySchema;
@@ -121,7 +122,7 @@ public final class UuidFileUpgrade implements AutoCloseable {
   /** The rewrite would fail a row change of the table, or a durable job that replaces its rows. */
   private static void checkNotInUse(MetadataTransaction view, Relation table) {
     if (WriteIntent.isRewriting(view, table.id())
-        || view.list(SnapshotPins.DURABLE_PINS).values().stream()
+        || view.list(DurablePin.KEYSPACE).values().stream()
             .flatMap(pin -> pin.metadataLocations().stream())
             .anyMatch(location -> location.startsWith(requireNonNull(table.directory())))) {
       throw new QueryException(SqlState.OBJECT_IN_USE, "a row change or a job is using the table");

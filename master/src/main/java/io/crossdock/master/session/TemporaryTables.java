@@ -66,6 +66,7 @@ final class TemporaryTables {
             || statement instanceof Statement.CreateMaterializedView
             || statement instanceof Statement.CreateSource
             || statement instanceof Statement.CreateSink
+            || statement instanceof Statement.CreateKafkaSink
             || statement instanceof Statement.CreateJob;
     return scope.withTemporaryAccess(
         new StatementScope.TemporaryAccess(schema.name(), !outlivesSession));

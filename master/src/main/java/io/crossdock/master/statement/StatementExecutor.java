@@ -575,6 +575,7 @@ public final class StatementExecutor {
       case Statement.CreateSource _,
           Statement.CreateMaterializedView _,
           Statement.CreateSink _,
+          Statement.CreateKafkaSink _,
           Statement.Drop _,
           Statement.Rename _,
           Statement.AddColumn _,

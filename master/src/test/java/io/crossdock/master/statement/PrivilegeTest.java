@@ -94,6 +94,7 @@ class PrivilegeTest {
       CREATE SOURCE x (id int) WITH (connector = 'kafka')
       CREATE MATERIALIZED VIEW x AS TABLE s
       CREATE SINK x INTO target AS TABLE s
+      CREATE SINK x WITH (connector = 'kafka') AS TABLE s
       CREATE OR REPLACE SINK k INTO target AS TABLE s
       CREATE JOB x SCHEDULE '* * * * *' AS SELECT 1
       CREATE JOB x AS DROP TABLE IF EXISTS missing

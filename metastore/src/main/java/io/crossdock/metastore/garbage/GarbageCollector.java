@@ -7,6 +7,7 @@ import io.crossdock.catalog.TableStore;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.DurablePin;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.catalog.TemporarySchema;
@@ -203,7 +204,7 @@ public final class GarbageCollector implements AutoCloseable {
     localPins.forEach(pins -> locations.addAll(pins.metadataLocations()));
     // A pin is made durable before its master releases it, so the log is read second.
     log.readSnapshot()
-        .list(SnapshotPins.DURABLE_PINS)
+        .list(DurablePin.KEYSPACE)
         .values()
         .forEach(pin -> locations.addAll(pin.metadataLocations()));
     return locations;

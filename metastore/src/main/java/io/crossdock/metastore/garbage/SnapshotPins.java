@@ -1,6 +1,5 @@
 package io.crossdock.metastore.garbage;
 
-import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.access.AccessControl;
@@ -41,12 +40,6 @@ public final class SnapshotPins {
    * {@code snapshot} retains, and those at {@code metadataLocations}.
    */
   public record PartialProtection(MetadataSnapshot snapshot, Set<String> metadataLocations) {}
-
-  /** The table versions of a job, which stay pinned when its master fails. */
-  public record DurablePin(List<String> metadataLocations) {}
-
-  public static final Keyspace<DurablePin> DURABLE_PINS =
-      new Keyspace<>("snapshot_pins", DurablePin.class);
 
   private final MetadataLog log;
   private final Set<Pin> pins = new HashSet<>();

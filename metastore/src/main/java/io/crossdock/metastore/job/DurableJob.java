@@ -6,8 +6,8 @@ import io.crossdock.metadata.CatalogObject;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.DurablePin;
 import io.crossdock.metastore.Garbage;
-import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.vector.QueryException;
@@ -194,7 +194,7 @@ public record DurableJob(
       MasterConfig config) {
     String runId = getRunId(run);
     WriteIntent.abortWrite(transaction, runId);
-    transaction.remove(SnapshotPins.DURABLE_PINS, runId);
+    transaction.remove(DurablePin.KEYSPACE, runId);
     transaction.list(LAYOUTS).keySet().stream()
         .filter(key -> key.startsWith(runId + "/"))
         .forEach(key -> transaction.remove(LAYOUTS, key));

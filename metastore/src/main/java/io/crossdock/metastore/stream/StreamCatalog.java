@@ -95,6 +95,13 @@ public final class StreamCatalog {
         .orElseThrow();
   }
 
+  /** Returns the materialized view that has the table {@code tableId}. */
+  public static Optional<StreamOutput> findView(MetadataView view, String tableId) {
+    return view.list(OUTPUTS).values().stream()
+        .filter(output -> output.sinkName() == null && output.tableId().equals(tableId))
+        .findFirst();
+  }
+
   public static List<StreamOutput> listOutputs(MetadataView view, String jobId) {
     return view.list(OUTPUTS).values().stream()
         .filter(output -> output.spec().jobId().equals(jobId))

@@ -64,9 +64,16 @@ public final class StreamOptions {
                 StartupOptions.GROUP_ID,
                 PARALLELISM,
                 CHECKPOINT_INTERVAL)));
+    checkConnectionOptions("source", source);
+    checkAlterableOptions(source);
+  }
+
+  /** Validates the options that sources and Kafka sinks share. */
+  public static void checkConnectionOptions(String kindName, SourceDefinition source) {
+    Map<String, String> options = source.options();
     for (String name : List.of("connector", BOOTSTRAP_SERVERS, TOPIC)) {
       if (options.getOrDefault(name, "").isBlank()) {
-        throw createInvalid("a source requires the option " + name);
+        throw createInvalid("a %s requires the option %s".formatted(kindName, name));
       }
     }
     Map.of("connector", "kafka", "format", "json")
@@ -85,7 +92,6 @@ public final class StreamOptions {
       }
     }
     KafkaSettings.createClientProperties(source);
-    checkAlterableOptions(source);
   }
 
   /** Validates the {@code changes} of {@code ALTER SOURCE}, and returns the changed source. */
@@ -171,7 +177,7 @@ public final class StreamOptions {
   }
 
   /** Returns true if the option {@code name} is {@code otherValue}. */
-  private static boolean parseSwitch(
+  public static boolean parseSwitch(
       Map<String, String> options, String name, String defaultValue, String otherValue) {
     String value = options.getOrDefault(name, defaultValue);
     if (!value.equalsIgnoreCase(defaultValue) && !value.equalsIgnoreCase(otherValue)) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The stored definition of a materialized view or sink.
  *
  * @param sinkName null for a view, which has the name of its table
+ * @param tableId that of the error table for a Kafka sink, which has no other
  * @param joinedTableIds the relation id of each joined table, by its name in the plan. It includes
  *     those of the earlier queries of a replaced sink
  * @param dependencies empty for an output of the first release, until {@link OutputUpgrade}
@@ -54,6 +55,10 @@ public record StreamOutput(
 
   public SourceInput getInput(String sourceId) {
     return listInputs().get(spec.sourceIds().indexOf(sourceId));
+  }
+
+  public boolean isTableSink() {
+    return sinkName != null && spec.topic() == null;
   }
 
   public boolean isRunning() {

@@ -4,7 +4,7 @@ import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
-import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.DurablePin;
 import io.crossdock.plan.stream.SourceOffsets;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -87,15 +87,15 @@ public record ViewCursor(
     transaction.put(KEYSPACE, buildKey(outputId, viewId), this);
     if (metadataLocation != null) {
       transaction.put(
-          SnapshotPins.DURABLE_PINS,
+          DurablePin.KEYSPACE,
           buildKey(outputId, viewId),
-          new SnapshotPins.DurablePin(List.of(metadataLocation)));
+          new DurablePin(List.of(metadataLocation)));
     }
   }
 
   public static void removeCursor(MetadataTransaction transaction, String outputId, String viewId) {
     transaction.remove(KEYSPACE, buildKey(outputId, viewId));
-    transaction.remove(SnapshotPins.DURABLE_PINS, buildKey(outputId, viewId));
+    transaction.remove(DurablePin.KEYSPACE, buildKey(outputId, viewId));
   }
 
   private static String buildKey(String outputId, String viewId) {

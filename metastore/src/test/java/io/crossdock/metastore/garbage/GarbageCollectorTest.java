@@ -8,6 +8,7 @@ import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.metadata.InMemoryMetadataLog;
 import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metastore.DurablePin;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.catalog.Grants;
@@ -170,14 +171,13 @@ class GarbageCollectorTest {
       });
       collector.runRound();
       log.update(transaction ->
-          transaction.put(
-              SnapshotPins.DURABLE_PINS, "run", new SnapshotPins.DurablePin(List.of(version))));
+          transaction.put(DurablePin.KEYSPACE, "run", new DurablePin(List.of(version))));
     }
     collector.runRound();
     assertThat(List.of(read, Path.of(version))).allMatch(Files::exists);
     assertThat(List.of(later, other)).noneMatch(Files::exists);
 
-    log.update(transaction -> transaction.remove(SnapshotPins.DURABLE_PINS, "run"));
+    log.update(transaction -> transaction.remove(DurablePin.KEYSPACE, "run"));
     collector.runRound();
     assertThat(root).doesNotExist();
   }

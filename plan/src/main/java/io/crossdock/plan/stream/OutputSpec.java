@@ -3,6 +3,7 @@ package io.crossdock.plan.stream;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.DataType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What workers need to maintain one output of a stream job: a materialized view or a sink.
@@ -15,6 +16,8 @@ import java.util.List;
  * @param retentionMicros 0 if windows never expire
  * @param isCopyOnWrite true if a changed range replaces its file, instead of writing deletion
  *     vectors
+ * @param topic null unless the output is a Kafka sink. Its {@code table} then describes files that
+ *     no table has
  */
 public record OutputSpec(
     String outputId,
@@ -26,7 +29,34 @@ public record OutputSpec(
     String stateDirectory,
     int keyGroupCount,
     long retentionMicros,
-    boolean isCopyOnWrite) {
+    boolean isCopyOnWrite,
+    @Nullable TopicTarget topic) {
+
+  /** Creates an output that writes to a table. */
+  public OutputSpec(
+      String outputId,
+      String jobId,
+      List<String> sourceIds,
+      StreamPlan plan,
+      WriteTarget table,
+      WriteTarget errorTable,
+      String stateDirectory,
+      int keyGroupCount,
+      long retentionMicros,
+      boolean isCopyOnWrite) {
+    this(
+        outputId,
+        jobId,
+        sourceIds,
+        plan,
+        table,
+        errorTable,
+        stateDirectory,
+        keyGroupCount,
+        retentionMicros,
+        isCopyOnWrite,
+        null);
+  }
 
   /** The columns of every error table. */
   public static final List<DataType.Field> ERROR_FIELDS =
@@ -59,7 +89,23 @@ public record OutputSpec(
         stateDirectory,
         keyGroupCount,
         retentionMicros,
-        isCopyOnWrite);
+        isCopyOnWrite,
+        topic);
+  }
+
+  public OutputSpec withTopic(TopicTarget newTopic) {
+    return new OutputSpec(
+        outputId,
+        jobId,
+        sourceIds,
+        plan,
+        WriteTarget.of(stateDirectory + "/messages", newTopic.listColumns()),
+        errorTable,
+        stateDirectory,
+        keyGroupCount,
+        retentionMicros,
+        isCopyOnWrite,
+        newTopic);
   }
 
   public OutputSpec withJobId(String newJobId) {
@@ -73,7 +119,8 @@ public record OutputSpec(
         stateDirectory,
         keyGroupCount,
         retentionMicros,
-        isCopyOnWrite);
+        isCopyOnWrite,
+        topic);
   }
 
   public OutputSpec withKeyGroupCount(int count) {
@@ -87,7 +134,8 @@ public record OutputSpec(
         stateDirectory,
         count,
         retentionMicros,
-        isCopyOnWrite);
+        isCopyOnWrite,
+        topic);
   }
 
   /**
@@ -129,7 +177,7 @@ public record OutputSpec(
    * vectors.
    */
   public boolean maintainsTable(StreamStage stage) {
-    return stage.weight() != null && plan.isFinal(stage);
+    return stage.weight() != null && topic == null && plan.isFinal(stage);
   }
 
   /** Returns the number of the earliest window that has not expired at {@code nowMicros}. */

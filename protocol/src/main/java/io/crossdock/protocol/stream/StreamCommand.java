@@ -1,8 +1,10 @@
 package io.crossdock.protocol.stream;
 
+import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.rpc.NodeAddress;
@@ -69,6 +71,21 @@ public sealed interface StreamCommand {
    */
   record CompactFiles(
       JobEpoch job, long compactionId, WriteTarget target, List<List<FileSplit>> fileGroups)
+      implements StreamCommand {}
+
+  /**
+   * Publishes all batches of a Kafka sink that are in the log, except what Kafka already has. Sent
+   * only after the previous command's report.
+   *
+   * @param publishedId the checkpoint of the last batch that has left the log, or 0
+   */
+  record PublishMessages(
+      JobEpoch job,
+      String outputId,
+      TopicTarget topic,
+      EvaluationContext context,
+      long publishedId,
+      List<MessageBatch> batches)
       implements StreamCommand {}
 
   /**

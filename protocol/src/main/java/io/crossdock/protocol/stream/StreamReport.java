@@ -105,6 +105,14 @@ public sealed interface StreamReport {
       JobEpoch job, long compactionId, List<WrittenFile> files, @Nullable String error)
       implements StreamReport {}
 
+  /** Kafka has committed all batches of a sink up to {@code checkpointId}. */
+  record MessagesPublished(JobEpoch job, String outputId, long checkpointId)
+      implements StreamReport {}
+
+  /** A publication has failed, and can have taken effect in part. */
+  record PublicationFailed(JobEpoch job, String outputId, SqlState sqlState, String message)
+      implements StreamReport {}
+
   /**
    * A task has stopped.
    *

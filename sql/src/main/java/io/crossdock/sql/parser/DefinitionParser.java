@@ -96,6 +96,18 @@ final class DefinitionParser {
           throw new QueryException(
               SqlState.SYNTAX_ERROR, "OR REPLACE cannot be combined with IF NOT EXISTS");
         }
+        if (cursor.isAt("with")) {
+          if (orReplace) {
+            throw QueryException.createUnsupported("CREATE OR REPLACE for a Kafka sink");
+          }
+          SecretOptions options = parseSecretOptions();
+          yield new Statement.CreateKafkaSink(
+              name,
+              ifNotExists,
+              options.values(),
+              options.secretNames(),
+              parseDefiningQuery(List.of()));
+        }
         cursor.expectTokens("into");
         yield new Statement.CreateSink(
             name,
@@ -281,13 +293,25 @@ final class DefinitionParser {
       }
     } while (cursor.acceptTokens(","));
     cursor.expectTokens(")");
-    Map<String, String> options = new LinkedHashMap<>();
-    Map<String, String> secretNames = new LinkedHashMap<>();
+    SecretOptions options = parseSecretOptions();
+    return new Statement.CreateSource(
+        name,
+        ifNotExists,
+        validateColumns(columns),
+        watermark,
+        options.values(),
+        options.secretNames());
+  }
+
+  private record SecretOptions(Map<String, String> values, Map<String, String> secretNames) {}
+
+  private SecretOptions parseSecretOptions() throws ParseException {
+    SecretOptions options = new SecretOptions(new LinkedHashMap<>(), new LinkedHashMap<>());
     parseOptionList(true)
         .forEach(option ->
-            (option.isSecret() ? secretNames : options).put(option.name(), option.value()));
-    return new Statement.CreateSource(
-        name, ifNotExists, validateColumns(columns), watermark, options, secretNames);
+            (option.isSecret() ? options.secretNames() : options.values())
+                .put(option.name(), option.value()));
+    return options;
   }
 
   private Statement.Watermark parseWatermark() throws ParseException {

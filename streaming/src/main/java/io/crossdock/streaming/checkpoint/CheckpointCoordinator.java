@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.CheckpointSummary;
@@ -236,7 +237,7 @@ public final class CheckpointCoordinator {
       start = checkpointLog.beginEpoch();
     }
     List<NodeAddress> usableWorkers = getUsableWorkers();
-    if (start.outputs().isEmpty()) {
+    if (start.outputs().isEmpty() && start.publications().isEmpty()) {
       releaseOtherWorkers(List.of());
       transitionTo(
           State.IDLE,
@@ -283,7 +284,8 @@ public final class CheckpointCoordinator {
             new CompactionScheduler(log, tables, job, epochStart),
             new StateRewrites(
                 epochStart.rewrites(), keyGroupWorkers, environment.getMonotonicMillis()),
-            epochStart.views());
+            epochStart.views(),
+            epochStart.publications());
     epochStart.views().pinVersions();
     history
         .getRetentionClock()
@@ -308,6 +310,7 @@ public final class CheckpointCoordinator {
               interval));
     }
     releaseOtherWorkers(workers);
+    startPublications(epochStart.snapshot());
     history.recordDeployment(workers.size() + keyGroupWorkers.size());
     LOGGER.info(
         "Stream job {} runs {} outputs on {} from checkpoint {}",
@@ -373,6 +376,11 @@ public final class CheckpointCoordinator {
     switch (report) {
       case StreamReport.TaskFailed failure -> handleTaskFailure(failure);
       case StreamReport.FilesCompacted result -> getDeployment().compactions().recordResult(result);
+      case StreamReport.MessagesPublished result -> {
+        getDeployment().publications().recordSuccess(result);
+        history.setPublicationError(result.outputId(), null);
+      }
+      case StreamReport.PublicationFailed failure -> handlePublicationFailure(failure);
       case StreamReport.KeyGroupBlocked blocked -> {
         if (pending != null) {
           pending.markBlocked(blocked.task());
@@ -393,6 +401,29 @@ public final class CheckpointCoordinator {
           }
         }
       }
+    }
+  }
+
+  private void startPublications(MetadataSnapshot snapshot) {
+    getDeployment()
+        .publications()
+        .startPublications(job, snapshot, getDeployment().workers(), environment::sendCommand);
+  }
+
+  /** An outage of a sink's brokers does not restart the job. */
+  private void handlePublicationFailure(StreamReport.PublicationFailed failure) {
+    getDeployment().publications().recordFailure(failure.outputId());
+    SqlState sqlState = classifyTableError(failure.sqlState());
+    if (TRANSIENT_ERROR_CLASSES.contains(sqlState.getCode().substring(0, 2))) {
+      LOGGER.warn(
+          "Stream job {} will publish output {} again: {}",
+          job,
+          failure.outputId(),
+          failure.message());
+      history.setPublicationError(failure.outputId(), failure.message());
+    } else {
+      handleOutputFailure(
+          "a publication", List.of(failure.outputId()), sqlState, failure.message());
     }
   }
 
@@ -454,12 +485,15 @@ public final class CheckpointCoordinator {
       return;
     }
     // Only the tasks of a new epoch can use an earlier retention clock.
-    if (current.isOutdated(getUsableWorkers()) || readRetentionMicros() < interval.nowMicros()) {
+    if (current.isOutdated(getUsableWorkers())
+        || current.publications().needsNewEpoch(log.getLocalSnapshot())
+        || readRetentionMicros() < interval.nowMicros()) {
       // Right after a commit, a restart repeats the least work.
       endEpoch();
       return;
     }
     transitionTo(State.RUNNING, nextTriggerMillis);
+    startPublications(log.getLocalSnapshot());
     StreamCommand compaction = current.compactions().planAfterCommit(checkpoint);
     if (compaction != null) {
       environment.sendCommand(

@@ -61,6 +61,7 @@ final class CheckpointLog {
       List<StreamOutput> outputs,
       Map<String, UncommittedRewrite> rewrites,
       ViewReaders views,
+      Publications publications,
       JobProgress progress,
       MetadataSnapshot snapshot) {}
 
@@ -105,7 +106,8 @@ final class CheckpointLog {
               previous.nowMicros(),
               previous.lastCheckpoint());
       transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
-      outputs.removeIf(output -> !output.isRunning());
+      Publications publications = new Publications(snapshot, outputs);
+      outputs.removeIf(output -> !output.isRunning() || publications.isSuspended(output));
       ViewReaders views = new ViewReaders(snapshot, tables, outputs);
       Map<String, UncommittedRewrite> rewrites =
           StateRewrites.planRewrites(snapshot, outputs, views, progress.nextCheckpointId());
@@ -125,6 +127,7 @@ final class CheckpointLog {
           List.copyOf(outputs),
           rewrites,
           views,
+          publications,
           progress,
           snapshot);
     });
@@ -197,6 +200,7 @@ final class CheckpointLog {
       Watermarks.writeWatermarks(transaction, outputs, checkpoint);
       deployment.views().advanceCursors(transaction, outputs, deployment.rewrites().getOutputIds());
       writeState(transaction, checkpoint);
+      deployment.publications().writeBatches(transaction, checkpoint);
       JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
       if (previous.nextCheckpointId() != checkpoint.getId()) {
         throw new IllegalStateException(
@@ -242,15 +246,18 @@ final class CheckpointLog {
       StreamOutput output,
       FileChanges dataChanges,
       FileChanges errorChanges) {
-    Map.of(output.tableId(), dataChanges, output.errorTableId(), errorChanges)
-        .forEach((tableId, changes) ->
-            updates.merge(
-                tableId,
-                new TableUpdate(output.getId(), changes),
-                (first, _) ->
-                    new TableUpdate(
-                        first.changes().isEmpty() ? output.getId() : first.outputId(),
-                        first.changes().combineWith(changes))));
+    Map<String, FileChanges> changesByTable =
+        output.spec().topic() == null
+            ? Map.of(output.tableId(), dataChanges, output.errorTableId(), errorChanges)
+            : Map.of(output.errorTableId(), errorChanges);
+    changesByTable.forEach((tableId, changes) ->
+        updates.merge(
+            tableId,
+            new TableUpdate(output.getId(), changes),
+            (first, _) ->
+                new TableUpdate(
+                    first.changes().isEmpty() ? output.getId() : first.outputId(),
+                    first.changes().combineWith(changes))));
   }
 
   /**

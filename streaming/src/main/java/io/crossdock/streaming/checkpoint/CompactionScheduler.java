@@ -110,10 +110,12 @@ final class CompactionScheduler {
   private void countAppendedFiles(PendingCheckpoint checkpoint) {
     for (StreamReport.AppendedFiles files : checkpoint.getAppends()) {
       StreamOutput output = requireNonNull(outputs.get(files.outputId()));
-      appendedFileCounts.merge(
-          new Target(output.tableId(), output.spec(), output.spec().table()),
-          files.dataFiles().size(),
-          Integer::sum);
+      if (output.spec().topic() == null) {
+        appendedFileCounts.merge(
+            new Target(output.tableId(), output.spec(), output.spec().table()),
+            files.dataFiles().size(),
+            Integer::sum);
+      }
       appendedFileCounts.merge(
           new Target(output.errorTableId(), output.spec(), output.spec().errorTable()),
           files.errorFiles().size(),

@@ -37,7 +37,8 @@ record Deployment(
     JoinedTableTracker joinedTables,
     CompactionScheduler compactions,
     StateRewrites rewrites,
-    ViewReaders views) {
+    ViewReaders views,
+    Publications publications) {
   /** Returns the outputs whose work a checkpoint would commit now. */
   List<StreamOutput> listCommittingOutputs() {
     return rewrites.getResults().isEmpty()

@@ -154,8 +154,9 @@ final class PendingCheckpoint {
         .getInput(progress.sourceId());
   }
 
+  /** The scanned rows of a view precede the newer ones of the source tasks. */
   List<StreamReport.AppendedFiles> getAppends() {
-    return Stream.<Acknowledgement>concat(sources.stream(), keyGroups.stream())
+    return Stream.<Acknowledgement>concat(keyGroups.stream(), sources.stream())
         .flatMap(task -> task.appends().stream())
         .toList();
   }

@@ -9,6 +9,7 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.rpc.Failures;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -26,9 +27,11 @@ import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -39,6 +42,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
@@ -75,6 +79,44 @@ public final class TopicInspector {
 
   String readTopicId(SourceDefinition source, Duration timeout) {
     return describeTopic(source, timeout).topicId().toString();
+  }
+
+  /**
+   * Throws 42704 unless the sink's topic exists, and creates its progress topic unless that exists.
+   */
+  public void prepareSink(TopicTarget target, Duration timeout) {
+    describeTopic(target.connection(), timeout);
+    try {
+      Map<String, String> options = new TreeMap<>(target.connection().options());
+      options.put("topic", target.progressTopic());
+      // A login can have access to an existing topic without the permission to create it.
+      describeTopic(target.connection().withOptions(options), timeout);
+    } catch (QueryException e) {
+      if (e.getSqlState() != SqlState.UNDEFINED_OBJECT) {
+        throw e;
+      }
+      // Kafka compacts only full segments, and each new publisher reads the whole topic.
+      NewTopic progress =
+          new NewTopic(target.progressTopic(), Optional.of(1), Optional.empty())
+              .configs(Map.of("cleanup.policy", "compact", "segment.bytes", "1048576"));
+      callAdmin(
+          target.connection(),
+          (admin, _) -> {
+            try {
+              admin
+                  .createTopics(
+                      List.of(progress),
+                      new CreateTopicsOptions().timeoutMs((int) timeout.toMillis()))
+                  .all()
+                  .get();
+            } catch (ExecutionException failure) {
+              if (!(failure.getCause() instanceof TopicExistsException)) {
+                throw failure;
+              }
+            }
+            return progress;
+          });
+    }
   }
 
   TopicState inspectTopic(SourceDefinition source, Duration timeout) {

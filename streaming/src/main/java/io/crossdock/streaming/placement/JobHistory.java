@@ -41,6 +41,7 @@ public final class JobHistory {
   private final Map<NodeAddress, SlowExclusion> slowExclusions = new HashMap<>();
   private final Map<String, Integer> outputFailureCounts = new HashMap<>();
   private final BrokenLinks brokenLinks = new BrokenLinks();
+  private final Map<String, String> publicationErrors = new HashMap<>();
   private final RetentionClock retentionClock = new RetentionClock();
   private int consecutiveFailureCount;
   private long consecutiveCheckpointCount;
@@ -170,6 +171,16 @@ public final class JobHistory {
   /** Returns the latest failure, unless a checkpoint has completed since. */
   public synchronized @Nullable String getLastError() {
     return lastError;
+  }
+
+  /** {@code error} is null after a success. */
+  public synchronized void setPublicationError(String outputId, @Nullable String error) {
+    publicationErrors.compute(outputId, (_, _) -> error);
+  }
+
+  /** Returns what currently keeps a running output from making progress, if anything. */
+  public synchronized @Nullable String findError(String outputId) {
+    return lastError == null ? publicationErrors.get(outputId) : lastError;
   }
 
   public synchronized JobCounters getCounters() {

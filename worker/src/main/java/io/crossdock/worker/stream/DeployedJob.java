@@ -24,6 +24,7 @@ import io.crossdock.worker.context.WorkerContext;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,6 +46,7 @@ final class DeployedJob {
   private final JobGraph graph;
   private final List<StreamTask> tasks = new ArrayList<>();
   private final Set<TaskHandle> handles = ConcurrentHashMap.newKeySet();
+  private final Map<String, MessagePublisher> publishers = new ConcurrentHashMap<>();
   private final AtomicInteger contextCount = new AtomicInteger();
   private volatile boolean isStopped;
 
@@ -146,8 +148,19 @@ final class DeployedJob {
         });
   }
 
+  void publishMessages(StreamCommand.PublishMessages command) {
+    publishers
+        .computeIfAbsent(command.outputId(), outputId -> new MessagePublisher(this, outputId))
+        .postCommand(command);
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
   void stopTasks() {
     isStopped = true;
+    publishers.values().forEach(MessagePublisher::close);
     handles.forEach(TaskHandle::cancel);
   }
 

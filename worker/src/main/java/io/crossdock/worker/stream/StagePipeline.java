@@ -17,6 +17,7 @@ import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
@@ -216,7 +217,8 @@ final class StagePipeline implements AutoCloseable {
             StreamOperators.createOperators(joinTables.getPlan(), joinTables::getTable, context));
     receivers.forEach(receiver -> created.addAll(receiver.format().createChecks()));
     if (appendsRows) {
-      created.add(new SinkRowCheck(spec.table()));
+      TopicTarget topic = spec.topic();
+      created.add(topic == null ? new SinkRowCheck(spec.table()) : new MessageSizeCheck(topic));
     }
     return created;
   }

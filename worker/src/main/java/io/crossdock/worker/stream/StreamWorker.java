@@ -78,6 +78,11 @@ public final class StreamWorker implements AutoCloseable {
           deployed.triggerCheckpoint(trigger);
         }
       }
+      case StreamCommand.PublishMessages publication -> {
+        if (deployed != null && deployed.getEpoch().equals(job)) {
+          deployed.publishMessages(publication);
+        }
+      }
       case StreamCommand.CompactFiles compaction -> {
         if (deployed != null && deployed.getEpoch().equals(job)) {
           deployed.startCompaction(compaction);

@@ -75,6 +75,7 @@ public final class StatementAuthorizer {
           truncate.tables().forEach(table -> checkRelation(table, Privilege.TRUNCATE));
       case Statement.CreateSchema _ -> access.checkSuperuser("create a schema");
       case Statement.CreateSource _ -> access.checkSuperuser("create a source");
+      case Statement.CreateKafkaSink _ -> access.checkSuperuser("create a Kafka sink");
       case Statement.CreateSecret _ -> access.checkSuperuser("create a secret");
       case Statement.AlterSecret _ -> access.checkSuperuser("change a secret");
       case Statement.Call call ->

@@ -68,14 +68,37 @@ public final class SecretStatements {
 
   /**
    * Returns {@code parsed}, with the ciphertexts of the secrets among the options if it creates a
-   * source. The secret options take only a secret, and no other option takes one, because errors
-   * quote their values.
+   * source or a Kafka sink. The secret options take only a secret, and no other option takes one,
+   * because errors quote their values.
    */
   public static ParsedStatement resolveSecrets(ParsedStatement parsed, MetadataView view) {
-    if (!(parsed.statement() instanceof Statement.CreateSource create)) {
-      return parsed;
-    }
-    Map<String, String> options = new LinkedHashMap<>(create.options());
+    Statement resolved =
+        switch (parsed.statement()) {
+          case Statement.CreateSource create ->
+              new Statement.CreateSource(
+                  create.name(),
+                  create.ifNotExists(),
+                  create.columns(),
+                  create.watermark(),
+                  addCiphertexts(create.options(), create.secretNames(), view),
+                  Map.of());
+          case Statement.CreateKafkaSink create ->
+              new Statement.CreateKafkaSink(
+                  create.name(),
+                  create.ifNotExists(),
+                  addCiphertexts(create.options(), create.secretNames(), view),
+                  Map.of(),
+                  create.query());
+          default -> null;
+        };
+    return resolved == null
+        ? parsed
+        : new ParsedStatement(parsed.sql(), resolved, parsed.parameterCount());
+  }
+
+  private static Map<String, String> addCiphertexts(
+      Map<String, String> plainOptions, Map<String, String> secretNames, MetadataView view) {
+    Map<String, String> options = new LinkedHashMap<>(plainOptions);
     for (String optionName : SECRET_OPTIONS) {
       if (options.containsKey(optionName)) {
         throw new QueryException(
@@ -83,26 +106,15 @@ public final class SecretStatements {
             "option \"%s\" requires the form SECRET name; see CREATE SECRET".formatted(optionName));
       }
     }
-    create
-        .secretNames()
-        .forEach((optionName, secretName) -> {
-          if (!SECRET_OPTIONS.contains(optionName)) {
-            throw new QueryException(
-                SqlState.INVALID_PARAMETER_VALUE,
-                "option \"%s\" takes no secret; only %s do".formatted(optionName, SECRET_OPTIONS));
-          }
-          options.put(optionName, getSecret(view, secretName).ciphertext());
-        });
-    return new ParsedStatement(
-        parsed.sql(),
-        new Statement.CreateSource(
-            create.name(),
-            create.ifNotExists(),
-            create.columns(),
-            create.watermark(),
-            options,
-            Map.of()),
-        parsed.parameterCount());
+    secretNames.forEach((optionName, secretName) -> {
+      if (!SECRET_OPTIONS.contains(optionName)) {
+        throw new QueryException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "option \"%s\" takes no secret; only %s do".formatted(optionName, SECRET_OPTIONS));
+      }
+      options.put(optionName, getSecret(view, secretName).ciphertext());
+    });
+    return options;
   }
 
   private static String describeMissingSecret(String name) {

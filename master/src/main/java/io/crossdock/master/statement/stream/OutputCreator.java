@@ -22,6 +22,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
@@ -36,6 +37,7 @@ import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.stream.StreamPlanner;
 import io.crossdock.sql.stream.StreamTarget;
+import io.crossdock.sql.stream.ViewInput;
 import io.crossdock.streaming.StreamService;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -114,12 +116,10 @@ final class OutputCreator {
     Duration retention = StreamOptions.getRetention(statement.options());
     StreamPlan plan =
         planStream(
-            logical,
+            logical.root(),
             new StreamTarget(
                 StreamTarget.Kind.VIEW, TimeUnit.MICROSECONDS.convert(retention), null));
-    int keyGroupCount =
-        StreamOptions.getKeyGroupCount(
-            statement.options(), plan, master.membership().getLiveWorkers().size());
+    int keyGroupCount = getKeyGroupCount(statement.options(), plan);
     // Every check precedes the first file.
     StreamOptions.isCopyOnWrite(statement.options());
     Relations.checkNameAvailable(
@@ -148,7 +148,46 @@ final class OutputCreator {
     String outputId = staged.getNewObjectId();
     history.startSink(
         outputId, name.name(), plan, listInputs(outputId, plan), table, statement.options());
-    return createOutput(outputId, name, plan, table, createErrorTable(name, plan), 0, Map.of());
+    return createOutput(
+        outputId,
+        name,
+        plan,
+        table,
+        createErrorTable(name, plan),
+        getKeyGroupCount(Map.of(), plan),
+        Map.of());
+  }
+
+  StreamOutput createKafkaSink(QualifiedName name, Statement.CreateKafkaSink statement) {
+    KafkaSinkPlanner planner = new KafkaSinkPlanner(name, statement.options(), ids);
+    PlanNode messages = planner.encodeRows(createPlanner().planQuery(statement.query(), List.of()));
+    StreamTarget target =
+        new StreamTarget(
+            planner.isUpsert() ? StreamTarget.Kind.CHANGES : StreamTarget.Kind.APPEND, 0, null);
+    StreamPlan plan = planStream(messages, target);
+    if (!plan.isAppendOnly()) {
+      plan = planStream(planner.requireUniqueKeys(messages), target);
+    }
+    TopicTarget topic = planner.createTarget(plan);
+    String outputId = staged.getNewObjectId();
+    history.startOutput(listInputs(outputId, plan));
+    staged.prepareSink(topic);
+    Relation errorTable = createErrorTable(name, plan);
+    StreamOutput sink =
+        createOutput(
+            outputId,
+            name,
+            plan,
+            errorTable,
+            errorTable,
+            getKeyGroupCount(Map.of(), plan),
+            Map.of());
+    return sink.withSpec(sink.spec().withTopic(topic));
+  }
+
+  private int getKeyGroupCount(Map<String, String> options, StreamPlan plan) {
+    return StreamOptions.getKeyGroupCount(
+        options, plan, master.membership().getLiveWorkers().size());
   }
 
   /** Returns a sink with the id, and so the offsets, of {@code previous}. */
@@ -192,7 +231,8 @@ final class OutputCreator {
                     statement.query(),
                     loadTable(table).getColumns(),
                     statement.columnNames(),
-                    List.of()),
+                    List.of())
+                .root(),
             new StreamTarget(StreamTarget.Kind.APPEND, 0, null));
     if (!plan.isAppendOnly()) {
       throw QueryException.createUnsupported(
@@ -209,7 +249,7 @@ final class OutputCreator {
     return plan;
   }
 
-  private StreamPlan planStream(LogicalPlan logical, StreamTarget target) {
+  private StreamPlan planStream(PlanNode query, StreamTarget target) {
     // A stream's plan has no stages, so the size of the cluster does not affect it.
     Optimizer optimizer =
         new Optimizer(
@@ -218,12 +258,41 @@ final class OutputCreator {
             getOwnerContext().toStreamContext(),
             new OptimizerSettings(1, 1, 1L << 30));
     return StreamPlanner.planStream(
-        checkStoredNumbers(logical.root()),
+        checkStoredNumbers(query),
         optimizer::optimizeLogical,
         getOwnerContext(),
         ids,
         target,
-        _ -> null);
+        this::findViewInput);
+  }
+
+  private @Nullable ViewInput findViewInput(PlanNode.TableScan scan) {
+    if (!(scan.source() instanceof ScanSource.IcebergTable source)) {
+      return null;
+    }
+    Relation table = findRelation(source.name());
+    StreamOutput view = StreamCatalog.findView(transaction, table.id()).orElse(null);
+    if (view == null) {
+      return null;
+    }
+    StreamPlan plan = view.spec().plan();
+    List<String> columnNames =
+        view.spec().table().columns().stream().map(TableColumn::name).toList();
+    for (PlanNode.ScanColumn column : scan.columns()) {
+      DataType computedType =
+          plan.stages()
+              .getLast()
+              .transform()
+              .getOutputTypes()
+              .get(columnNames.indexOf(column.source().name()));
+      if (!computedType.equals(column.column().type())) {
+        throw QueryException.createUnsupported(
+            "reading the changes of column \"%s\" of view %s, which computes it as %s and stores it as %s"
+                .formatted(
+                    column.source().name(), source.name(), computedType, column.column().type()));
+      }
+    }
+    return new ViewInput(view.getId(), columnNames, plan.isAppendOnly());
   }
 
   private Relation createErrorTable(QualifiedName name, StreamPlan plan) {

@@ -4,12 +4,14 @@ import io.crossdock.master.statement.dml.CopiedTables;
 import io.crossdock.master.statement.query.StatementContext;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicInspector;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +36,7 @@ public final class StagedStatement {
   private final Map<SourceDefinition, SourceOffsets> startOffsets = new HashMap<>();
   private final Map<SourceOffsets, SourceOffsets> offsetsAfterSkip = new HashMap<>();
   private @Nullable Map<String, String> startupOptions;
+  private boolean hasPreparedSink;
 
   public StagedStatement(MasterContext master, TopicInspector topics, CopiedTables copiedTables) {
     this.master = master;
@@ -91,6 +94,14 @@ public final class StagedStatement {
   SourceOffsets skipMissingOffsets(SourceDefinition source, SourceOffsets offsets) {
     return offsetsAfterSkip.computeIfAbsent(
         offsets, _ -> StartupOffsets.skipMissingOffsets(source, offsets, topics));
+  }
+
+  /** See {@link TopicInspector#prepareSink}. */
+  void prepareSink(TopicTarget target) {
+    if (!hasPreparedSink) {
+      topics.prepareSink(target, Duration.ofSeconds(10));
+      hasPreparedSink = true;
+    }
   }
 
   CopiedTables getCopiedTables() {

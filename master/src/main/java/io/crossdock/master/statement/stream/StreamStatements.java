@@ -14,6 +14,7 @@ import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.JobProgress;
+import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
@@ -24,6 +25,7 @@ import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
@@ -84,6 +86,15 @@ final class StreamStatements {
         createSink(create, parsed.sql());
         yield "CREATE SINK";
       }
+      case Statement.CreateKafkaSink create -> {
+        QualifiedName name = resolveName(create.name());
+        if (claimName(name, create.ifNotExists())) {
+          addOutput(
+              new OutputCreator(master, staged, context, history, parsed.sql())
+                  .createKafkaSink(name, create));
+        }
+        yield "CREATE SINK";
+      }
       case Statement.Drop drop -> {
         // After a drop, a repeated name would resolve to the next relation on the search path.
         drop.names().stream()
@@ -118,7 +129,7 @@ final class StreamStatements {
       }
       case Statement.PauseJob pause -> {
         StreamOutput output = getJob(pause.name());
-        if (output.sinkName() != null) {
+        if (output.isTableSink()) {
           history.stopSink(output);
         }
         putOutput(output.withStatus(StreamOutput.Status.PAUSED, null));
@@ -126,11 +137,12 @@ final class StreamStatements {
       }
       case Statement.ResumeJob resume -> {
         StreamOutput output = getJob(resume.name());
-        if (output.sinkName() != null) {
+        if (output.isTableSink()) {
           history.resumeSink(output);
         }
         if (resume.skipsMissingOffsets()) {
           output.listInputs().forEach(this::skipMissingOffsets);
+          output = resetProgress(output);
         }
         putOutput(output.withStatus(StreamOutput.Status.RUNNING, null));
         yield "RESUME JOB";
@@ -205,6 +217,9 @@ final class StreamStatements {
         create.orReplace() ? findSink(name).map(this::requireOwnership).orElse(null) : null;
     if (previous == null && !claimName(name, create.ifNotExists())) {
       return;
+    }
+    if (previous != null && !previous.isTableSink()) {
+      throw QueryException.createUnsupported("CREATE OR REPLACE for a Kafka sink");
     }
     OutputCreator creator = new OutputCreator(master, staged, context, history, sql);
     Relation table =
@@ -328,8 +343,16 @@ final class StreamStatements {
     if (output.sinkName() == null) {
       staged.getCopiedTables().requireCurrentCopy(output.tableId());
       Relations.dropRelation(transaction, getTable(output.tableId()));
-    } else {
+    } else if (output.isTableSink()) {
       history.recordDroppedSink(output);
+    } else {
+      if (!Outbox.listBatches(transaction.getSnapshot(), output.getId()).isEmpty()) {
+        context.addNotice(
+            "the messages of the last checkpoints of sink %s may not have reached Kafka"
+                .formatted(output.sinkName()));
+      }
+      Outbox.removeBatches(transaction, output.getId(), Long.MAX_VALUE);
+      Outbox.removeProgress(transaction, output.getId());
     }
     Relations.dropRelation(transaction, getTable(output.errorTableId()));
     for (SourceInput input : output.listInputs()) {
@@ -451,6 +474,21 @@ final class StreamStatements {
         StreamCatalog.getSkippedOffsets(transaction, input).withSkip(offsets, next));
   }
 
+  /**
+   * Returns {@code output}, without its progress in Kafka if it has failed because that contradicts
+   * the log.
+   */
+  private StreamOutput resetProgress(StreamOutput output) {
+    TopicTarget topic = output.spec().topic();
+    if (topic == null
+        || output.error() == null
+        || !output.error().startsWith(TopicTarget.PROGRESS_ERROR)) {
+      return output;
+    }
+    Outbox.removeProgress(transaction, output.getId());
+    return output.withSpec(output.spec().withTopic(topic.withNewTransactionalId()));
+  }
+
   private void addOutput(StreamOutput output) {
     for (String viewId : output.spec().plan().listViewIds()) {
       ViewCursor.ofStart(transaction, viewId).storeCursor(transaction, output.getId(), viewId);
@@ -560,9 +598,7 @@ final class StreamStatements {
   }
 
   private Optional<StreamOutput> findView(Relation table) {
-    return transaction.list(StreamCatalog.OUTPUTS).values().stream()
-        .filter(output -> output.sinkName() == null && output.tableId().equals(table.id()))
-        .findFirst();
+    return StreamCatalog.findView(transaction, table.id());
   }
 
   private Optional<StreamOutput> findSink(QualifiedName name) {

@@ -1,0 +1,184 @@
+package io.crossdock.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Throwables;
+import io.crossdock.kafka.KafkaClients;
+import io.crossdock.plan.stream.KafkaSettings;
+import io.crossdock.plan.stream.TopicTarget;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes messages in short transactions, each with a record of the sink's progress. A transaction
+ * that is lost or times out therefore costs only a retry. Every method blocks, and after a failure
+ * only {@link #close} may be called. Not thread-safe.
+ */
+public final class TopicPublisher implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+  /**
+   * How far a sink has published.
+   *
+   * @param batchName distinguishes the batch from one that a copy of the cluster has for the same
+   *     checkpoint
+   * @param messageCount the number of the batch's messages that Kafka has, or {@link
+   *     Long#MAX_VALUE} for all
+   */
+  public record Progress(long checkpointId, String batchName, long messageCount) {
+    static final Progress NONE = new Progress(0, "", Long.MAX_VALUE);
+
+    static Progress parseRecord(byte[] value) {
+      List<String> parts = Splitter.on(' ').splitToList(new String(value, UTF_8));
+      return new Progress(Long.parseLong(parts.get(0)), parts.get(1), Long.parseLong(parts.get(2)));
+    }
+
+    byte[] formatRecord() {
+      return (checkpointId + " " + batchName + " " + messageCount).getBytes(UTF_8);
+    }
+  }
+
+  private final TopicTarget target;
+  private final String topic;
+  private final byte[] progressKey;
+  private final KafkaProducer<byte[], byte[]> producer;
+  private boolean isInTransaction;
+
+  /** {@code target} has decrypted options. */
+  public TopicPublisher(TopicTarget target) {
+    this.target = target;
+    topic = KafkaSettings.getTopic(target.connection());
+    progressKey = target.transactionalId().getBytes(UTF_8);
+    Map<String, Object> properties = KafkaSettings.createClientProperties(target.connection());
+    properties.put("transactional.id", target.transactionalId());
+    properties.put("max.block.ms", TIMEOUT.toMillis());
+    properties.put("delivery.timeout.ms", (int) TIMEOUT.toMillis());
+    properties.put("batch.size", Math.min(256 << 10, target.maxMessageBytes()));
+    properties.put("max.request.size", Math.max(1 << 20, target.maxMessageBytes() + 1024));
+    properties.put("linger.ms", 20);
+    properties.put("compression.type", "lz4");
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer("read_committed")) {
+      for (String name : List.of(topic, target.progressTopic())) {
+        // A producer would make a broker create the topic, with settings that expire progress
+        // records.
+        if (consumer.partitionsFor(name, TIMEOUT).isEmpty()) {
+          throw new KafkaException("topic \"%s\" does not exist".formatted(name));
+        }
+      }
+    }
+    producer = KafkaClients.createProducer(properties);
+  }
+
+  /**
+   * Fences all earlier publishers of the sink, ends their transaction, and returns what they have
+   * committed.
+   */
+  public Progress takeOver() {
+    producer.initTransactions();
+    TopicPartition partition = new TopicPartition(target.progressTopic(), 0);
+    long endOffset;
+    // The open transaction of another sink can hide the newest record from a reader of committed
+    // ones.
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer("read_uncommitted")) {
+      endOffset = requireNonNull(consumer.endOffsets(List.of(partition), TIMEOUT).get(partition));
+    }
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer("read_committed")) {
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      Progress progress = Progress.NONE;
+      long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+      while (consumer.position(partition, TIMEOUT) < endOffset) {
+        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+          deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+          if (Arrays.equals(record.key(), progressKey)) {
+            progress =
+                record.value() == null ? Progress.NONE : Progress.parseRecord(record.value());
+          }
+        }
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new KafkaException(
+              "topic \"%s\" is unavailable or has an open transaction"
+                  .formatted(target.progressTopic()));
+        }
+      }
+      return progress;
+    }
+  }
+
+  /** A null {@code value} is a tombstone. A failed message fails the next commit. */
+  public void sendMessage(byte @Nullable [] key, byte @Nullable [] value) {
+    sendRecord(new ProducerRecord<>(topic, key, value));
+  }
+
+  /** Commits the messages since the previous call, together with {@code progress}. */
+  public void commitMessages(Progress progress) {
+    sendRecord(
+        new ProducerRecord<>(target.progressTopic(), 0, progressKey, progress.formatRecord()));
+    producer.commitTransaction();
+    isInTransaction = false;
+  }
+
+  /** Returns 55000 if Kafka would refuse each retry too, and otherwise 58030. */
+  public static QueryException describeFailure(TopicTarget target, KafkaException failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    boolean isRefused =
+        cause instanceof AuthorizationException
+            || cause instanceof RecordTooLargeException
+            || cause instanceof InvalidRecordException;
+    return new QueryException(
+        isRefused ? SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE : SqlState.IO_ERROR,
+        "cannot publish to topic \"%s\": %s"
+            .formatted(KafkaSettings.getTopic(target.connection()), cause.getMessage()),
+        failure);
+  }
+
+  /**
+   * Tries to abort an open transaction, which would delay the topic's consumers until its timeout.
+   */
+  @Override
+  public void close() {
+    Thread.interrupted();
+    try {
+      if (isInTransaction) {
+        producer.abortTransaction();
+      }
+    } catch (KafkaException | IllegalStateException _) {
+      // The next publisher or the broker ends the transaction.
+    } finally {
+      producer.close(Duration.ZERO);
+    }
+  }
+
+  private void sendRecord(ProducerRecord<byte[], byte[]> record) {
+    if (!isInTransaction) {
+      producer.beginTransaction();
+      isInTransaction = true;
+    }
+    var _ = producer.send(record);
+  }
+
+  private KafkaConsumer<byte[], byte[]> createConsumer(String isolationLevel) {
+    Map<String, Object> properties = KafkaSettings.createConsumerProperties(target.connection());
+    properties.put("isolation.level", isolationLevel);
+    return KafkaClients.createConsumer(
+        properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+}

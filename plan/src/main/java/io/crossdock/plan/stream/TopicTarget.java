@@ -1,0 +1,48 @@
+package io.crossdock.plan.stream;
+
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.DataType;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The Kafka topic of a sink. The sink's plan appends rows of {@link #listColumns} to files, which a
+ * checkpoint commits and a worker then publishes.
+ *
+ * @param connection has the options of the client and the topic, and no columns
+ * @param transactionalId fences earlier publishers, and is the key of the records in {@code
+ *     progressTopic}
+ * @param isWeighted whether the plan can retract a message, so that each checkpoint publishes the
+ *     net change of each key
+ */
+public record TopicTarget(
+    SourceDefinition connection,
+    String progressTopic,
+    String transactionalId,
+    boolean isWeighted,
+    int maxMessageBytes) {
+  /** Starts the error of a sink whose progress record contradicts the log. */
+  public static final String PROGRESS_ERROR = "the progress record is not that of the sink";
+
+  private static final List<TableColumn> COLUMNS =
+      List.of(
+          new TableColumn(1, "key", DataType.TEXT, true, List.of()),
+          new TableColumn(2, "value", DataType.TEXT, true, List.of()),
+          new TableColumn(3, "weight", DataType.BIGINT, true, List.of()));
+
+  public List<TableColumn> listColumns() {
+    return isWeighted ? COLUMNS : COLUMNS.subList(0, 2);
+  }
+
+  public TopicTarget withConnection(SourceDefinition newConnection) {
+    return new TopicTarget(
+        newConnection, progressTopic, transactionalId, isWeighted, maxMessageBytes);
+  }
+
+  /** Returns a target for which Kafka has no progress record. */
+  public TopicTarget withNewTransactionalId() {
+    return new TopicTarget(
+        connection, progressTopic, "crossdock-" + UUID.randomUUID(), isWeighted, maxMessageBytes);
+  }
+}

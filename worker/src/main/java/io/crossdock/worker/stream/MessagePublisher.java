@@ -1,0 +1,211 @@
+package io.crossdock.worker.stream;
+
+import io.crossdock.connectors.kafka.TopicPublisher;
+import io.crossdock.execution.join.SharedJoinBuilds;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SecretCipher;
+import io.crossdock.plan.stream.TopicTarget;
+import io.crossdock.protocol.stream.MessageBatch;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.Failures;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.WorkloadClass;
+import io.crossdock.worker.context.TaskContext;
+import io.crossdock.worker.context.TaskFailures;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes the committed batches of one Kafka sink, on a thread of its own. A batch always yields
+ * the same messages in the same order, so any publisher can continue where Kafka's progress record
+ * ends. Thread-safe.
+ */
+final class MessagePublisher implements AutoCloseable {
+  /** A larger batch takes several transactions, each far shorter than Kafka's timeout. */
+  private static final long MAX_TRANSACTION_BYTES = 16 << 20;
+
+  private static final long MAX_TRANSACTION_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long READ_TIMEOUT_SECONDS = 60;
+
+  private final DeployedJob job;
+  private final BlockingQueue<StreamCommand.PublishMessages> commands = new LinkedBlockingQueue<>();
+  private final Thread thread;
+
+  MessagePublisher(DeployedJob job, String outputId) {
+    this.job = job;
+    thread =
+        Thread.ofPlatform().daemon().name("kafka-publisher-" + outputId).start(this::runSessions);
+  }
+
+  void postCommand(StreamCommand.PublishMessages command) {
+    commands.add(command);
+  }
+
+  /** Stops without waiting for the thread. Requires that the job is stopped. */
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private void runSessions() {
+    try {
+      while (!job.isStopped()) {
+        runSession(commands.take());
+      }
+    } catch (InterruptedException _) {
+      // The job has stopped.
+    }
+  }
+
+  /** Runs commands with one producer, until a failure leaves its outcome unknown. */
+  private void runSession(StreamCommand.PublishMessages first) throws InterruptedException {
+    TopicTarget topic = first.topic();
+    SecretCipher cipher = new SecretCipher(job.getWorker().config().nodeSecret());
+    try (TopicPublisher publisher =
+        new TopicPublisher(topic.withConnection(cipher.decryptOptions(topic.connection())))) {
+      TopicPublisher.Progress progress = publisher.takeOver();
+      checkProgress(first, progress);
+      for (StreamCommand.PublishMessages command = first;
+          !job.isStopped();
+          command = commands.take()) {
+        for (MessageBatch batch : command.batches()) {
+          long publishedCount =
+              batch.checkpointId() == progress.checkpointId() ? progress.messageCount() : 0;
+          if (batch.checkpointId() >= progress.checkpointId() && publishedCount != Long.MAX_VALUE) {
+            publishBatch(publisher, command, batch, publishedCount);
+          }
+        }
+        job.sendReport(
+            new StreamReport.MessagesPublished(
+                job.getEpoch(), command.outputId(), command.batches().getLast().checkpointId()));
+      }
+    } catch (RuntimeException | ExecutionException | TimeoutException e) {
+      QueryException error =
+          switch (e) {
+            case KafkaException failure -> TopicPublisher.describeFailure(topic, failure);
+            case TimeoutException _ ->
+                new QueryException(
+                    SqlState.IO_ERROR,
+                    "a read of committed messages took more than %d s"
+                        .formatted(READ_TIMEOUT_SECONDS));
+            default -> TaskFailures.toQueryException(Failures.unwrap(e));
+          };
+      job.sendReport(
+          new StreamReport.PublicationFailed(
+              job.getEpoch(), first.outputId(), error.getSqlState(), error.getMessage()));
+    }
+  }
+
+  /**
+   * Throws 55000 unless {@code progress} is that of the last published batch, or of one in {@code
+   * command}.
+   */
+  private static void checkProgress(
+      StreamCommand.PublishMessages command, TopicPublisher.Progress progress) {
+    boolean isKnown =
+        (progress.checkpointId() == command.publishedId()
+                && progress.messageCount() == Long.MAX_VALUE)
+            || command.batches().stream()
+                .anyMatch(batch ->
+                    batch.checkpointId() == progress.checkpointId()
+                        && getName(batch).equals(progress.batchName()));
+    if (!isKnown) {
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s, which has published checkpoint %d, whereas topic \"%s\" records checkpoint %d: Kafka has lost records, or another copy of the cluster has published; RESUME JOB ... SKIP MISSING OFFSETS accepts missing or repeated messages"
+              .formatted(
+                  TopicTarget.PROGRESS_ERROR,
+                  command.publishedId(),
+                  command.topic().progressTopic(),
+                  progress.checkpointId()));
+    }
+  }
+
+  private void publishBatch(
+      TopicPublisher publisher,
+      StreamCommand.PublishMessages command,
+      MessageBatch batch,
+      long publishedCount)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    PlanNode plan = MessagePlans.createPlan(command.topic());
+    try (TaskContext context = job.createContext(WorkloadClass.STREAM, command.context());
+        SharedJoinBuilds builds = new SharedJoinBuilds(context::createReservation);
+        SourceOperator messages =
+            SplitOperatorFactory.createSource(
+                plan,
+                List.of(SplitOperatorFactory.BoundScan.ofFiles(plan, batch.files())),
+                job.getWorker(),
+                builds,
+                context,
+                _ -> {})) {
+      long messageCount = 0;
+      long transactionBytes = 0;
+      long commitNanos = System.nanoTime();
+      for (RowBatch rows = readRows(messages); rows != null; rows = readRows(messages)) {
+        for (int row = Math.clamp(publishedCount - messageCount, 0, rows.rowCount());
+            row < rows.rowCount();
+            row++) {
+          publisher.sendMessage(
+              readBytes(rows.getColumn(0), row), readBytes(rows.getColumn(1), row));
+          transactionBytes += rows.getRowBytes(row);
+        }
+        messageCount += rows.rowCount();
+        if (transactionBytes > MAX_TRANSACTION_BYTES
+            || (transactionBytes > 0 && System.nanoTime() - commitNanos > MAX_TRANSACTION_NANOS)) {
+          publisher.commitMessages(
+              new TopicPublisher.Progress(batch.checkpointId(), getName(batch), messageCount));
+          transactionBytes = 0;
+          commitNanos = System.nanoTime();
+        }
+      }
+    }
+    publisher.commitMessages(
+        new TopicPublisher.Progress(batch.checkpointId(), getName(batch), Long.MAX_VALUE));
+  }
+
+  /** Returns null at the end. */
+  private static @Nullable RowBatch readRows(SourceOperator source)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    while (!source.isFinished()) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      CompletableFuture<?> blocker = source.getBlockingFuture();
+      if (blocker != null && blocker.state() != Future.State.SUCCESS) {
+        blocker.get(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        continue;
+      }
+      RowBatch rows = source.pollOutput();
+      if (rows != null) {
+        return rows;
+      }
+    }
+    return null;
+  }
+
+  private static byte @Nullable [] readBytes(ColumnVector column, int row) {
+    return column.isNull(row)
+        ? null
+        : ((BytesVector) column.getBase()).getBytes(column.getBaseIndex(row));
+  }
+
+  /** The name of each file is random. */
+  private static String getName(MessageBatch batch) {
+    String path = batch.files().getFirst().path();
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+}
