@@ -123,9 +123,9 @@ public sealed interface MasterMessage {
   /** A request for the rows of {@code system.tasks}, answered by {@link RunningTasks}. */
   record ListTasks() implements MasterMessage {}
 
-  /** The attempts that run or are queued on a worker, for all masters. */
+  /** One element per running driver or queued attempt of a worker, for all masters. */
   record RunningTasks(List<RunningTask> tasks) {}
 
-  /** One live attempt and its counters so far. */
+  /** One live attempt, and the counters so far of one of its drivers or of all. */
   record RunningTask(AttemptId attempt, boolean isQueued, TaskMetrics metrics) {}
 }

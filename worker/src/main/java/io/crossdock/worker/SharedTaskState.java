@@ -32,8 +32,7 @@ final class SharedTaskState implements AutoCloseable {
   final DriverGroup drivers;
   final OutputMerger merger;
 
-  /** The rows that the scans and exchange reads have returned so far. */
-  final AtomicLong inputRowCount = new AtomicLong();
+  
 
   private final List<List<WriteResult>> writeResultsByDriver;
   private @Nullable SharedSegment output;

@@ -37,6 +37,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
 
   private final SharedTaskState task;
   private final int driverIndex;
+ private final AtomicLong inputRowCount;
   private final WorkerContext worker;
   private final StartStage stage;
   private final TaskAssignment assignment;
@@ -45,7 +46,8 @@ final class StageTaskFactory implements TaskOperatorFactory {
   /** The partitions or the key range that the driver currently processes. */
   private PartitionRange partitions;
 
-  StageTaskFactory(SharedTaskState task, int driverIndex) {
+  StageTaskFactory(SharedTaskState task, int driverIndex, AtomicLong inputRowCount) {
+ this.inputRowCount = inputRowCount;
     this.task = task;
     this.driverIndex = driverIndex;
     worker = task.worker;
@@ -105,7 +107,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
     SourceOperator rows =
         new CountingSource(
             worker.connectors().createScan(restricted, openMorsels(scan), runtimeFilters, context),
-            task.inputRowCount);
+            inputRowCount);
     CachedExchange output = stage.cachedExchanges().get(stage.stage().id());
     return output == null || assignment.attempt().taskIndex() >= output.fillTaskCount()
         ? rows
@@ -125,7 +127,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
   @Override
   public SourceOperator createExchangeRead(PlanNode.ExchangeRead read) {
     return new CountingSource(
-        new ExchangeInputs(task, partitions).openExchange(read), task.inputRowCount);
+        new ExchangeInputs(task, partitions).openExchange(read), inputRowCount);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.collect.Streams;
 import io.crossdock.exchange.SealedSegment;
 import io.crossdock.exchange.SegmentId;
@@ -100,7 +101,10 @@ final class TaskAttempt {
 
   /** Runs the stage's plan on morsels. It creates its operators in its first quantum. */
   private final class Driver implements CooperativeTask {
-    private @Nullable TaskExecutor executor;
+    /** The rows that its scans and exchange reads have returned so far. */
+ private final AtomicLong inputRowCount = new AtomicLong();
+
+ private @Nullable TaskExecutor executor;
 
     @Override
     public @Nullable CompletableFuture<?> runQuantum(long deadlineNanos) {
@@ -112,7 +116,7 @@ final class TaskAttempt {
         }
         executor =
             new TaskExecutor(
-                stage.root, new StageTaskFactory(task, driverIndex), stage.joinBuilds, context);
+                stage.root, new StageTaskFactory(task, driverIndex, inputRowCount), stage.joinBuilds, context);
       }
       if (getWorkloadClass() == WorkloadClass.INTERACTIVE
           && FeatureFlag.REPLICA_PACING.isEnabled()) {
@@ -203,12 +207,32 @@ final class TaskAttempt {
     return createMetrics(0, 0, List.of());
   }
 
+  /** Returns one element for a queued attempt. The first has the spilled bytes of all drivers. */
+  List<TaskMetrics> listDriverMetrics() {
+    TaskMetrics total = getMetrics();
+    TaskGroup submitted = handle;
+    return submitted == null
+        ? List.of(total)
+        : Streams.zip(
+                drivers.stream(),
+                submitted.getHandles().stream(),
+                (driver, driverHandle) ->
+                    new TaskMetrics(
+                        driver.inputRowCount.get(),
+                        0,
+                        0,
+                        driver == drivers.getFirst() ? total.spilledBytes() : 0,
+                        driverHandle.getCpuNanos(),
+                        driverHandle.getBlockedNanos(),
+                        total.elapsedNanos()))
+            .toList();
+  }
+
   private TaskMetrics createMetrics(
       long outputRowCount, long outputBytes, List<OperatorMetrics> operatorMetrics) {
-    SharedTaskState task = state;
     TaskGroup submitted = handle;
     return new TaskMetrics(
-        task == null ? 0 : task.inputRowCount.get(),
+        drivers.stream().mapToLong(driver -> driver.inputRowCount.get()).sum(),
         outputRowCount,
         outputBytes,
         context.getMetric(SegmentSpillFile.SPILLED_BYTES_METRIC),

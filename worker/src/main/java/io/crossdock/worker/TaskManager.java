@@ -375,11 +375,11 @@ final class TaskManager {
     }
   }
 
-  synchronized List<RunningTask> listRunningTasks() {
+  synchronized List<RunningTask> listDrivers() {
     return jobs.values().stream()
         .flatMap(job -> job.liveAttempts.values().stream())
-        .map(attempt ->
-            new RunningTask(attempt.getId(), attempt.getHandle() == null, attempt.getMetrics()))
+        .flatMap(attempt ->
+            attempt.listDriverMetrics().stream().map(metrics -> new RunningTask(attempt.getId(), attempt.getHandle() == null, metrics)))
         .toList();
   }
 

@@ -286,7 +286,7 @@ public final class WorkerServer implements AutoCloseable {
       case ReleaseJob(String jobId, long epoch) -> tasks.releaseJob(jobId, epoch);
       case AdoptJob adoption -> origin.reply(tasks.adoptJob(adoption, master));
       case MasterMessage.Probe _ -> master.send(Lane.CONTROL, new WorkerMessage.ProbeReply());
-      case ListTasks _ -> origin.reply(new RunningTasks(tasks.listRunningTasks()));
+      case ListTasks _ -> origin.reply(new RunningTasks(tasks.listDrivers()));
     }
   }
 
@@ -350,7 +350,7 @@ public final class WorkerServer implements AutoCloseable {
             stallDetector.checkAttempts(
                 tasks.listStartedAttempts().stream().map(TaskAttempt::sampleProgress).toList()),
             CachedInputs.listPartitions(context.joinInputCache()),
-            tasks.listRunningTasks().stream().filter(task -> !task.isQueued()).toList());
+            tasks.listStartedAttempts().stream().map(attempt -> new MasterMessage.RunningTask(attempt.getId(), false, attempt.getMetrics())).toList());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
     heartbeatCount.incrementAndGet();
   }

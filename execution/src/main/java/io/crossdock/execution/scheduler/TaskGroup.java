@@ -49,7 +49,11 @@ public final class TaskGroup {
     return completion;
   }
 
-  public void cancel() {
+  public List<TaskHandle> getHandles() {
+ return handles;
+ }
+
+ public void cancel() {
     handles.forEach(TaskHandle::cancel);
   }
 
