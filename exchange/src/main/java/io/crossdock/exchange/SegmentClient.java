@@ -1,5 +1,6 @@
 package io.crossdock.exchange;
 
+import io.crossdock.rpc.Connection;
 import io.crossdock.exchange.SegmentMessage.PageHeader;
 import io.crossdock.exchange.SegmentMessage.ReadBlocks;
 import io.crossdock.rpc.Lane;
@@ -48,7 +49,8 @@ public final class SegmentClient {
   private final IoScheduler ioScheduler;
   private final BlockPage.@Nullable SegmentLookup localSegments;
   private final Set<NodeAddress> suspectedWorkers = new HashSet<>();
-  private final Map<NodeAddress, Long> unavailableUntilNanos = new ConcurrentHashMap<>();
+  private final Set<NodeAddress> unprobedWorkers = ConcurrentHashMap.newKeySet();
+ private final Map<NodeAddress, Long> unavailableUntilNanos = new ConcurrentHashMap<>();
 
   public SegmentClient(Transport transport, BlobStore blobStore, IoScheduler ioScheduler) {
     this(transport, blobStore, ioScheduler, null);
@@ -84,11 +86,22 @@ public final class SegmentClient {
 
   /**
    * Marks a worker that one master has lost as unavailable, unless it answers a probe: the other
-   * masters may still use it.
+   * masters may still use it. Without a connection, the probe waits for the first read, so that a
+ * worker that is only slow does not get a new connection from every other.
    */
   public void suspectWorker(NodeAddress worker) {
     synchronized (suspectedWorkers) {
       suspectedWorkers.add(worker);
+    }
+    unprobedWorkers.add(worker);
+    if (transport.hasConnection(worker)) {
+      probeSuspect(worker);
+    }
+  }
+
+  private void probeSuspect(NodeAddress worker) {
+    if (!unprobedWorkers.remove(worker)) {
+      return;
     }
     ReadBlocks probe = new ReadBlocks(List.of(), new int[0], 0, 0, null, 0, IoClass.QUERY);
     transport
@@ -107,7 +120,8 @@ public final class SegmentClient {
     synchronized (suspectedWorkers) {
       suspectedWorkers.remove(worker);
     }
-    unavailableUntilNanos.remove(worker);
+    unprobedWorkers.remove(worker);
+ unavailableUntilNanos.remove(worker);
   }
 
   private boolean isUnavailable(NodeAddress worker) {
@@ -159,9 +173,9 @@ public final class SegmentClient {
         return CompletableFuture.failedFuture(
             new IOException("worker %s is lost".formatted(address)));
       }
-      return client
-          .transport
-          .getConnection(address)
+      Connection connection = client.transport.getConnection(address);
+ client.probeSuspect(address);
+ return connection
           .request(lane, request, PageHeader.class, READ_TIMEOUT)
           .thenApply(response -> {
             String prefix = request.ioClass().name().toLowerCase(Locale.ROOT) + "_shuffle_";

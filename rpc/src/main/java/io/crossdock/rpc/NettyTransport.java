@@ -1,5 +1,9 @@
 package io.crossdock.rpc;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -48,6 +52,10 @@ public final class NettyTransport implements Transport {
    * kernel.
    */
   private static final int MAX_UNSENT_BYTES = 256 * 1024;
+
+  /** A name lookup can block for seconds, and the event loops also carry Raft and heartbeats. */
+  private static final Executor NAME_RESOLVERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("name-resolver-", 1).daemon().factory());
 
   private final String nodeSecret;
   private final @Nullable SSLContext tlsContext;
@@ -155,23 +163,30 @@ public final class NettyTransport implements Transport {
             eventLoop, localAddress, windows, createHandshake(true), handlers, address, _ -> {});
     NettyConnection selected = selector.apply(created);
     if (selected == created) {
-      try {
-        // Name resolution may block, and Bootstrap does it on the event loop, not on the caller.
-        eventLoop.execute(() -> connect(eventLoop, created));
-      } catch (RejectedExecutionException e) {
-        created.close("the transport is closed");
-      }
+      NAME_RESOLVERS.execute(() -> resolveAndConnect(eventLoop, created));
     }
     return selected;
   }
 
-  private void connect(EventLoop eventLoop, NettyConnection connection) {
+  private void resolveAndConnect(EventLoop eventLoop, NettyConnection connection) {
+    NodeAddress address = connection.getRemoteAddress();
+    try {
+      InetSocketAddress resolved = new InetSocketAddress(InetAddress.getAllByName(address.host())[0], address.port());
+      eventLoop.execute(() -> connect(eventLoop, connection, resolved));
+    } catch (UnknownHostException | IllegalArgumentException e) {
+      connection.close(e.toString());
+    } catch (RejectedExecutionException e) {
+      connection.close("the transport is closed");
+    }
+  }
+
+  private void connect(EventLoop eventLoop, NettyConnection connection, InetSocketAddress address) {
     new Bootstrap()
         .group(eventLoop)
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(createInitializer(connection.getRemoteAddress(), _ -> connection))
-        .connect(connection.getRemoteAddress().host(), connection.getRemoteAddress().port())
+        .connect(address)
         .addListener(result -> {
           if (!result.isSuccess()) {
             connection.close(String.valueOf(result.cause()));
@@ -244,7 +259,12 @@ public final class NettyTransport implements Transport {
   }
 
   @Override
-  public void disconnect(NodeAddress address) {
+ public boolean hasConnection(NodeAddress address) {
+ return connections.containsKey(address);
+ }
+
+ @Override
+ public void disconnect(NodeAddress address) {
     NettyConnection connection = connections.get(address);
     if (connection != null) {
       connection.close();

@@ -77,7 +77,9 @@ public enum FeatureFlag {
   EARLY_LIMIT,
   /** A job keeps the outputs of its finished stages while the workers' disks have room. */
   OUTPUT_RETENTION,
-  /** The reruns of all jobs share a part of the cores. */
+  /** A silent worker is declared lost later if many workers have been late. */
+ ADAPTIVE_FAILURE_DETECTION,
+ /** The reruns of all jobs share a part of the cores. */
   RERUN_BUDGET,
   /** A short query repeats the work that it has on a worker that does not answer. */
   HEDGING,

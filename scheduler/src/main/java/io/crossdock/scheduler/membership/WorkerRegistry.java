@@ -28,13 +28,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tracks the workers that are registered with this master. A worker is lost when its connection
- * closes, or after 5 s without a heartbeat. Silence is counted in checks and not in time, so a
+ * closes, or after a {@link SilenceTimeout}. Silence is counted in checks and not in time, so a
  * pause of this master is not held against the workers.
  */
 public final class WorkerRegistry implements Membership, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRegistry.class);
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
-  private static final int MAX_SILENT_CHECKS = 20;
+  
   private static final int MAX_WORKERS_FOR_IMMEDIATE_BROADCAST = 32;
 
   /** A worker's last known state, which outlives its registration. */
@@ -71,9 +70,11 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   private volatile List<LiveWorker> liveWorkers = List.of();
   private volatile List<WorkerInfo> lostWorkers = List.of();
   private final List<WorkerInfo> unsentJoins = new ArrayList<>();
+ private final List<String> unsentLosses = new ArrayList<>();
+ private final SilenceTimeout silenceTimeout = new SilenceTimeout();
 
   public void start() {
-    checker.start("worker-checker", CHECK_INTERVAL, this::checkWorkers);
+    checker.start("worker-checker", SilenceTimeout.CHECK_INTERVAL, this::checkWorkers);
   }
 
   @Override
@@ -139,11 +140,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
         new MasterMessage.WorkerList(
             streamLiveRegistrations().map(live -> live.info).toList(), listDrainingNames()));
     unsentJoins.add(info);
-    // In a large cluster the others learn of it at the next check, so that n joins do not cost
-    // n * n messages.
-    if (liveWorkers.size() <= MAX_WORKERS_FOR_IMMEDIATE_BROADCAST) {
-      broadcastChange(List.of());
-    }
+    broadcastInSmallCluster();
     listeners.forEach(listener -> listener.onWorkerJoined(registration.worker));
     connection
         .getCloseFuture()
@@ -191,23 +188,25 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   private synchronized void markDraining(Registration registration) {
     if (!registration.isDraining && isLive(registration)) {
       registration.isDraining = true;
-      broadcastChange(List.of());
+ broadcastChange();
       listeners.forEach(listener -> listener.onWorkerDraining(registration.worker));
     }
   }
 
   private synchronized void checkWorkers() {
-    for (Registration registration : List.copyOf(byConnection.values())) {
-      if (registration.silentChecks.incrementAndGet() > MAX_SILENT_CHECKS) {
+    List<Registration> registrations = List.copyOf(byConnection.values());
+    registrations.forEach(registration ->
+        silenceTimeout.recordSilence(registration.info.name(), registration.silentChecks.incrementAndGet()));
+    int maxSilentChecks = silenceTimeout.finishCheck(registrations.size());
+    for (Registration registration : registrations) {
+      if (registration.silentChecks.get() > maxSilentChecks) {
         removeWorker(
             registration,
-            "it sent no heartbeat for "
-                + CHECK_INTERVAL.multipliedBy(MAX_SILENT_CHECKS).toSeconds()
-                + " s");
+            "it sent no heartbeat for %d s".formatted(SilenceTimeout.CHECK_INTERVAL.multipliedBy(maxSilentChecks).toSeconds()));
       }
     }
-    if (!unsentJoins.isEmpty()) {
-      broadcastChange(List.of());
+    if (!unsentJoins.isEmpty() || !unsentLosses.isEmpty()) {
+      broadcastChange();
     }
   }
 
@@ -217,7 +216,8 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
       registration.worker.connection().close();
       updateLiveWorkers();
       unsentJoins.remove(registration.info);
-      broadcastChange(List.of(registration.info.name()));
+      unsentLosses.add(registration.info.name());
+ broadcastInSmallCluster();
       listeners.forEach(listener -> listener.onWorkerLost(registration.worker));
     }
   }
@@ -246,12 +246,20 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
         .collect(Collectors.toSet());
   }
 
+  /** A large cluster waits for the next check, so that n changes do not cost n * n messages. */
+  private void broadcastInSmallCluster() {
+    if (liveWorkers.size() <= MAX_WORKERS_FOR_IMMEDIATE_BROADCAST) {
+      broadcastChange();
+    }
+  }
+
   /** Sends only the difference: whole lists would be 80 MB per change at 1,000 workers. */
-  private void broadcastChange(List<String> lostNames) {
+  private void broadcastChange() {
     EncodedMessage change =
         EncodedMessage.of(
             new MasterMessage.WorkerListChange(
-                List.copyOf(unsentJoins), lostNames, listDrainingNames()));
+                List.copyOf(unsentJoins), List.copyOf(unsentLosses), listDrainingNames()));
+ unsentLosses.clear();
     unsentJoins.clear();
     liveWorkers.forEach(worker -> worker.connection().send(Lane.CONTROL, change));
   }

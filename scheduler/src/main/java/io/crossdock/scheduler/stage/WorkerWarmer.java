@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.concurrent.Semaphore;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.scheduler.membership.LiveWorker;
@@ -35,13 +36,17 @@ public final class WorkerWarmer implements Membership.Listener {
   /** A replay mostly waits for the caches of other workers and for its own stages. */
   private static final int CONCURRENT_REPLAY_COUNT = 4;
 
-  /** A replay has a scheduler of its own, whose only worker is the new one. */
+  /** Bounds the cache fills that many new workers request from the others and the blob store. */
+ private static final int MAX_TOTAL_REPLAY_COUNT = 64;
+
+ /** A replay has a scheduler of its own, whose only worker is the new one. */
   private record Replay(QueryScheduler scheduler, Thread thread) {}
 
   private final QueryScheduler scheduler;
   private final RecentQueries recentQueries;
   private final Supplier<String> jobIdGenerator;
   private final Duration maxDuration;
+ private final Semaphore replayPermits = new Semaphore(MAX_TOTAL_REPLAY_COUNT, true);
   private final List<LiveWorker> workers = new ArrayList<>();
   private final Map<String, Long> lastIncarnations = new HashMap<>();
   private final Map<LiveWorker, Replay> replays = new ConcurrentHashMap<>();
@@ -129,12 +134,13 @@ public final class WorkerWarmer implements Membership.Listener {
     List<Callable<Integer>> queries = new ArrayList<>();
     for (JobPlan plan : plans) {
       queries.add(() -> {
-        JobPlan share =
-            removeDeletionVectors(
-                plan.selectSplits(split -> placement.isPreferred(split, worker.name())));
-        discardResult(
-            replayScheduler.submitJob(
-                new JobSpec(jobIdGenerator.get(), WorkloadClass.INTERACTIVE, share, null)));
+        replayPermits.acquire();
+        try {
+        JobPlan share = removeDeletionVectors(plan.selectSplits(split -> placement.isPreferred(split, worker.name())));
+        discardResult(replayScheduler.submitJob(new JobSpec(jobIdGenerator.get(), WorkloadClass.INTERACTIVE, share, null)));
+        } finally {
+          replayPermits.release();
+        }
         return replayedCount.incrementAndGet();
       });
     }

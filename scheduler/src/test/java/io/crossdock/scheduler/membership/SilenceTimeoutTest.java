@@ -1,0 +1,29 @@
+package io.crossdock.scheduler.membership;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+final class SilenceTimeoutTest {
+  private final SilenceTimeout timeout = new SilenceTimeout();
+
+  @ParameterizedTest
+  @CsvSource({"3, 3, 5", "200, 20, 5", "200, 21, 30", "1000, 100, 5", "1000, 101, 30"})
+  void growsOnlyIfManyWorkersHaveBeenLate(int workerCount, int lateCount, int expectedSeconds) {
+    // One worker is late at a time.
+    for (int number = 0; number < lateCount; number++) {
+      timeout.recordSilence("worker-" + number, 9);
+      timeout.recordSilence("punctual-" + number, 2);
+      timeout.finishCheck(workerCount);
+    }
+    assertThat(finishCheck(workerCount)).hasSeconds(expectedSeconds);
+
+    IntStream.range(0, 240).forEach(_ -> timeout.finishCheck(workerCount));
+    assertThat(finishCheck(workerCount)).hasSeconds(5);
+  }
+
+  private Duration finishCheck(int workerCount) {
+    return SilenceTimeout.CHECK_INTERVAL.multipliedBy(timeout.finishCheck(workerCount));
+  }
+}
