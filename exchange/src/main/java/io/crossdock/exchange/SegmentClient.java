@@ -1,8 +1,8 @@
 package io.crossdock.exchange;
 
-import io.crossdock.rpc.Connection;
 import io.crossdock.exchange.SegmentMessage.PageHeader;
 import io.crossdock.exchange.SegmentMessage.ReadBlocks;
+import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
@@ -50,7 +50,7 @@ public final class SegmentClient {
   private final BlockPage.@Nullable SegmentLookup localSegments;
   private final Set<NodeAddress> suspectedWorkers = new HashSet<>();
   private final Set<NodeAddress> unprobedWorkers = ConcurrentHashMap.newKeySet();
- private final Map<NodeAddress, Long> unavailableUntilNanos = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, Long> unavailableUntilNanos = new ConcurrentHashMap<>();
 
   public SegmentClient(Transport transport, BlobStore blobStore, IoScheduler ioScheduler) {
     this(transport, blobStore, ioScheduler, null);
@@ -87,7 +87,7 @@ public final class SegmentClient {
   /**
    * Marks a worker that one master has lost as unavailable, unless it answers a probe: the other
    * masters may still use it. Without a connection, the probe waits for the first read, so that a
- * worker that is only slow does not get a new connection from every other.
+   * worker that is only slow does not get a new connection from every other.
    */
   public void suspectWorker(NodeAddress worker) {
     synchronized (suspectedWorkers) {
@@ -121,7 +121,7 @@ public final class SegmentClient {
       suspectedWorkers.remove(worker);
     }
     unprobedWorkers.remove(worker);
- unavailableUntilNanos.remove(worker);
+    unavailableUntilNanos.remove(worker);
   }
 
   private boolean isUnavailable(NodeAddress worker) {
@@ -174,8 +174,8 @@ public final class SegmentClient {
             new IOException("worker %s is lost".formatted(address)));
       }
       Connection connection = client.transport.getConnection(address);
- client.probeSuspect(address);
- return connection
+      client.probeSuspect(address);
+      return connection
           .request(lane, request, PageHeader.class, READ_TIMEOUT)
           .thenApply(response -> {
             String prefix = request.ioClass().name().toLowerCase(Locale.ROOT) + "_shuffle_";

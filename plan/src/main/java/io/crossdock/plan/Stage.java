@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Scans with {@code ranges}: each key range goes to one task, which reads it from all scans.
  *   <li>Exchange reads, whose stages have the same partition count: each partition goes to one
  *       task, which reads it from all of them.
+ *   <li>One exchange read of a stage without partition keys: each producer goes to one task.
  *   <li>None: the stage has one task.
  * </ul>
  *

@@ -1,9 +1,5 @@
 package io.crossdock.rpc;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -27,9 +23,13 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -55,7 +55,8 @@ public final class NettyTransport implements Transport {
 
   /** A name lookup can block for seconds, and the event loops also carry Raft and heartbeats. */
   private static final Executor NAME_RESOLVERS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("name-resolver-", 1).daemon().factory());
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("name-resolver-", 1).daemon().factory());
 
   private final String nodeSecret;
   private final @Nullable SSLContext tlsContext;
@@ -171,7 +172,8 @@ public final class NettyTransport implements Transport {
   private void resolveAndConnect(EventLoop eventLoop, NettyConnection connection) {
     NodeAddress address = connection.getRemoteAddress();
     try {
-      InetSocketAddress resolved = new InetSocketAddress(InetAddress.getAllByName(address.host())[0], address.port());
+      InetSocketAddress resolved =
+          new InetSocketAddress(InetAddress.getAllByName(address.host())[0], address.port());
       eventLoop.execute(() -> connect(eventLoop, connection, resolved));
     } catch (UnknownHostException | IllegalArgumentException e) {
       connection.close(e.toString());
@@ -259,12 +261,12 @@ public final class NettyTransport implements Transport {
   }
 
   @Override
- public boolean hasConnection(NodeAddress address) {
- return connections.containsKey(address);
- }
+  public boolean hasConnection(NodeAddress address) {
+    return connections.containsKey(address);
+  }
 
- @Override
- public void disconnect(NodeAddress address) {
+  @Override
+  public void disconnect(NodeAddress address) {
     NettyConnection connection = connections.get(address);
     if (connection != null) {
       connection.close();

@@ -15,8 +15,8 @@ public interface Transport extends AutoCloseable {
   /** Returns the open connection to {@code address}, and starts a new one if there is none. */
   Connection getConnection(NodeAddress address);
 
- /** Returns whether {@link #getConnection} would return an existing connection. */
- boolean hasConnection(NodeAddress address);
+  /** Returns whether {@link #getConnection} would return an existing connection. */
+  boolean hasConnection(NodeAddress address);
 
   /** Closes the connection to {@code address}, if any, which fails its pending requests. */
   void disconnect(NodeAddress address);

@@ -78,8 +78,8 @@ public enum FeatureFlag {
   /** A job keeps the outputs of its finished stages while the workers' disks have room. */
   OUTPUT_RETENTION,
   /** A silent worker is declared lost later if many workers have been late. */
- ADAPTIVE_FAILURE_DETECTION,
- /** The reruns of all jobs share a part of the cores. */
+  ADAPTIVE_FAILURE_DETECTION,
+  /** The reruns of all jobs share a part of the cores. */
   RERUN_BUDGET,
   /** A short query repeats the work that it has on a worker that does not answer. */
   HEDGING,

@@ -13,7 +13,6 @@ import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.WorkerContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +30,6 @@ final class SharedTaskState implements AutoCloseable {
   final TaskMorsels morsels;
   final DriverGroup drivers;
   final OutputMerger merger;
-
-  
 
   private final List<List<WriteResult>> writeResultsByDriver;
   private @Nullable SharedSegment output;

@@ -37,7 +37,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
 
   private final SharedTaskState task;
   private final int driverIndex;
- private final AtomicLong inputRowCount;
+  private final AtomicLong inputRowCount;
   private final WorkerContext worker;
   private final StartStage stage;
   private final TaskAssignment assignment;
@@ -47,7 +47,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
   private PartitionRange partitions;
 
   StageTaskFactory(SharedTaskState task, int driverIndex, AtomicLong inputRowCount) {
- this.inputRowCount = inputRowCount;
+    this.inputRowCount = inputRowCount;
     this.task = task;
     this.driverIndex = driverIndex;
     worker = task.worker;

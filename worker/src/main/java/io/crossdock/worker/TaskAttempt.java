@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.collect.Streams;
 import io.crossdock.exchange.SealedSegment;
 import io.crossdock.exchange.SegmentId;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,9 +102,9 @@ final class TaskAttempt {
   /** Runs the stage's plan on morsels. It creates its operators in its first quantum. */
   private final class Driver implements CooperativeTask {
     /** The rows that its scans and exchange reads have returned so far. */
- private final AtomicLong inputRowCount = new AtomicLong();
+    private final AtomicLong inputRowCount = new AtomicLong();
 
- private @Nullable TaskExecutor executor;
+    private @Nullable TaskExecutor executor;
 
     @Override
     public @Nullable CompletableFuture<?> runQuantum(long deadlineNanos) {
@@ -116,7 +116,10 @@ final class TaskAttempt {
         }
         executor =
             new TaskExecutor(
-                stage.root, new StageTaskFactory(task, driverIndex, inputRowCount), stage.joinBuilds, context);
+                stage.root,
+                new StageTaskFactory(task, driverIndex, inputRowCount),
+                stage.joinBuilds,
+                context);
       }
       if (getWorkloadClass() == WorkloadClass.INTERACTIVE
           && FeatureFlag.REPLICA_PACING.isEnabled()) {

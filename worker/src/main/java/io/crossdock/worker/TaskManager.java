@@ -379,7 +379,9 @@ final class TaskManager {
     return jobs.values().stream()
         .flatMap(job -> job.liveAttempts.values().stream())
         .flatMap(attempt ->
-            attempt.listDriverMetrics().stream().map(metrics -> new RunningTask(attempt.getId(), attempt.getHandle() == null, metrics)))
+            attempt.listDriverMetrics().stream()
+                .map(metrics ->
+                    new RunningTask(attempt.getId(), attempt.getHandle() == null, metrics)))
         .toList();
   }
 

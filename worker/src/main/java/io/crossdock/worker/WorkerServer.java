@@ -350,7 +350,10 @@ public final class WorkerServer implements AutoCloseable {
             stallDetector.checkAttempts(
                 tasks.listStartedAttempts().stream().map(TaskAttempt::sampleProgress).toList()),
             CachedInputs.listPartitions(context.joinInputCache()),
-            tasks.listStartedAttempts().stream().map(attempt -> new MasterMessage.RunningTask(attempt.getId(), false, attempt.getMetrics())).toList());
+            tasks.listStartedAttempts().stream()
+                .map(attempt ->
+                    new MasterMessage.RunningTask(attempt.getId(), false, attempt.getMetrics()))
+                .toList());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
     heartbeatCount.incrementAndGet();
   }

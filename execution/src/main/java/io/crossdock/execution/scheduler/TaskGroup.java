@@ -50,10 +50,10 @@ public final class TaskGroup {
   }
 
   public List<TaskHandle> getHandles() {
- return handles;
- }
+    return handles;
+  }
 
- public void cancel() {
+  public void cancel() {
     handles.forEach(TaskHandle::cancel);
   }
 

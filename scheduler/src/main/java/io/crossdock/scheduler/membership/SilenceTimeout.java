@@ -1,9 +1,10 @@
 package io.crossdock.scheduler.membership;
 
-import java.time.Duration;
 import io.crossdock.storage.FeatureFlag;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+
 /**
  * The number of checks without a heartbeat after which a worker is lost. If many workers have been
  * late, the cluster is probably overloaded, and each false loss would add reruns and cache fills to
@@ -41,8 +42,10 @@ final class SilenceTimeout {
   int finishCheck(int workerCount) {
     checkNumber++;
     lastLateChecks.values().removeIf(number -> checkNumber - number > HISTORY_CHECK_COUNT);
-    int maxLateCount = Math.max(MAX_INDEPENDENT_FAILURES, workerCount / WORKERS_PER_INDEPENDENT_FAILURE);
-    return lastLateChecks.size() > maxLateCount && FeatureFlag.ADAPTIVE_FAILURE_DETECTION.isEnabled()
+    int maxLateCount =
+        Math.max(MAX_INDEPENDENT_FAILURES, workerCount / WORKERS_PER_INDEPENDENT_FAILURE);
+    return lastLateChecks.size() > maxLateCount
+            && FeatureFlag.ADAPTIVE_FAILURE_DETECTION.isEnabled()
         ? EXTENDED_CHECK_COUNT
         : NORMAL_CHECK_COUNT;
   }

@@ -9,7 +9,6 @@ import io.crossdock.protocol.WorkerMessage.Register;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerRegistry implements Membership, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerRegistry.class);
-  
+
   private static final int MAX_WORKERS_FOR_IMMEDIATE_BROADCAST = 32;
 
   /** A worker's last known state, which outlives its registration. */
@@ -70,8 +69,8 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   private volatile List<LiveWorker> liveWorkers = List.of();
   private volatile List<WorkerInfo> lostWorkers = List.of();
   private final List<WorkerInfo> unsentJoins = new ArrayList<>();
- private final List<String> unsentLosses = new ArrayList<>();
- private final SilenceTimeout silenceTimeout = new SilenceTimeout();
+  private final List<String> unsentLosses = new ArrayList<>();
+  private final SilenceTimeout silenceTimeout = new SilenceTimeout();
 
   public void start() {
     checker.start("worker-checker", SilenceTimeout.CHECK_INTERVAL, this::checkWorkers);
@@ -188,7 +187,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   private synchronized void markDraining(Registration registration) {
     if (!registration.isDraining && isLive(registration)) {
       registration.isDraining = true;
- broadcastChange();
+      broadcastChange();
       listeners.forEach(listener -> listener.onWorkerDraining(registration.worker));
     }
   }
@@ -196,13 +195,16 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   private synchronized void checkWorkers() {
     List<Registration> registrations = List.copyOf(byConnection.values());
     registrations.forEach(registration ->
-        silenceTimeout.recordSilence(registration.info.name(), registration.silentChecks.incrementAndGet()));
+        silenceTimeout.recordSilence(
+            registration.info.name(), registration.silentChecks.incrementAndGet()));
     int maxSilentChecks = silenceTimeout.finishCheck(registrations.size());
     for (Registration registration : registrations) {
       if (registration.silentChecks.get() > maxSilentChecks) {
         removeWorker(
             registration,
-            "it sent no heartbeat for %d s".formatted(SilenceTimeout.CHECK_INTERVAL.multipliedBy(maxSilentChecks).toSeconds()));
+            "it sent no heartbeat for %d s"
+                .formatted(
+                    SilenceTimeout.CHECK_INTERVAL.multipliedBy(maxSilentChecks).toSeconds()));
       }
     }
     if (!unsentJoins.isEmpty() || !unsentLosses.isEmpty()) {
@@ -217,7 +219,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
       updateLiveWorkers();
       unsentJoins.remove(registration.info);
       unsentLosses.add(registration.info.name());
- broadcastInSmallCluster();
+      broadcastInSmallCluster();
       listeners.forEach(listener -> listener.onWorkerLost(registration.worker));
     }
   }
@@ -259,7 +261,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
         EncodedMessage.of(
             new MasterMessage.WorkerListChange(
                 List.copyOf(unsentJoins), List.copyOf(unsentLosses), listDrainingNames()));
- unsentLosses.clear();
+    unsentLosses.clear();
     unsentJoins.clear();
     liveWorkers.forEach(worker -> worker.connection().send(Lane.CONTROL, change));
   }

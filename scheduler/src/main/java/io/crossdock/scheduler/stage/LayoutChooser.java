@@ -2,15 +2,18 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.IntMath;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Chooses how the input of one stage is divided into tasks. */
 final class LayoutChooser {
@@ -19,6 +22,8 @@ final class LayoutChooser {
 
   /** A scan of this many rows per core ends sooner than a suspicion usually does. */
   private static final long MAX_SHORT_SCAN_ROWS_PER_CORE = 8_000_000;
+
+  private static final int MIN_MERGE_FAN_IN = 4;
 
   private final JobSpec job;
   private final StageRun run;
@@ -72,9 +77,10 @@ final class LayoutChooser {
    * be extrapolated, because the producers with the least output finish first.
    */
   boolean hasEnoughSizes() {
-    if (dividedInputs.stream()
-        .allMatch(
-            input -> input.getCommittedCount() >= MIN_COMMITTED_FRACTION * input.tasks.size())) {
+    if (isMergeLevel()
+        || dividedInputs.stream()
+            .allMatch(input ->
+                input.getCommittedCount() >= MIN_COMMITTED_FRACTION * input.tasks.size())) {
       return true;
     }
     long committedBytes =
@@ -91,12 +97,33 @@ final class LayoutChooser {
     if (ranges != null) {
       return sizer.divideRanges(job.plan(), ranges, run.dividedScanIds);
     } else if (run.dividedScanIds.isEmpty()) {
-      return dividePartitions();
+      return isMergeLevel() ? divideProducers(dividedInputs.getFirst()) : dividePartitions();
     }
     return run.isRoot()
         ? sizer.divideSplitsInOrder(job.plan(), run.dividedScanIds)
         : sizer.divideSplitsByWorker(
             job.plan(), run.dividedScanIds, run.needsCacheAffinity, run.rowLimit);
+  }
+
+  /** Returns whether the stage is the middle level of a tree that merges small results. */
+  private boolean isMergeLevel() {
+    return run.reads.size() == 1
+        && !run.isRoot()
+        && run.inputs.getFirst().stage.partitionKeys().isEmpty()
+        && run.inputs.getFirst().stage.partitionCount() == 1
+        && SkewSplitter.findProbeStageId(run.stage).isPresent();
+  }
+
+  private static StageLayout divideProducers(StageRun input) {
+    int producerCount = input.tasks.size();
+    int fanIn = Math.max(MIN_MERGE_FAN_IN, IntMath.sqrt(producerCount, RoundingMode.CEILING));
+    return new StageLayout(
+        IntStream.iterate(0, first -> first < producerCount, first -> first + fanIn)
+            .mapToObj(first ->
+                new StageLayout.ProducerSlice(
+                    input.stage.id(), first, Math.min(producerCount, first + fanIn)))
+            .map(slice -> new StageLayout.TaskInput(List.of(), 0, 1, null, slice))
+            .toList());
   }
 
   private StageLayout dividePartitions() {

@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.concurrent.Semaphore;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.scheduler.membership.LiveWorker;
@@ -17,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -37,16 +37,16 @@ public final class WorkerWarmer implements Membership.Listener {
   private static final int CONCURRENT_REPLAY_COUNT = 4;
 
   /** Bounds the cache fills that many new workers request from the others and the blob store. */
- private static final int MAX_TOTAL_REPLAY_COUNT = 64;
+  private static final int MAX_TOTAL_REPLAY_COUNT = 64;
 
- /** A replay has a scheduler of its own, whose only worker is the new one. */
+  /** A replay has a scheduler of its own, whose only worker is the new one. */
   private record Replay(QueryScheduler scheduler, Thread thread) {}
 
   private final QueryScheduler scheduler;
   private final RecentQueries recentQueries;
   private final Supplier<String> jobIdGenerator;
   private final Duration maxDuration;
- private final Semaphore replayPermits = new Semaphore(MAX_TOTAL_REPLAY_COUNT, true);
+  private final Semaphore replayPermits = new Semaphore(MAX_TOTAL_REPLAY_COUNT, true);
   private final List<LiveWorker> workers = new ArrayList<>();
   private final Map<String, Long> lastIncarnations = new HashMap<>();
   private final Map<LiveWorker, Replay> replays = new ConcurrentHashMap<>();
@@ -136,8 +136,12 @@ public final class WorkerWarmer implements Membership.Listener {
       queries.add(() -> {
         replayPermits.acquire();
         try {
-        JobPlan share = removeDeletionVectors(plan.selectSplits(split -> placement.isPreferred(split, worker.name())));
-        discardResult(replayScheduler.submitJob(new JobSpec(jobIdGenerator.get(), WorkloadClass.INTERACTIVE, share, null)));
+          JobPlan share =
+              removeDeletionVectors(
+                  plan.selectSplits(split -> placement.isPreferred(split, worker.name())));
+          discardResult(
+              replayScheduler.submitJob(
+                  new JobSpec(jobIdGenerator.get(), WorkloadClass.INTERACTIVE, share, null)));
         } finally {
           replayPermits.release();
         }

@@ -1,10 +1,12 @@
 package io.crossdock.scheduler.membership;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
+
 final class SilenceTimeoutTest {
   private final SilenceTimeout timeout = new SilenceTimeout();
 

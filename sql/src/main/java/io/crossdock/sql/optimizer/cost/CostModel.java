@@ -32,7 +32,11 @@ public final class CostModel {
   private static final long MAX_BROADCAST_BYTES = 512L << 20;
   private static final long CACHE_PARTITION_BYTES = 4L << 20;
   private static final long MAX_PARTITION_BYTES = 128L << 20;
-  private static final int MAX_PARTITION_COUNT = 8192;
+
+  /** A key range is a task of its own. A large cluster may have {@link #MIN_WAVE_LIMIT} waves. */
+  private static final int MAX_RANGE_COUNT = 8192;
+
+  private static final int MIN_WAVE_LIMIT = 8;
   private static final double MAX_CACHE_PARTITIONS_PER_CORE = 4;
 
   /** Each cached partition is a task, and a smaller one does not pay the task's overhead. */
@@ -90,10 +94,7 @@ public final class CostModel {
     int minimum = Math.min(settings.coreCount(), 64);
     return (int)
         Math.min(
-            Math.clamp(
-                coreMemoryBytes / CORE_BYTES_PER_PARTITION,
-                MIN_PARTITION_LIMIT,
-                MAX_PARTITION_COUNT),
+            Math.max(coreMemoryBytes / CORE_BYTES_PER_PARTITION, MIN_PARTITION_LIMIT),
             minimum * Math.ceil(Math.max(1, Math.max(forMemory, forCache) / minimum)));
   }
 
@@ -162,7 +163,7 @@ public final class CostModel {
         Math.clamp(
             Math.ceil(Math.max(forMemory, minTaskCount / settings.coreCount())),
             1,
-            Math.max(1, MAX_PARTITION_COUNT / settings.coreCount()));
+            Math.max(MIN_WAVE_LIMIT, MAX_RANGE_COUNT / settings.coreCount()));
   }
 
   public int getTaskCount(int waveCount) {

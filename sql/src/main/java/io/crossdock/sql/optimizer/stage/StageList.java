@@ -99,6 +99,7 @@ final class StageList {
           entry.fragment().root().findNodes(ExchangeRead.class).stream()
               .filter(read -> !read.isReplicated())
               .map(ExchangeRead::stageId)
+              .filter(id -> !entries.get(id).keys().isEmpty())
               .toList();
       int partitionCount =
           costModel.choosePartitionCount(

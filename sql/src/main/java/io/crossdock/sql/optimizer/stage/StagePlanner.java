@@ -66,6 +66,7 @@ public final class StagePlanner {
   private final IdAllocator idAllocator;
   private final RangeAligner rangeAligner;
   private final StageList stages;
+  private final MergeTreePlanner treePlanner;
   private final PartitionCachePlanner cachePlanner;
 
   /** The fragment that starts with each read of a shared stage. */
@@ -92,6 +93,7 @@ public final class StagePlanner {
                 settings.isEnabled(Rewrite.PAGE_PARTITIONING)
                     ? estimator.findScanEstimate(key)
                     : null);
+    treePlanner = new MergeTreePlanner(settings, estimator, stages);
     cachePlanner =
         new PartitionCachePlanner(
             settings.isEnabled(Rewrite.PARTITION_CACHE) ? cacheAdvisor : null,
@@ -219,6 +221,12 @@ public final class StagePlanner {
 
   private Fragment planInTwoSteps(PlanNode partialStep, PlanNode finalStep) {
     Fragment input = preferSingleTask(planNode(finalStep.getInputs().getFirst()));
+    if (partialStep instanceof TopN topN
+        && treePlanner.needsTree(input, estimator.getRowCount(topN))) {
+      return applyNode(
+          finalStep,
+          treePlanner.gatherInTree(applyNode(topN, input), read -> topN.mapInputs(_ -> read)));
+    }
     return applyNode(
         finalStep,
         input.distribution() == Distribution.SINGLE
@@ -236,11 +244,14 @@ public final class StagePlanner {
       return applyNode(aggregate, groupBy(input, aggregate.input(), keys));
     }
     List<AggregateCall> calls = Plans.addStateColumns(aggregate.calls(), idAllocator);
+    Fragment partial =
+        input.withRoot(new Aggregate(input.root(), keys, calls, AggregateStep.PARTIAL));
     Fragment states =
-        exchangeStates(
-            input.withRoot(new Aggregate(input.root(), keys, calls, AggregateStep.PARTIAL)),
-            keys,
-            aggregate);
+        !PercentileRewriter.collectsValues(aggregate)
+                && treePlanner.prefersTree(input, estimator.getRowCount(aggregate))
+            ? treePlanner.gatherInTree(
+                partial, read -> new Aggregate(read, keys, calls, AggregateStep.INTERMEDIATE))
+            : exchangeStates(partial, keys, aggregate);
     return states.withRoot(new Aggregate(states.root(), keys, calls, AggregateStep.FINAL));
   }
 
