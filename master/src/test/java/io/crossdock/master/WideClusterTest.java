@@ -24,7 +24,7 @@ class WideClusterTest {
   static void createTable(@TempDir Path directory) throws IOException {
     cluster = new InProcessCluster(directory, 1, 32);
     session = cluster.openSession("master-1");
-    
+
     runSql(session, "CREATE TABLE events (id BIGINT, hub BIGINT)");
     for (int start = 0; start < 400_000; start += 10_000) {
       runSql(
@@ -32,10 +32,10 @@ class WideClusterTest {
           "INSERT INTO events SELECT n, n %% 500 FROM generate_series(%d, %d) AS g(n)"
               .formatted(start, start + 9_999));
     }
- runSql(session, "SET size_estimate_factor = 20");
- }
+    runSql(session, "SET size_estimate_factor = 20");
+  }
 
- @AfterAll
+  @AfterAll
   static void stopCluster() {
     cluster.close();
   }
