@@ -23,8 +23,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SqlFileTest {
   private static final Path DIRECTORY = Path.of("src/test/slt");
 
-  /** The file with the SQL that PostgreSQL lacks. */
-  private static final String EXTENSION_FILE_NAME = "extensions.slt";
+  /** The files with SQL that PostgreSQL lacks. */
+  private static final List<String> EXTENSION_FILE_NAMES =
+      List.of("extensions.slt", "join_key_ranges.slt");
 
   @RegisterExtension static final SqlCluster CLUSTER = new SqlCluster();
 
@@ -46,7 +47,9 @@ class SqlFileTest {
       for (Path file : listFiles()) {
         try (Connection connection = postgres.openConnection()) {
           assertThat(
-                  file.endsWith(EXTENSION_FILE_NAME) ? List.of() : findFailures(connection, file))
+                  EXTENSION_FILE_NAMES.stream().anyMatch(file::endsWith)
+                      ? List.of()
+                      : findFailures(connection, file))
               .isEmpty();
         }
       }
