@@ -4,6 +4,7 @@ import io.crossdock.exchange.SegmentClient.BlockSource;
 import io.crossdock.exchange.SegmentMessage.PageHeader;
 import io.crossdock.exchange.SegmentMessage.ReadBlocks;
 import io.crossdock.rpc.Failures;
+import io.crossdock.rpc.Lane;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ final class BlockFetcher {
 
   private static final int MIN_FIRST_PAGE_BYTES = 64 * 1024;
   private static final int MAX_SEGMENTS_PER_REQUEST = 256;
+
+  /** The size of an input can be unknown when its reader opens. */
+  private static final int MAX_SHORT_QUERY_BYTES = 2 << 20;
 
   /** The progress in one segment. */
   private static final class Cursor {
@@ -62,6 +66,7 @@ final class BlockFetcher {
   private CompletableFuture<?> feedChange;
   private long readyBytes;
   private long requestedBytes;
+  private long fetchedBytes;
   private int unrequestedQueueCount;
   private @Nullable CompletableFuture<Void> blockingFuture;
   private @Nullable RuntimeException failure;
@@ -212,7 +217,7 @@ final class BlockFetcher {
               options.ioClass());
       requestedBytes += request.maxBytes();
       unrequestedQueueCount = Math.max(0, unrequestedQueueCount - 1);
-      CompletableFuture<BlockPage> page = source.readPage(request, options.lane());
+      CompletableFuture<BlockPage> page = source.readPage(request, selectLane());
       if (page.state() == Future.State.SUCCESS) {
         finishRequest(request, queue, cursors, page.resultNow(), null);
       } else if (page.state() == Future.State.FAILED) {
@@ -221,6 +226,12 @@ final class BlockFetcher {
         page.whenComplete((result, cause) -> handleReply(request, queue, cursors, result, cause));
       }
     }
+  }
+
+  private Lane selectLane() {
+    return options.lane() == Lane.SHORT_QUERY && fetchedBytes > MAX_SHORT_QUERY_BYTES
+        ? Lanes.getLane(options.ioClass())
+        : options.lane();
   }
 
   private void handleReply(
@@ -293,6 +304,7 @@ final class BlockFetcher {
         }
         readyBlocks.add(block);
         readyBytes += block.length();
+        fetchedBytes += block.length();
         cursor.frameCount++;
       }
       if (index < header.finishedCount()) {

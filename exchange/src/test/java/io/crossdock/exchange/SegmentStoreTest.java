@@ -3,6 +3,7 @@ package io.crossdock.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Longs;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RecordCodec;
@@ -26,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -151,6 +153,85 @@ class SegmentStoreTest {
     for (TestNode node : List.of(writer, reader)) {
       assertThat(readValues(openReader(node, List.of(segment), 1, 3, true), Integer.MAX_VALUE))
           .isEqualTo(expected);
+    }
+  }
+
+  /** Supplies one segment, and its replacement once the test has completed that future. */
+  private record ReplacingFeed(SegmentFeed original, CompletableFuture<SegmentRef> replacement)
+      implements SegmentFeed {
+    @Override
+    public List<SegmentRef> pollSegments() {
+      return original.pollSegments();
+    }
+
+    @Override
+    public boolean isExhausted() {
+      return original.isExhausted();
+    }
+
+    @Override
+    public SegmentRef findReplacement(SegmentRef segment, SegmentLostException cause) {
+      return replacement.getNow(null);
+    }
+
+    @Override
+    public CompletableFuture<?> getChangeFuture() {
+      return replacement;
+    }
+  }
+
+  private static SegmentReader openWaitingReader(
+      TestNode node, SegmentRef segment, CompletableFuture<SegmentRef> replacement) {
+    return node.store
+        .getClient()
+        .openReader(
+            new ReplacingFeed(SegmentFeed.of(List.of(segment)), replacement),
+            TYPES,
+            new ReadOptions(0, PARTITION_COUNT, IoClass.QUERY, false, 256 * 1024));
+  }
+
+  @Test
+  void continuesAPartlyReadSegmentOnANewHolderButNotInARerun() throws IOException {
+    TestNode writer = startNode();
+    TestNode peer = startNode();
+    writer.store.setPeers(Set.of(peer.getAddress()));
+    SegmentRef segment =
+        writeSegment(writer, "a", 100, AWAITED).withHolders(List.of(writer.getAddress()));
+    CompletableFuture<SegmentRef> rerun = new CompletableFuture<>();
+    SegmentReader copyReader =
+        openWaitingReader(
+            peer,
+            segment,
+            CompletableFuture.completedFuture(segment.withHolders(List.of(peer.getAddress()))));
+    SegmentReader rerunReader = openWaitingReader(peer, segment, rerun);
+    long[] firstValues = readValues(copyReader, 3);
+    readValues(rerunReader, 3);
+    writer.transport.close();
+    SegmentReader lateReader = openWaitingReader(peer, segment.withHolders(List.of()), rerun);
+    assertThat(lateReader.isFinished()).isFalse();
+    assertThat(lateReader.getBlockingFuture()).isNotDone();
+
+    rerun.complete(writeSegment(peer, "b", 100, AWAITED));
+    long[] expected = getExpectedValues(100, 0, PARTITION_COUNT);
+    assertThat(Longs.concat(firstValues, readValues(copyReader, Integer.MAX_VALUE)))
+        .isEqualTo(expected);
+    assertThat(readValues(lateReader, Integer.MAX_VALUE)).isEqualTo(expected);
+    assertThatThrownBy(() -> readValues(rerunReader, Integer.MAX_VALUE))
+        .isInstanceOf(SegmentLostException.class);
+  }
+
+  @Test
+  void siblingsTogetherReturnEachBlockOnce() throws IOException {
+    SegmentRef segment = writeSegment(startNode(), "a", 200, AWAITED);
+    try (SegmentReader shared =
+        openReader(startNode(), List.of(segment), 0, PARTITION_COUNT, false)) {
+      LongStream values =
+          IntStream.range(0, 4)
+              .parallel()
+              .mapToObj(_ -> readValues(shared.createSibling(), Integer.MAX_VALUE))
+              .flatMapToLong(LongStream::of);
+      assertThat(values.sorted().toArray())
+          .isEqualTo(LongStream.of(getExpectedValues(200, 0, PARTITION_COUNT)).sorted().toArray());
     }
   }
 

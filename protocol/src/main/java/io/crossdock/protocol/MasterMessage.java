@@ -5,6 +5,7 @@ import io.crossdock.exchange.SegmentId;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.WorkloadClass;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -119,6 +120,9 @@ public sealed interface MasterMessage {
 
   /** Asks for a {@link WorkerMessage.ProbeReply}, to learn whether the worker is frozen. */
   record Probe() implements MasterMessage {}
+
+  /** These workers have not answered a probe, so their caches should not be asked for a while. */
+  record SuspectPeers(List<NodeAddress> peers) implements MasterMessage {}
 
   /** A request for the rows of {@code system.tasks}, answered by {@link RunningTasks}. */
   record ListTasks() implements MasterMessage {}

@@ -286,6 +286,7 @@ public final class WorkerServer implements AutoCloseable {
       case ReleaseJob(String jobId, long epoch) -> tasks.releaseJob(jobId, epoch);
       case AdoptJob adoption -> origin.reply(tasks.adoptJob(adoption, master));
       case MasterMessage.Probe _ -> master.send(Lane.CONTROL, new WorkerMessage.ProbeReply());
+      case MasterMessage.SuspectPeers suspects -> suspects.peers().forEach(diskCache::suspectPeer);
       case ListTasks _ -> origin.reply(new RunningTasks(tasks.listDrivers()));
     }
   }

@@ -88,6 +88,11 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
     locations.forEach(disk::evictLocation);
   }
 
+  /** Makes queries skip the cache of {@code peer} for a few seconds. */
+  public void suspectPeer(NodeAddress peer) {
+    fetcher.suspectPeer(peer);
+  }
+
   public void setMembers(CacheMembers members) {
     this.members = members;
   }

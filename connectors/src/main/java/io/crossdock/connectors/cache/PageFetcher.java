@@ -96,6 +96,10 @@ final class PageFetcher {
                         section, missingPages.toArray(), false, IoClass.REPLICATION, ""))));
   }
 
+  void suspectPeer(NodeAddress peer) {
+    peerReader.suspectPeer(peer);
+  }
+
   /** Records that the disk cache of {@code writer}, another worker, has all of {@code blob}. */
   void recordWriter(Blob blob, NodeAddress writer) {
     writersByBlob.put(blob, writer);

@@ -98,6 +98,11 @@ final class PeerReader {
         });
   }
 
+  void suspectPeer(NodeAddress peer) {
+    suspectedLanes.put(new PeerLane(peer, Lane.SHORT_QUERY), true);
+    suspectedLanes.put(new PeerLane(peer, Lanes.getLane(IoClass.QUERY)), true);
+  }
+
   private static Lane selectLane(ReadPages request) {
     return request.ioClass() == IoClass.QUERY
             && request.pages().length <= MAX_SHORT_REQUEST_PAGE_COUNT

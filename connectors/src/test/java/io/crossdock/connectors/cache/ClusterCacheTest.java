@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Caches with real transports and disks, over a blob store whose objects all have one content. */
 @Timeout(300)
@@ -347,8 +348,9 @@ class ClusterCacheTest {
     assertThat(scanFile(List.of(startNode(lost.member().name())), blob, IoClass.QUERY)).isZero();
   }
 
-  @Test
-  void readsFromTheStoreIfAnOwnerDoesNotReply() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsFromTheStoreIfAnOwnerDoesNotReply(boolean isSuspected) throws IOException {
     try (NettyTransport frozen = bindTransport()) {
       AtomicLong requestCount = new AtomicLong();
       frozen.registerHandler(CacheMessage.class, (_, _) -> requestCount.incrementAndGet());
@@ -358,8 +360,11 @@ class ClusterCacheTest {
           .setMembers(
               new CacheMembers(
                   node.member(), List.of(new Member("frozen", 1, frozen.getLocalAddress()))));
+      if (isSuspected) {
+        node.cache().suspectPeer(frozen.getLocalAddress());
+      }
       assertIsOneCopy(queryOnAllNodes());
-      assertThat(requestCount).hasPositiveValue();
+      assertThat(requestCount.get() == 0).isEqualTo(isSuspected);
     }
   }
 

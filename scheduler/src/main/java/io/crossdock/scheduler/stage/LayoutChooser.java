@@ -102,7 +102,11 @@ final class LayoutChooser {
     return run.isRoot()
         ? sizer.divideSplitsInOrder(job.plan(), run.dividedScanIds)
         : sizer.divideSplitsByWorker(
-            job.plan(), run.dividedScanIds, run.needsCacheAffinity, run.rowLimit);
+            job.plan(),
+            run.dividedScanIds,
+            run.needsCacheAffinity,
+            job.workloadClass(),
+            run.rowLimit);
   }
 
   /** Returns whether the stage is the middle level of a tree that merges small results. */

@@ -47,8 +47,11 @@ final class Suspicion {
         >= MAX_UNANSWERED_TICKS;
   }
 
-  void updateSuspicion(boolean isAllowed) {
+  /** Returns whether the suspicion is new. */
+  boolean updateSuspicion(boolean isAllowed) {
+    boolean wasSuspected = isSuspected;
     isSuspected = isAllowed && unansweredTickCount.get() >= MAX_UNANSWERED_TICKS;
+    return isSuspected && !wasSuspected;
   }
 
   boolean isSuspected() {

@@ -13,6 +13,7 @@ import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.storage.CachePlacement;
 import io.crossdock.storage.CachePlacement.Owners;
 import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -34,9 +35,12 @@ final class TaskSizer {
   private static final long MAX_DRIVER_BYTES = 256 << 20;
 
   /** These bound what a retry repeats to a few seconds, and an output to about 1 GB. */
-  private static final long MAX_DRIVER_ROWS = 8_000_000;
+  private static final long MAX_QUERY_DRIVER_ROWS = 32_000_000;
 
   private static final long MAX_TASK_ROWS = 128_000_000;
+
+  /** A batch task gets only a part of its cores, and a throttle applies only between tasks. */
+  private static final long MAX_BATCH_DRIVER_ROWS = 8_000_000;
 
   /**
    * A share ends with tasks of decreasing size, down to this one, which an idle worker can take.
@@ -115,7 +119,13 @@ final class TaskSizer {
    * @param isRemote whether another worker than the owner would read a split over the network
    */
   StageLayout divideSplitsByWorker(
-      JobPlan plan, List<Integer> scanIds, boolean isRemote, @Nullable RowLimit rowLimit) {
+      JobPlan plan,
+      List<Integer> scanIds,
+      boolean isRemote,
+      WorkloadClass workloadClass,
+      @Nullable RowLimit rowLimit) {
+    long maxDriverRows =
+        workloadClass == WorkloadClass.BATCH ? MAX_BATCH_DRIVER_ROWS : MAX_QUERY_DRIVER_ROWS;
     List<SizedSplit> splits = listSplits(plan, scanIds);
     List<TaskInput> tasks = new ArrayList<>();
     if (rowLimit != null && rowLimit.startsInWaves()) {
@@ -138,7 +148,7 @@ final class TaskSizer {
     for (LiveWorker worker : workers) {
       List<SizedSplit> share = byWorker.get(Optional.of(worker.name()));
       if (share != null) {
-        shares.add(cutShare(share, worker.coreCount(), !isRemote));
+        shares.add(cutShare(share, worker.coreCount(), maxDriverRows, !isRemote));
       }
     }
     List<SizedSplit> unowned = byWorker.get(Optional.<String>empty());
@@ -146,7 +156,7 @@ final class TaskSizer {
       int driversPerTask = getDriversPerTask();
       long shareCount = Math.min(countUsefulDrivers(sumRows(unowned)), coreCount / driversPerTask);
       cutSplits(unowned, shareCount)
-          .forEach(share -> shares.add(cutShare(share, driversPerTask, true)));
+          .forEach(share -> shares.add(cutShare(share, driversPerTask, maxDriverRows, true)));
     }
     // Each worker's first task precedes any second one, so that a wave spreads and the small are
     // last.
@@ -158,11 +168,12 @@ final class TaskSizer {
     return new StageLayout(tasks.isEmpty() ? List.of(createTask(List.of(), 1)) : tasks);
   }
 
-  private List<TaskInput> cutShare(List<SizedSplit> share, int maxDriverCount, boolean hasTail) {
+  private List<TaskInput> cutShare(
+      List<SizedSplit> share, int maxDriverCount, long maxDriverRows, boolean hasTail) {
     if (!FeatureFlag.WORKER_TASKS.isEnabled()) {
       return cutSingleDriverTasks(share, maxDriverCount);
     }
-    long maxRows = Math.min(MAX_TASK_ROWS, maxDriverCount * MAX_DRIVER_ROWS);
+    long maxRows = Math.min(MAX_TASK_ROWS, maxDriverCount * maxDriverRows);
     long maxLastRows =
         hasTail && (workers.size() > 1 || sizeFactor > 1)
             ? maxDriverCount * MAX_LAST_DRIVER_ROWS / sizeFactor

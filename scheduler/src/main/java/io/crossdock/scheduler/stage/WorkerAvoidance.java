@@ -1,6 +1,10 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.protocol.MasterMessage;
+import io.crossdock.rpc.EncodedMessage;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.FeatureFlag;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -56,6 +60,15 @@ final class WorkerAvoidance {
     }
     boolean allowsSuspicion =
         hasAlternative && silentCount <= Math.ceilDiv(workers.size(), WORKERS_PER_SUSPECTED_WORKER);
-    workers.forEach(worker -> worker.getSuspicion().updateSuspicion(allowsSuspicion));
+    List<NodeAddress> newSuspects = new ArrayList<>();
+    for (WorkerSlots worker : workers) {
+      if (worker.getSuspicion().updateSuspicion(allowsSuspicion)) {
+        newSuspects.add(worker.getWorker().address());
+      }
+    }
+    if (!newSuspects.isEmpty()) {
+      EncodedMessage message = EncodedMessage.of(new MasterMessage.SuspectPeers(newSuspects));
+      workers.forEach(worker -> worker.sendMessage(message));
+    }
   }
 }

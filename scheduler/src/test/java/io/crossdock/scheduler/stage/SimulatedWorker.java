@@ -245,6 +245,7 @@ final class SimulatedWorker extends StubWorker {
           stages.remove(finish.jobId() + "/" + finish.stageId());
       case MasterMessage.ReleaseStage release ->
           releaseOutputs(release.jobId(), AttemptId.getStagePrefix(release.stageId()));
+      case MasterMessage.SuspectPeers _ -> {}
       case MasterMessage.ReleaseJob release -> releaseJob(release.jobId());
       default -> throw new AssertionError("unexpected message " + message);
     }

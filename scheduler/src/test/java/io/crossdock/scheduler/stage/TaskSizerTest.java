@@ -8,6 +8,7 @@ import io.crossdock.plan.table.FileSplit;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.storage.CachePlacement;
+import io.crossdock.vector.WorkloadClass;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -44,10 +45,18 @@ class TaskSizerTest {
   @Test
   void widthOfAScanFollowsItsRows() {
     TaskSizer sizer = new TaskSizer(createWorkers(200), 1);
-    assertThat(sizer.divideSplitsByWorker(createPlan(300, 1000), List.of(0), false, null).tasks())
+    assertThat(
+            sizer
+                .divideSplitsByWorker(
+                    createPlan(300, 1000), List.of(0), false, WorkloadClass.INTERACTIVE, null)
+                .tasks())
         .extracting(StageLayout.TaskInput::driverCount)
         .containsExactly(1, 1, 1);
-    assertThat(sizer.divideSplitsByWorker(createPlan(6000), List.of(0), false, null).tasks())
+    assertThat(
+            sizer
+                .divideSplitsByWorker(
+                    createPlan(6000), List.of(0), false, WorkloadClass.INTERACTIVE, null)
+                .tasks())
         .hasSize(200)
         .allMatch(task -> task.driverCount() == 4);
   }
@@ -74,9 +83,13 @@ class TaskSizerTest {
     TaskSizer sizer = new TaskSizer(workers, 1);
     CachePlacement owners = new CachePlacement(workers.stream().map(LiveWorker::name).toList());
     Map<Integer, String> small =
-        getPlacement(sizer.divideSplitsByWorker(createPlan(30), List.of(0), true, null));
+        getPlacement(
+            sizer.divideSplitsByWorker(
+                createPlan(30), List.of(0), true, WorkloadClass.INTERACTIVE, null));
     Map<Integer, String> large =
-        getPlacement(sizer.divideSplitsByWorker(createPlan(3200), List.of(0), true, null));
+        getPlacement(
+            sizer.divideSplitsByWorker(
+                createPlan(3200), List.of(0), true, WorkloadClass.INTERACTIVE, null));
     int movedCount = 0;
     for (int i = 0; i < 3200; i++) {
       CachePlacement.Owners expected = owners.findOwners("file-" + i, 0);
@@ -105,7 +118,9 @@ class TaskSizerTest {
 
   private static Map<Integer, String> placeSplits(List<LiveWorker> workers) {
     return getPlacement(
-        new TaskSizer(workers, 1).divideSplitsByWorker(createPlan(1000), List.of(0), false, null));
+        new TaskSizer(workers, 1)
+            .divideSplitsByWorker(
+                createPlan(1000), List.of(0), false, WorkloadClass.INTERACTIVE, null));
   }
 
   private static JobPlan createPlan(int splitCount) {
