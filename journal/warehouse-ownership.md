@@ -44,11 +44,26 @@ Single-row inserts on three masters with a local warehouse, in three alternating
 | Median of 80 inserts of one client | 59, 60, 54 ms | 83, 64, 58 ms |
 | Inserts per second of eight clients | 51, 53, 69 | 46, 50, 69 |
 
-Earlier, a commit was acknowledged after 3 s in an outage of the warehouse. That would leave the same loss, so it now reports 40003 after 120 s. It still takes effect at once.
+Earlier, a commit was acknowledged after 3 s in an outage of the warehouse. That would leave the same loss, so it now reports 40003 after a timeout. It still takes effect at once.
 
 The first version had a timeout of 30 s and failed the fault suite: 9 commits reported 40003 while one Garage node was paused. Each request can then take 3 s,
 and a renewal made six in series after the start of a lease of 15 s, so by that calculation none could succeed. It now reads the claims concurrently and looks up the marker
-first, which leaves three. Above about 5 s per request, commits still cannot be confirmed.
+first, which leaves three. Above about 5 s per request, commits still could not be confirmed; the next section fixes that.
 
 `BackupTest` used to expect the refusal of an exact copy of a stopped cluster, which [no program can tell from a restore](limits/storage.md#a-copy-of-a-cluster-that-starts-first).
 It now expects the refusal of a copy that lacks an insert. Its first version passed without the fix, because a periodic renewal fell between the copy and the kill.
+
+## Confirmation at any request latency
+
+A confirmation required a valid lease after the write, so it failed above 5 s per request, where the guarantee allows 30 s. Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| A longer lease | It needs 90 s, and the takeover delay must exceed it, so every reboot would cost 2 minutes |
+| Read the claims again after the write | Both logs advance from generation N to N + 1, so neither can tell the other's claim from its own |
+| The copy skips many generations, and checks again after its claim | A refused copy has then fenced the original, and its own log passes the next check |
+| The copy writes `ID.takeover` and checks again; an original without a lease lists those files after its write | Chosen. Each side writes before it reads, so one of them detects the other. A refused copy deletes its file and has logged nothing |
+
+With a valid lease a commit makes the same requests as before; without one it makes one more. An expired lease is not extended while another log's intent exists.
+Otherwise a resumed original would log generations faster than its copy, and displace it. The cost: a copy that crashes between its intent and its refusal leaves a file that
+an operator must delete, and the original's log names it. The timeout is 6 minutes, which is two renewals of six requests of 30 s.

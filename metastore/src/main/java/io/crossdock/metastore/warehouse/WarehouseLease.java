@@ -20,9 +20,10 @@ public final class WarehouseLease {
   private static final Duration DURATION = Duration.ofSeconds(15);
 
   /**
-   * A renewal is four serial requests, and docs/guarantees.md allows the blob store 30 s for one.
+   * A commit can wait for two renewals of up to six serial requests each, and docs/guarantees.md
+   * allows the blob store 30 s for one request.
    */
-  private static final Duration RENEWAL_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration RENEWAL_TIMEOUT = Duration.ofMinutes(6);
 
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
@@ -89,7 +90,7 @@ public final class WarehouseLease {
     return false;
   }
 
-  private boolean isValid() {
+  boolean isValid() {
     return wasCheckedWithin(DURATION);
   }
 

@@ -51,7 +51,8 @@ import org.slf4j.LoggerFactory;
  * claims together with the log, so it passes.
  *
  * <p>A copy that is newer than the last renewal waits for the {@link TakeoverDelay}. An original
- * that was suspended for that long has lost its {@link WarehouseLease}.
+ * that was suspended for that long has lost its {@link WarehouseLease}. Without a lease, a master
+ * relies on the copy's {@link TakeoverIntent}.
  */
 public final class WarehouseOwnership implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarehouseOwnership.class);
@@ -127,6 +128,7 @@ public final class WarehouseOwnership implements AutoCloseable {
 
   private volatile @Nullable Claim ownClaim;
   private int postponementCount;
+  private boolean hasWrittenIntent;
 
   public WarehouseOwnership(
       MasterConfig config, MetadataLog log, BlobStore blobStore, LongSupplier nanoClock) {
@@ -157,6 +159,27 @@ public final class WarehouseOwnership implements AutoCloseable {
    *     runs
    */
   public void claimWarehouse(BooleanSupplier hasRegisteredPeer) throws IOException {
+    String directoryId = TakeoverDelay.readDirectoryId(config.dataDirectory());
+    String intentLocation = claimDirectory + "/" + TakeoverIntent.getFileName(directoryId);
+    try {
+      while (!tryClaimWarehouse(directoryId, hasRegisteredPeer)) {
+        blobStore.writeAll(intentLocation, new byte[0]);
+        hasWrittenIntent = true;
+      }
+    } catch (ForeignWarehouseException e) {
+      if (log.getLocalSnapshot()
+              .get(TakeoverIntent.KEYSPACE, TakeoverIntent.getFileName(directoryId))
+              .isEmpty()
+          && blobStore.findInfo(intentLocation).isPresent()) {
+        blobStore.deleteAll(List.of(intentLocation));
+      }
+      throw e;
+    }
+  }
+
+  /** Returns false if the checks pass, but must be repeated after a {@link TakeoverIntent}. */
+  private boolean tryClaimWarehouse(String directoryId, BooleanSupplier hasRegisteredPeer)
+      throws IOException {
     WarehouseLease.CheckTime checkStart = lease.readClocks();
     // Another master can store a claim meanwhile, so the log is read second.
     List<BlobInfo> files = blobStore.list(claimDirectory);
@@ -193,10 +216,10 @@ public final class WarehouseOwnership implements AutoCloseable {
     } else if (claimedGeneration < loggedGeneration && !(claims.isEmpty() && hasMarker())) {
       checkTablesExist(snapshot);
     }
-    String directoryId = TakeoverDelay.readDirectoryId(config.dataDirectory());
-    if (mayBeCopy(claims, directoryId)
-        && !takeoverDelay.hasEnded()
-        && !hasRegisteredPeer.getAsBoolean()) {
+    if (mayBeCopy(claims, directoryId) && !hasWrittenIntent && !hasRegisteredPeer.getAsBoolean()) {
+      if (takeoverDelay.hasEnded()) {
+        return false;
+      }
       throw new IOException(
           "%s was copied or restored, or its machine has rebooted. An original that still runs has %d s to renew its claim"
               .formatted(dataDirectory, TakeoverDelay.DELAY.toSeconds()));
@@ -206,6 +229,14 @@ public final class WarehouseOwnership implements AutoCloseable {
     long generation =
         log.updateAndGet(transaction -> {
           ClusterId.writeId(transaction);
+          for (String name : TakeoverIntent.listUnloggedNames(files, transaction)) {
+            // Deleted claims and TRUST_LOCAL_LOG both declare that no other owner runs.
+            if (name.equals(TakeoverIntent.getFileName(directoryId))
+                || claims.isEmpty()
+                || config.startupMode() == MasterConfig.StartupMode.TRUST_LOCAL_LOG) {
+              transaction.put(TakeoverIntent.KEYSPACE, name, new TakeoverIntent(config.name()));
+            }
+          }
           return advanceGeneration(transaction, claimedGeneration, false);
         });
     ClusterId clusterId = ClusterId.findId(log.getLocalSnapshot()).orElseThrow();
@@ -222,6 +253,7 @@ public final class WarehouseOwnership implements AutoCloseable {
     blobStore.replaceAll(ownClaimLocation, RecordCodec.encode(claim));
     ownClaim = claim;
     lease.extendLease(checkStart);
+    return true;
   }
 
   private boolean mayBeCopy(Map<String, Claim> claims, String directoryId) {
@@ -286,13 +318,25 @@ public final class WarehouseOwnership implements AutoCloseable {
     if (claimedGeneration > getGeneration(log.getLocalSnapshot()).value()) {
       checkGeneration(claimedGeneration);
     }
+    if (!lease.isValid()) {
+      checkIntents(files);
+    }
     lease.extendLease(checkStart);
     return files;
   }
 
+  private void checkIntents(List<BlobInfo> files) throws IOException {
+    List<String> names = TakeoverIntent.listUnloggedNames(files, log.getLocalSnapshot());
+    if (!names.isEmpty()) {
+      throw new IOException(
+          "a copied or restored master is starting. If it will never run again, delete %s/%s"
+              .formatted(claimDirectory, names.getFirst()));
+    }
+  }
+
   /**
    * Stores a generation that no log has before {@code logIndex}. Returns false if this master has
-   * closed, or if its lease has expired meanwhile.
+   * closed.
    */
   private boolean storeGeneration(long logIndex, boolean isRequested) throws IOException {
     // Reusing another master's generation keeps concurrent renewals from conflicting repeatedly.
@@ -301,11 +345,11 @@ public final class WarehouseOwnership implements AutoCloseable {
             transaction.getSnapshot().getVersion(GENERATIONS.name(), ID_KEY) > logIndex
                 ? getGeneration(transaction).value()
                 : advanceGeneration(transaction, 0, true));
-    if (!lease.checkValidity() || !writePermit.tryAcquire()) {
+    if (!writePermit.tryAcquire()) {
       return false;
     }
     try {
-      if (isRequested) {
+      if (isRequested || !lease.isValid()) {
         // A delayed duplicate request cannot revert a new name, and an empty file needs no disk
         // block.
         blobStore.writeAll(claimDirectory + "/" + generation + ".generation", new byte[0]);
@@ -317,7 +361,10 @@ public final class WarehouseOwnership implements AutoCloseable {
     } finally {
       writePermit.release();
     }
-    return lease.checkValidity();
+    if (!lease.isValid()) {
+      checkIntents(blobStore.list(claimDirectory));
+    }
+    return true;
   }
 
   private void checkGeneration(long claimedGeneration) throws ForeignWarehouseException {

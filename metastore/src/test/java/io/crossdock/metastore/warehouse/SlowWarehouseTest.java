@@ -8,19 +8,19 @@ import io.crossdock.metadata.MasterConfig;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
-import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SlowWarehouseTest {
-  @Test
-  @ExpectedFailure("the lease after a renewal")
-  void renewsWithinItsLeaseIfEachRequestTakesTenSeconds(@TempDir Path directory)
+  @ParameterizedTest
+  @ValueSource(ints = {6, 10, 30})
+  void confirmsCommitsAtAnyRequestLatency(int latencySeconds, @TempDir Path directory)
       throws IOException {
     AtomicLong clockNanos = new AtomicLong();
     BlobStore fastStore = BlobStores.create(null);
@@ -28,7 +28,7 @@ class SlowWarehouseTest {
         Reflection.newProxy(
             BlobStore.class,
             (_, method, arguments) -> {
-              clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(10));
+              clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(latencySeconds));
               return method.invoke(fastStore, arguments);
             });
     MasterConfig config =
@@ -43,12 +43,15 @@ class SlowWarehouseTest {
             "test-password",
             MasterConfig.StartupMode.TRUST_LOCAL_LOG,
             MasterConfig.AdmissionLimits.DEFAULT);
+    InMemoryMetadataLog log = new InMemoryMetadataLog();
     try (WarehouseOwnership ownership =
-        new WarehouseOwnership(config, new InMemoryMetadataLog(), slowStore, clockNanos::get)) {
+        new WarehouseOwnership(config, log, slowStore, clockNanos::get)) {
       ownership.claimWarehouse(() -> true);
-      ownership.renewClaim();
+      ownership.startRenewal(_ -> {});
 
-      assertThat(ownership.getLease().checkValidity()).as("the lease after a renewal").isTrue();
+      ownership.getLease().confirmCommit(log.readSnapshot().getIndex());
+
+      assertThat(directory.resolve("warehouse/_owner")).isDirectoryContaining("glob:**.generation");
     }
   }
 }

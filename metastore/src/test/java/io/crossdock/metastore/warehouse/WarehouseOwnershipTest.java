@@ -1,5 +1,6 @@
 package io.crossdock.metastore.warehouse;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import io.crossdock.metadata.LogLineage;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metadata.Polling;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -22,11 +24,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -326,6 +332,67 @@ class WarehouseOwnershipTest {
       original.renewClaim();
 
       assertThat(original.getLease().checkValidity()).isTrue();
+    }
+  }
+
+  /** Runs {@code action} before the first write of a file whose name ends with {@code suffix}. */
+  private void interceptWrite(String suffix, Executable action) {
+    BlobStore delegate = BlobStores.create(null);
+    AtomicBoolean hasRun = new AtomicBoolean();
+    blobStore =
+        Reflection.newProxy(
+            BlobStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().matches("writeAll|replaceAll")
+                  && arguments[0].toString().endsWith(suffix)
+                  && !hasRun.getAndSet(true)) {
+                action.execute();
+              }
+              return method.invoke(delegate, arguments);
+            });
+  }
+
+  @Test
+  void doesNotAcknowledgeIfACopyStartsDuringTheRenewal() throws IOException {
+    AtomicReference<WarehouseOwnership> copy = new AtomicReference<>();
+    interceptWrite(
+        ".generation",
+        () -> {
+          nowNanos += TakeoverDelay.DELAY.toNanos();
+          requireNonNull(copy.get()).claimWarehouse(() -> false);
+        });
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    copy.set(createCopy());
+    assertDelayed(requireNonNull(copy.get()));
+    long logIndex = commitChange();
+    CompletableFuture<?> confirmation =
+        CompletableFuture.runAsync(() -> original.getLease().confirmCommit(logIndex));
+    Polling.waitUntil(original.getLease()::isRenewalRequested);
+
+    // Both logs now record the same generation, so only the intent reveals the copy.
+    assertThatThrownBy(original::renewClaim).hasMessageContaining(".takeover");
+    assertThatThrownBy(original::renewClaim).hasMessageContaining(".takeover");
+    requireNonNull(copy.get()).renewClaim();
+    assertThatThrownBy(original::renewClaim).hasMessageContaining("older copy");
+    assertThatThrownBy(confirmation::join).hasMessageContaining("older copy");
+  }
+
+  @Test
+  void refusesACopyIfTheOriginalAcknowledgesBeforeItsIntentIsStored() throws IOException {
+    try (WarehouseOwnership original = claimWarehouse(log, HOST, "original")) {
+      interceptWrite(
+          ".takeover",
+          () -> {
+            original.startRenewal(_ -> {});
+            original.getLease().confirmCommit(commitChange());
+          });
+      WarehouseOwnership copy = createCopy();
+      assertDelayed(copy);
+      nowNanos = TakeoverDelay.DELAY.toNanos();
+
+      assertThatThrownBy(() -> copy.claimWarehouse(() -> false)).hasMessageContaining("older copy");
+      assertThat(directory.resolve("warehouse/_owner"))
+          .isDirectoryNotContaining("glob:**.takeover");
     }
   }
 
