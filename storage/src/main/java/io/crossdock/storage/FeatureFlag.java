@@ -31,6 +31,8 @@ public enum FeatureFlag {
   REPLICA_PACING,
   /** Background replicas send at most 8 MiB per second and core, the cheapest segments first. */
   REPLICA_BUDGET,
+  /** An aggregation by a dense integer key addresses its states by the key, without an index. */
+  DIRECT_AGGREGATION,
   /** A running statement delays the deletion of only the table versions that it reads. */
   NARROW_PINS,
 

@@ -79,7 +79,11 @@ public final class AggregationTable {
     return keyCount == 0 ? 1 : table.getGroupCount();
   }
 
-  boolean hasCheapLookups() {
+  FlatVector getKeyColumn(int keyIndex) {
+ return table.getKeyColumn(keyIndex);
+ }
+
+ boolean hasCheapLookups() {
     return table.isIndexedDirectly() || table.hasSeenRuns();
   }
 

@@ -47,7 +47,7 @@ public final class HashAggregationOperator implements Operator {
   private final OperatorMemory memory;
   private final boolean collectsRows;
   private final Deque<Level> levels = new ArrayDeque<>();
-  private NodeAggregator aggregator;
+  private final NodeAggregator aggregator;
   private @Nullable PartitionedRows overflow;
   private @Nullable SourceOperator partitionSource;
   private int[] missingRows = new int[0];
@@ -57,7 +57,7 @@ public final class HashAggregationOperator implements Operator {
   public HashAggregationOperator(PlanNode.Aggregate node, OperatorContext context) {
     this.node = node;
     this.context = context;
-    aggregator = new NodeAggregator(node, context.getWorkingSetBytes());
+    aggregator = new NodeAggregator(node, context.getWorkingSetBytes(), context.getDirectTableBytes(), context);
     memory = new OperatorMemory(context);
     collectsRows =
         node.calls().stream().anyMatch(call -> !AggregateRegistry.resolve(call).isMergeable());
@@ -95,7 +95,7 @@ public final class HashAggregationOperator implements Operator {
     long peakBytes = aggregator.getPeakBytes();
     if (node.groupKeys().isEmpty() || levels.size() == MAX_DEPTH) {
       memory.requireBytes(peakBytes);
-    } else if (aggregator.getRetainedBytes() > getTableLimitBytes()
+    } else if (aggregator.getHashTableBytes() > getTableLimitBytes()
         || !memory.tryReserve(peakBytes)) {
       memory.forceReserve(peakBytes);
       overflow = createPartitions();
@@ -181,7 +181,7 @@ public final class HashAggregationOperator implements Operator {
       levels.getLast().rows.seal();
       context.addMetric("aggregation_partitioned_rows", levels.getLast().rows.getTotalRowCount());
       // The arrays of the frozen table are too large for a partition.
-      aggregator = new NodeAggregator(node, context.getWorkingSetBytes());
+ aggregator.releaseArrays();
       memory.forceReserve(0);
     }
     while (!levels.isEmpty()) {
@@ -215,7 +215,7 @@ public final class HashAggregationOperator implements Operator {
   @Override
   public void close() {
     List<@Nullable AutoCloseable> resources =
-        new ArrayList<>(Arrays.asList(partitionSource, overflow, memory));
+        new ArrayList<>(Arrays.asList(partitionSource, overflow, aggregator, memory));
     levels.forEach(level -> resources.add(level.rows));
     Resources.closeAll(resources);
   }

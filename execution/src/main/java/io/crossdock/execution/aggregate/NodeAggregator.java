@@ -1,5 +1,9 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.OperatorMemory;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.storage.FeatureFlag;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.hash.IdSelection;
 import io.crossdock.execution.operator.ColumnLayout;
@@ -12,22 +16,34 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Binds an {@link AggregationTable} to the input and output columns of an aggregation node. */
-final class NodeAggregator {
+/** Binds an {@link AggregationTable} to the input and output columns of an aggregation node. Many groups of a dense integer key move to a {@link DirectAggregationTable}, and the first table then keeps only the keys that this one refuses. */
+final class NodeAggregator implements AutoCloseable {
+  /** The index and the states of fewer groups are in the CPU cache anyway. */
+  private static final int MIN_DIRECT_GROUP_COUNT = 40_000;
+
+  private final PlanNode.Aggregate node;
   private final PlanNode.AggregateStep step;
+  private final long maxBytes;
+  private final long maxDirectBytes;
+ private final OperatorMemory directMemory;
   private final int[] keyIndexes;
 
   /** The input columns that form a state batch, if the step reads states. */
   private final int[] stateBatchIndexes;
 
-  private final AggregationTable table;
-  private final RowSelector selector;
-  private int[] foundRows = new int[0];
+  private final RowSelector rowSelector;
+  private final RowSelector stateSelector;
+  private AggregationTable table;
+  private @Nullable DirectAggregationTable directTable;
+  private long nextDirectGroupCount;
+  private int[] selectedRows = new int[0];
+  private int[] selectedIds = new int[0];
   private int[] outputGroupIds = new int[0];
   private int outputOffset;
 
-  NodeAggregator(PlanNode.Aggregate node, long maxBytes) {
-    step = node.step();
+  NodeAggregator(PlanNode.Aggregate node, long maxBytes, long maxDirectBytes, OperatorContext context) {
+ this.node = node; this.maxBytes = maxBytes; this.maxDirectBytes = maxDirectBytes;
+ step = node.step();
     List<Column> inputColumns = node.input().getOutputColumns();
     keyIndexes = ColumnLayout.getIndexes(inputColumns, node.groupKeys());
     stateBatchIndexes =
@@ -38,13 +54,20 @@ final class NodeAggregator {
                     inputColumns,
                     node.calls().stream().flatMap(call -> call.stateColumns().stream()).toList()))
             : new int[0];
-    table =
-        new AggregationTable(
-            ColumnLayout.getTypes(node.groupKeys()),
-            node.calls(),
-            step.readsStates() ? List.of() : inputColumns,
-            maxBytes);
-    selector = new RowSelector(node.input().getOutputTypes());
+    table = createTable();
+    rowSelector = new RowSelector(node.input().getOutputTypes());
+    stateSelector = new RowSelector(table.getStateTypes());
+    boolean allowsDirectTable = FeatureFlag.DIRECT_AGGREGATION.isEnabled() && DirectAggregationTable.isSupported(ColumnLayout.getTypes(node.groupKeys()), node.calls());
+    nextDirectGroupCount = allowsDirectTable ? MIN_DIRECT_GROUP_COUNT : Long.MAX_VALUE;
+ directMemory = new OperatorMemory(context);
+ }
+
+  private AggregationTable createTable() {
+    return new AggregationTable(ColumnLayout.getTypes(node.groupKeys()), node.calls(), getRowColumns(), maxBytes);
+  }
+
+  private List<Column> getRowColumns() {
+    return step.readsStates() ? List.of() : node.input().getOutputColumns();
   }
 
   int[] getKeyIndexes() {
@@ -52,7 +75,7 @@ final class NodeAggregator {
   }
 
   int getGroupCount() {
-    return table.getGroupCount();
+    return table.getGroupCount() + (directTable == null ? 0 : directTable.getGroupCount());
   }
 
   boolean hasCheapLookups() {
@@ -60,29 +83,82 @@ final class NodeAggregator {
   }
 
   void addBatch(RowBatch batch) {
-    accumulateBatch(table.addGroups(batch.selectColumns(keyIndexes)), batch);
+    if (step.readsStates()) {
+      addRows(batch.selectColumns(stateBatchIndexes), true);
+    } else {
+      addRows(batch, false);
+    }
+    if (table.getGroupCount() >= nextDirectGroupCount && directTable == null) {
+      tryStartDirectTable();
+    }
+  }
+
+  private void addRows(RowBatch batch, boolean hasStates) {
+    RowBatch remaining = batch;
+    if (directTable != null) {
+      int[] ids = addToDirectTable(directTable, batch, hasStates, true);
+      int count = IdSelection.selectNegativeRows(ids, batch.rowCount(), selectedRows);
+      if (count == 0) {
+        return;
+      }
+      remaining = selectRows(batch, hasStates, count);
+    }
+    accumulateRows(table.addGroups(getKeys(remaining, hasStates)), remaining, hasStates);
+  }
+
+  /** Aggregates the rows that {@code direct} accepts, and returns ids that are negative for the others. */
+  private int[] addToDirectTable(
+      DirectAggregationTable direct, RowBatch batch, boolean hasStates, boolean addsPages) {
+    int[] ids = direct.findIds(getKeys(batch, hasStates).getColumn(0), batch.rowCount(), addsPages);
+    int count = selectFoundRows(ids, batch.rowCount());
+    if (count > 0 && hasStates) {
+      direct.mergeStates(selectedIds, selectRows(batch, true, count));
+    } else if (count > 0) {
+      direct.addRows(selectedIds, selectRows(batch, false, count));
+    }
+    return ids;
+  }
+
+  /** Moves the groups to a direct table, unless their keys are too sparse. */
+  private void tryStartDirectTable() {
+    AggregationTable previous = table;
+    FlatVector keys = previous.getKeyColumn(0);
+    DirectAggregationTable candidate =
+        new DirectAggregationTable(
+            keys.getType(), new AggregateSet(node.calls(), getRowColumns()), directMemory, maxDirectBytes);
+    if (!candidate.tryAddPages(keys)) {
+      nextDirectGroupCount = previous.getGroupCount() * 3L / 2;
+      return;
+    }
+    directTable = candidate;
+    table = createTable();
+    for (int count; (count = selectOutputGroups(previous)) > 0; outputOffset += count) {
+      addRows(previous.readStates(outputGroupIds, count), true);
+    }
+    outputOffset = 0;
   }
 
   /**
-   * Aggregates the rows whose group exists. Writes the other rows to {@code missingRows} and
-   * returns their count.
+   * Aggregates the rows whose group needs no further memory. Writes the other rows to {@code
+   * missingRows} and returns their count.
    */
-  int addToExistingGroups(RowBatch batch, int[] missingRows) {
-    if (foundRows.length < batch.rowCount()) {
-      foundRows = new int[batch.rowCount()];
-    }
-    int[] groupIds = table.findGroups(batch.selectColumns(keyIndexes));
-    int missingCount = IdSelection.selectNegativeRows(groupIds, batch.rowCount(), missingRows);
-    int foundCount = IdSelection.selectFoundRows(groupIds, batch.rowCount(), foundRows, groupIds);
+  int addToExistingGroups(RowBatch input, int[] missingRows) {
+    boolean hasStates = step.readsStates();
+    RowBatch batch = hasStates ? input.selectColumns(stateBatchIndexes) : input;
+    int[] groupIds = table.findGroups(getKeys(batch, hasStates));
+    int foundCount = selectFoundRows(groupIds, batch.rowCount());
     if (foundCount > 0) {
-      RowBatch found =
-          foundCount == batch.rowCount()
-              ? batch
-              : selector.selectRows(batch, foundRows, foundCount);
-      table.updateKeyMinimums(groupIds, found.selectColumns(keyIndexes));
-      accumulateBatch(groupIds, found);
+      RowBatch found = selectRows(batch, hasStates, foundCount);
+      table.updateKeyMinimums(selectedIds, getKeys(found, hasStates));
+      accumulateRows(selectedIds, found, hasStates);
     }
-    return missingCount;
+    if (directTable != null) {
+      int[] directIds = addToDirectTable(directTable, batch, hasStates, false);
+      for (int row = 0; row < batch.rowCount(); row++) {
+        groupIds[row] &= directIds[row];
+      }
+    }
+    return IdSelection.selectNegativeRows(groupIds, batch.rowCount(), missingRows);
   }
 
   /**
@@ -100,7 +176,8 @@ final class NodeAggregator {
 
   /** Does a short part of the work of the next {@link #drainGroups}; true when none is left. */
   boolean prepareOutput() {
-    int count = selectOutputGroups();
+ if (directTable != null) { return true; }
+ int count = selectOutputGroups(table);
     return table.prepareResults(outputGroupIds, count);
   }
 
@@ -109,7 +186,13 @@ final class NodeAggregator {
    * null.
    */
   @Nullable RowBatch drainGroups() {
-    int count = selectOutputGroups();
+    RowBatch directGroups = directTable == null ? null : directTable.drainGroups(step.outputsStates());
+    if (directGroups != null) {
+      return directGroups;
+    }
+    directTable = null;
+ directMemory.forceReserve(0);
+ int count = selectOutputGroups(table);
     if (count == 0) {
       outputOffset = 0;
       table.clear();
@@ -124,7 +207,8 @@ final class NodeAggregator {
     return new RowBatch(columns, count);
   }
 
-  long getRetainedBytes() {
+  /** Excludes the direct table, which has its own limit and reservation. */
+  long getHashTableBytes() {
     return table.getRetainedBytes();
   }
 
@@ -133,11 +217,21 @@ final class NodeAggregator {
    * it is copied.
    */
   long getPeakBytes() {
-    return getRetainedBytes() * 5 / 2;
+    return getHashTableBytes() * 5 / 2;
   }
 
-  private int selectOutputGroups() {
-    int count = Math.min(RowBatch.MAX_ROW_COUNT, getGroupCount() - outputOffset);
+  /** Frees the arrays that {@link #drainGroups} keeps for reuse. Requires that there are no groups. */
+  void releaseArrays() {
+    table = createTable();
+  }
+
+  @Override
+  public void close() {
+    directMemory.close();
+  }
+
+  private int selectOutputGroups(AggregationTable source) {
+    int count = Math.min(RowBatch.MAX_ROW_COUNT, source.getGroupCount() - outputOffset);
     if (outputGroupIds.length < count) {
       outputGroupIds = new int[count];
     }
@@ -147,9 +241,28 @@ final class NodeAggregator {
     return count;
   }
 
-  private void accumulateBatch(int[] groupIds, RowBatch batch) {
-    if (step.readsStates()) {
-      table.mergeStates(groupIds, batch.selectColumns(stateBatchIndexes));
+  private int selectFoundRows(int[] ids, int rowCount) {
+    if (selectedRows.length < rowCount) {
+      selectedRows = new int[rowCount];
+      selectedIds = new int[rowCount];
+    }
+    return IdSelection.selectFoundRows(ids, rowCount, selectedRows, selectedIds);
+  }
+
+  /** Returns the first {@code count} of {@link #selectedRows}. */
+  private RowBatch selectRows(RowBatch batch, boolean hasStates, int count) {
+    return count == batch.rowCount()
+        ? batch
+        : (hasStates ? stateSelector : rowSelector).selectRows(batch, selectedRows, count);
+  }
+
+  private RowBatch getKeys(RowBatch batch, boolean hasStates) {
+    return hasStates ? table.getKeys(batch) : batch.selectColumns(keyIndexes);
+  }
+
+  private void accumulateRows(int[] groupIds, RowBatch batch, boolean hasStates) {
+    if (hasStates) {
+      table.mergeStates(groupIds, batch);
     } else {
       table.addRows(groupIds, batch);
     }

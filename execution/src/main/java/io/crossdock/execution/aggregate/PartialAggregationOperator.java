@@ -27,7 +27,7 @@ public final class PartialAggregationOperator implements Operator {
   private final OperatorContext context;
   private final long maxTableBytes;
   private final OperatorMemory memory;
-  private NodeAggregator aggregator;
+  private final NodeAggregator aggregator;
   private @Nullable RowBatch bypassedBatch;
   private int maxGroupCount = MAX_GROUP_COUNT;
   private long tableRowCount;
@@ -46,7 +46,7 @@ public final class PartialAggregationOperator implements Operator {
     this.node = node;
     this.maxTableBytes = maxTableBytes;
     this.context = context;
-    aggregator = new NodeAggregator(node, maxTableBytes);
+    aggregator = new NodeAggregator(node, maxTableBytes, maxTableBytes, context);
     memory = new OperatorMemory(context);
   }
 
@@ -66,7 +66,7 @@ public final class PartialAggregationOperator implements Operator {
     aggregator.addBatch(batch);
     tableRowCount += batch.rowCount();
     int groupCount = aggregator.getGroupCount();
-    isOverLimit = aggregator.getRetainedBytes() > maxTableBytes;
+    isOverLimit = aggregator.getHashTableBytes() > maxTableBytes;
     if (isOverLimit) {
       // Flushing before this size from now on lets the arrays be reused.
       maxGroupCount = Math.max(RowBatch.MAX_ROW_COUNT, groupCount - 2 * RowBatch.MAX_ROW_COUNT);
@@ -106,7 +106,7 @@ public final class PartialAggregationOperator implements Operator {
         tableRowCount = 0;
         if (isOverLimit) {
           isOverLimit = false;
-          aggregator = new NodeAggregator(node, maxTableBytes);
+ aggregator.releaseArrays();
           memory.forceReserve(0);
         }
       }
@@ -124,6 +124,7 @@ public final class PartialAggregationOperator implements Operator {
     if (bypassedRowCount > 0) {
       context.addMetric("aggregation_bypassed_rows", bypassedRowCount);
     }
-    memory.close();
+    aggregator.close();
+ memory.close();
   }
 }

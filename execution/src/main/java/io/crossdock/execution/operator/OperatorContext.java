@@ -38,6 +38,11 @@ public interface OperatorContext {
     return 48 << 20;
   }
 
+  /** Returns the limit of a table that dense keys address, which gains nothing from partitioning. */
+  default long getDirectTableBytes() {
+    return getWorkingSetBytes();
+  }
+
   /** Returns an empty spill file for rows of {@code types}, which the caller closes. */
   SpillFile createSpillFile(List<DataType> types, int partitionCount);
 

@@ -73,6 +73,11 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
         worker.config().memoryBytes() / worker.config().coreCount() / 32, 2 << 20, maximumBytes);
   }
 
+  @Override
+  public long getDirectTableBytes() {
+    return Math.min(worker.config().memoryBytes() / worker.config().coreCount() / 10, 512 << 20);
+  }
+
   public SecretCipher createSecretCipher() {
     return new SecretCipher(worker.config().nodeSecret());
   }
