@@ -1,5 +1,7 @@
 package io.crossdock.catalog;
 
+import java.util.Optional;
+import io.crossdock.plan.KeyBounds;
 import com.google.common.base.Suppliers;
 import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.ParquetField;
@@ -173,6 +175,22 @@ public final class ParquetFileSet {
               bounds.max()));
     }
     return new TableStatistics(rowCount, byName);
+  }
+
+  /** See {@link io.crossdock.plan.ScanPlanner#listFileBounds}. */
+  public List<KeyBounds> listFileBounds(PlanNode.TableScan scan, Column key) {
+    TableColumn column = scan.columns().stream().filter(candidate -> candidate.column().equals(key)).findFirst().orElseThrow().source();
+    if (column.type().isNested()) {
+      return List.of();
+    }
+    List<KeyBounds> result =
+        mapFooters((file, footer) -> {
+          ColumnBounds bounds = summarizeColumn(file, footer, column).bounds();
+          return !bounds.mayHaveNulls() && bounds.min() instanceof ScalarValue.LongValue(long minimum) && bounds.max() instanceof ScalarValue.LongValue(long maximum)
+              ? Optional.of(new KeyBounds(file.info().location(), file.rowCount(), minimum, maximum))
+              : Optional.<KeyBounds>empty();
+        }).flatMap(Optional::stream).toList();
+    return result.size() == files.size() ? result : List.of();
   }
 
   private static ColumnSummary summarizeColumn(

@@ -19,6 +19,11 @@ public interface ScanPlanner {
     return List.of();
   }
 
+  /** Like {@link #listKeyBounds}, but may read the footer of every file. */
+  default List<KeyBounds> listFileBounds(PlanNode.TableScan scan, Column key) {
+    return listKeyBounds(scan, key);
+  }
+
   /**
    * Returns null unless the scan has files, and each is in a {@code bucket} partition of {@code
    * key}.

@@ -108,7 +108,8 @@ public final class PartitionTransforms {
     }
   }
 
-  private static long countPeriods(Transform transform, DataType type, long value) {
+  /** Returns the result of the transform YEAR, MONTH, DAY or HOUR. */
+  public static long countPeriods(Transform transform, DataType type, long value) {
     if (transform == Transform.HOUR) {
       return Math.floorDiv(value, MICROS_PER_HOUR);
     }

@@ -1,5 +1,8 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.plan.table.WriteTarget.PartitionField;
+import io.crossdock.plan.table.WriteTarget.Transform;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.PlanNode.TableScan;
@@ -165,6 +168,13 @@ final class ShuffleAvoidanceTest {
           .as("%s", buckets)
           .doesNotContain("bucket ranges");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DAY, 8, false", "MONTH, 1, false", "DAY, 1, true", "HOUR, 8, true", "BUCKET, 8, true"})
+  void shufflesAWriteUnlessLargeRunsOfFilesHoldOnePartition(Transform transform, int historyFactor, boolean isShuffled) {
+    String plan = FreightSchema.explainWrite("/tables/copy", "SELECT event_time, note FROM shipment_events", historyFactor, List.of(new PartitionField(0, transform, transform == Transform.BUCKET ? 4 : 0)));
+    assertThat(plan).startsWith(isShuffled ? "Stage 1" : "Stage 0");
   }
 
   /** Plans with 12.5 million events per worker. */

@@ -61,6 +61,13 @@ record SourceScanPlanner(
   }
 
   @Override
+  public List<KeyBounds> listFileBounds(PlanNode.TableScan scan, Column key) {
+    return scan.source() instanceof ScanSource.ParquetFiles(String pattern)
+        ? listings.openParquetFiles(pattern).listFileBounds(scan, key)
+        : listKeyBounds(scan, key);
+  }
+
+  @Override
   public @Nullable FileBuckets findFileBuckets(PlanNode.TableScan scan, Column key) {
     FileBuckets buckets =
         scan.source() instanceof ScanSource.IcebergTable table

@@ -67,6 +67,7 @@ public final class StagePlanner {
   private final RangeAligner rangeAligner;
   private final StageList stages;
   private final MergeTreePlanner treePlanner;
+  private final PartitionedWriteInput writeInput;
   private final PartitionCachePlanner cachePlanner;
 
   /** The fragment that starts with each read of a shared stage. */
@@ -85,6 +86,7 @@ public final class StagePlanner {
     this.settings = settings;
     this.idAllocator = idAllocator;
     costModel = new CostModel(settings);
+ writeInput = new PartitionedWriteInput(scanPlanner, estimator);
     rangeAligner = new RangeAligner(scanPlanner, estimator, costModel, settings);
     stages =
         new StageList(
@@ -188,11 +190,11 @@ public final class StagePlanner {
           when write.input() instanceof Sort sort && TableWriteSorter.isSorted(write.target()) -> {
         List<Column> partitionKeys = TableWriteSorter.getPartitionKeys(write.target(), sort);
         Fragment input = planNode(sort.input());
+ boolean isPartitioned = partitionKeys.isEmpty() || (settings.isEnabled(Rewrite.PARTITIONED_WRITE_INPUT) && writeInput.isPartitioned(write, input));
         yield applyNode(
             write,
             applyNode(
-                sort,
-                partitionKeys.isEmpty() ? input : groupBy(input, sort.input(), partitionKeys)));
+                sort, isPartitioned ? input : groupBy(input, sort.input(), partitionKeys)));
       }
       case TableWrite write ->
           applyNode(
