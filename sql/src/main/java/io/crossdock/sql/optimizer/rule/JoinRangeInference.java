@@ -42,37 +42,29 @@ public record JoinRangeInference(ScanPlanner scanPlanner, CardinalityEstimator e
     if (!(result instanceof Join join)) {
       return result;
     }
-    PlanNode left = join.left();
-    PlanNode right = join.right();
     for (Expression conjunct : Plans.getConjuncts(join)) {
       if (conjunct instanceof Comparison(ComparisonOperator operator, Column first, Column second)
           && operator == ComparisonOperator.EQUAL
           && first.type().equals(second.type())) {
-        boolean isFirstLeft = left.getOutputColumns().contains(first);
-        Column leftKey = isFirstLeft ? first : second;
-        Column rightKey = isFirstLeft ? second : first;
-        if (DROPS_UNMATCHED_RIGHT_ROWS.contains(join.type())) {
-          right = restrictInput(right, rightKey, join.left(), leftKey);
-        }
-        if (DROPS_UNMATCHED_LEFT_ROWS.contains(join.type())) {
-          left = restrictInput(left, leftKey, join.right(), rightKey);
-        }
+        join = restrictKey(restrictKey(join, first, second), second, first);
       }
     }
-    return left == join.left() && right == join.right()
-        ? join
-        : Plans.replaceInputs(join, left, right, join.isBroadcast());
+    return join;
   }
 
-  private PlanNode restrictInput(PlanNode input, Column key, PlanNode other, Column otherKey) {
-    TableScan scan = findScan(input, key);
-    TableScan otherScan = findScan(other, otherKey);
+  private Join restrictKey(Join join, Column key, Column otherKey) {
+    boolean isLeft = join.left().getOutputColumns().contains(key);
+    if (!(isLeft ? DROPS_UNMATCHED_LEFT_ROWS : DROPS_UNMATCHED_RIGHT_ROWS).contains(join.type())) {
+      return join;
+    }
+    TableScan scan = findScanInInputs(join, key);
+    TableScan otherScan = findScanInInputs(join, otherKey);
     if (scan == null || otherScan == null || estimator.getRowCount(scan) < MIN_ROW_COUNT) {
-      return input;
+      return join;
     }
     KeyRange range = findRange(otherScan, otherKey);
     if (range == null || estimateSelectivity(scan, key, range) > MAX_SELECTIVITY) {
-      return input;
+      return join;
     }
     estimator.putKnownRange(otherKey, range.minimum(), range.maximum());
     List<Expression> bounds =
@@ -85,8 +77,7 @@ public record JoinRangeInference(ScanPlanner scanPlanner, CardinalityEstimator e
                 ComparisonOperator.LESS_OR_EQUAL,
                 key,
                 Literal.ofLong(key.type(), range.maximum())));
-    return replaceScan(
-        input,
+    return (Join) replaceScan(join,
         new TableScan(
             scan.scanId(),
             scan.source(),
@@ -145,7 +136,11 @@ public record JoinRangeInference(ScanPlanner scanPlanner, CardinalityEstimator e
                       && join.left().getOutputColumns().contains(key));
           default -> false;
         };
-    for (PlanNode input : passesFilter ? node.getInputs() : List.<PlanNode>of()) {
+    return passesFilter ? findScanInInputs(node, key) : null;
+  }
+
+  private static @Nullable TableScan findScanInInputs(PlanNode node, Column key) {
+    for (PlanNode input : node.getInputs()) {
       if (input.getOutputColumns().contains(key)) {
         return findScan(input, key);
       }
