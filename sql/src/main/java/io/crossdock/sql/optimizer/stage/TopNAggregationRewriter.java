@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer.stage;
 
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -206,9 +207,10 @@ public final class TopNAggregationRewriter {
         calls.add(createCall("count", null, isNull));
       }
     }
-    Aggregate bounds =
-        new Aggregate(
-            Plans.addColumns(getAggregate(topN).input(), additions),
+    PlanNode input = getAggregate(topN).input();
+    PlanNode weightedRows = removeZeroWeights(input, measure);
+    PlanNode rows = Plans.addColumns(weightedRows, additions);
+    Aggregate bounds = new Aggregate(weightedRows == input ? rows : addEmptyBuckets(rows, bucket, calls.getFirst(), topN),
             List.of(bucket),
             List.copyOf(calls),
             AggregateStep.SINGLE);
@@ -216,6 +218,43 @@ public final class TopNAggregationRewriter {
     int bucketCount = getBucketCount(topN);
     estimator.putEstimate(pruned, new Estimate(bucketCount, Map.of()));
     return pruned;
+  }
+
+  /** Moves the condition of a conditional count or sum into the scan, or returns {@code input}. */
+  private static PlanNode removeZeroWeights(PlanNode input, AggregateCall measure) {
+    if (!(input instanceof Project project && project.input() instanceof TableScan scan)) {
+      return input;
+    }
+    Map<Column, Expression> definitions = Plans.getDefinitions(project);
+    Expression condition = measure.filter() == null ? null : definitions.get(measure.filter());
+    if (measure.name().equals("sum")
+        && Expressions.replaceColumns(measure.arguments().getFirst(), definitions) instanceof Expression.Case(List<Expression.When> branches, Literal otherwise)
+        && branches.size() == 1
+        && otherwise.value().equals(new ScalarValue.LongValue(0))) {
+      condition = branches.getFirst().condition();
+    }
+    if (condition == null || FunctionRegistry.canFail(condition)) {
+      return input;
+    }
+    Expression filter = Expressions.combineConjuncts(Plans.concatenate(Expressions.splitConjuncts(scan.filter()), Expressions.splitConjuncts(condition)));
+    return project.mapInputs(_ -> new TableScan(scan.scanId(), scan.source(), scan.columns(), filter, scan.outputs(), false));
+  }
+
+  /** Adds a row of weight 0 for each bucket, because groups without any weight can be in the result. */
+  private PlanNode addEmptyBuckets(PlanNode rows, Column bucket, AggregateCall bound, TopN topN) {
+    Column value = idAllocator.createColumn("value", DataType.BIGINT);
+    TableScan series = TableScan.of(idAllocator.createScanId(), new ScanSource.Series(0, 1, getBucketCount(topN)),
+            List.of(new PlanNode.ScanColumn(value, TableColumn.of(value.name(), value.type()))));
+    List<Assignment> copies = new ArrayList<>();
+    List<Assignment> constants = new ArrayList<>();
+    for (Column column : rows.getOutputColumns()) {
+      Expression constant = column.equals(bucket) ? TypeCoercion.coerce(value, DataType.INTEGER)
+          : bound.name().equals("sum") && bound.arguments().contains(column) ? createZero(column.type())
+          : new Literal(column.type(), ScalarValue.ofNull());
+      addColumn(copies, column.name(), column);
+      addColumn(constants, column.name(), constant);
+    }
+    return new UnionAll(List.of(new Project(rows, copies), new Project(series, constants)), rows.getOutputColumns());
   }
 
   private static boolean isNeverNull(PlanNode input, Expression value) {
