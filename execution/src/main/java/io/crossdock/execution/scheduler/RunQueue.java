@@ -40,7 +40,15 @@ final class RunQueue<T> {
   /** Per thread and class. They bound how long a class can run ahead, and be passed over. */
   private static final long[] MAX_CREDIT_NANOS = {5_000_000, 25_000_000, 5_000_000};
 
-  private static final long[] MAX_DEBT_NANOS = {5_000_000, 5_000_000, 100_000_000};
+  private static final long[] MAX_DEBT_NANOS = {5_000_000, 5_000_000, 1_500_000_000};
+
+  /**
+   * Per thread. From this CPU time on, the queries of one level run in arrival order, and each level
+   * is {@link #LEVEL_FACTOR} times as long. Two of equal size would otherwise both finish last.
+   */
+  private static final long FIRST_LEVEL_NANOS = 600_000_000;
+
+  private static final int LEVEL_FACTOR = 8;
 
   /** By class. Streams need none, because they take turns. */
   private static final double[] OLDEST_JOB_SHARES = {0, 0.25, 0.5};
@@ -183,6 +191,10 @@ final class RunQueue<T> {
     }
   }
 
+  void clearBatchDebt() {
+    creditNanos[BATCH] = Math.max(0, creditNanos[BATCH]);
+  }
+
   long getCpuNanos(WorkloadClass workloadClass) {
     return classCpuNanos[workloadClass.ordinal()];
   }
@@ -227,7 +239,18 @@ final class RunQueue<T> {
     job.rankNanos =
         job.workloadClass == WorkloadClass.STREAM || !FeatureFlag.LEAST_ATTAINED_SERVICE.isEnabled()
             ? classCpuNanos[job.workloadClass.ordinal()]
-            : job.cpuNanos;
+            : computeRankNanos(job);
     jobsByClass.get(job.workloadClass.ordinal()).add(job);
+  }
+
+  private long computeRankNanos(Job job) {
+    long levelNanos = FIRST_LEVEL_NANOS * threadCount;
+    if (job.cpuNanos < levelNanos || job.workloadClass != WorkloadClass.INTERACTIVE) {
+      return job.cpuNanos;
+    }
+    while (levelNanos <= job.cpuNanos / LEVEL_FACTOR) {
+      levelNanos *= LEVEL_FACTOR;
+    }
+    return levelNanos + job.sequenceNumber;
   }
 }

@@ -94,12 +94,32 @@ class RunQueueTest {
   @Test
   void batchJobThatRanAloneClaimsItsShareOnlyFromALastingLoad() {
     RunQueue.Job batch = addJob(WorkloadClass.BATCH);
-    runQuanta(1000);
+    runQuanta(5000);
     addJob(WorkloadClass.INTERACTIVE);
+    runQuanta(15_000);
+    assertThat(batch.cpuNanos / QUANTUM_NANOS).isEqualTo(5000);
     runQuanta(1000);
-    assertThat(batch.cpuNanos / QUANTUM_NANOS).isEqualTo(1000);
+    assertThat(batch.cpuNanos / QUANTUM_NANOS).isBetween(5195L, 5205L);
+  }
+
+  @Test
+  void batchJobRegainsItsShareWhenItsDebtIsCleared() {
+    RunQueue.Job batch = addJob(WorkloadClass.BATCH);
+    runQuanta(5000);
+    addJob(WorkloadClass.INTERACTIVE);
+    queue.clearBatchDebt();
     runQuanta(1000);
-    assertThat(batch.cpuNanos / QUANTUM_NANOS).isBetween(1195L, 1205L);
+    assertThat(batch.cpuNanos / QUANTUM_NANOS).isBetween(5195L, 5205L);
+  }
+
+  @Test
+  void longQueriesOfOneLevelRunInArrivalOrder() {
+    RunQueue.Job first = addJob(WorkloadClass.INTERACTIVE);
+    RunQueue.Job second = addJob(WorkloadClass.INTERACTIVE);
+    runQuanta(10_000);
+    assertThat(second.cpuNanos / QUANTUM_NANOS).isEqualTo(1200);
+    runQuanta(10_000);
+    assertThat(second.cpuNanos).isGreaterThan(first.cpuNanos / 2);
   }
 
   @Test
