@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * get only a few percent of the cores. Thread-safe.
  */
 final class ReplicaBudget {
-  private static final long BYTES_PER_CORE_SECOND = 8 << 20;
+  private static final long BYTES_PER_CORE_SECOND = 4 << 20;
   private static final long BURST_NANOS = 16_000_000_000L;
 
   private final double nanosPerByte;

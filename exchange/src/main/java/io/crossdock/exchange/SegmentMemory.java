@@ -61,7 +61,11 @@ final class SegmentMemory implements AutoCloseable {
     });
   }
 
-  void addIndexBytes(long byteCount) {
+  long getCacheLimitBytes() {
+ return cacheLimitBytes;
+ }
+
+ void addIndexBytes(long byteCount) {
     indexBytes.addAndGet(byteCount);
   }
 

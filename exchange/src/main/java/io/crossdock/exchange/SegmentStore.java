@@ -157,8 +157,7 @@ public final class SegmentStore implements AutoCloseable {
   }
 
   /**
-   * Compresses later shuffle output and spills if one of {@code readers} is on another host. Within
-   * a host, a byte costs less to send than to compress.
+   * Compresses later shuffle output and spills if one of {@code readers} is on another host. Within a host, a byte in memory costs less to send than to compress.
    */
   public void chooseCompression(Collection<NodeAddress> readers) {
     hasRemotePeers = readers.stream().anyMatch(transport.getLocalAddress()::isRemoteFrom);
@@ -209,12 +208,16 @@ public final class SegmentStore implements AutoCloseable {
 
   public SegmentWriter createWriter(
       SegmentId id, List<DataType> types, int partitionCount, SegmentOptions options) {
-    boolean isCompressed =
-        hasRemotePeers
-            && options.blobLocation() == null
+    boolean allowsCompression = options.blobLocation() == null
             && FeatureFlag.SHUFFLE_COMPRESSION.isEnabled();
     return new SegmentWriter(
-        this, addSegment(id, options, null), types, partitionCount, isCompressed);
+        this, addSegment(id, options, null), types, partitionCount, () -> allowsCompression && (hasRemotePeers || exceedsMemory()));
+  }
+
+  /** A byte that passes through the disk costs more than compressing it. */
+  private boolean exceedsMemory() {
+    SegmentDisk disk = resources.disk();
+    return disk.getUsedBytes(IoClass.QUERY) + disk.getUsedBytes(IoClass.BATCH) > resources.memory().getCacheLimitBytes() / 2;
   }
 
   private synchronized StoredSegment addSegment(

@@ -1,5 +1,6 @@
 package io.crossdock.exchange;
 
+import java.util.function.BooleanSupplier;
 import io.crossdock.storage.DirectWriter;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
@@ -37,9 +38,10 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   private final ByteSink chunk = new ByteSink();
   private final long[] partitionBytes;
   private final long[] partitionRowCounts;
-  private final List<DataType> types;
-  private final boolean isCompressed;
-  private BlockEncoder encoder;
+  private final BooleanSupplier needsCompression;
+  private List<DataType> types;
+ private boolean isCompressed;
+ private BlockEncoder encoder;
   private boolean isSealed;
 
   SegmentWriter(
@@ -47,8 +49,8 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
       StoredSegment segment,
       List<DataType> types,
       int partitionCount,
-      boolean isCompressed) {
-    this(store, segment, types, partitionCount, isCompressed, new Layout());
+      BooleanSupplier needsCompression) {
+    this(store, segment, types, partitionCount, needsCompression, new Layout());
   }
 
   private SegmentWriter(
@@ -56,13 +58,14 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
       StoredSegment segment,
       List<DataType> types,
       int partitionCount,
-      boolean isCompressed,
+      BooleanSupplier needsCompression,
       Layout layout) {
     this.layout = layout;
     this.types = types;
     this.store = store;
     this.segment = segment;
-    this.isCompressed = isCompressed;
+    this.needsCompression = needsCompression;
+ isCompressed = needsCompression.getAsBoolean();
     encoder = new BlockEncoder(types, isCompressed);
     partitionBytes = new long[partitionCount];
     partitionRowCounts = new long[partitionCount];
@@ -74,7 +77,7 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
    */
   public SegmentWriter createSibling() {
     SegmentWriter sibling =
-        new SegmentWriter(store, segment, types, partitionBytes.length, isCompressed, layout);
+        new SegmentWriter(store, segment, types, partitionBytes.length, needsCompression, layout);
     synchronized (layout) {
       layout.siblings.add(sibling);
     }
@@ -83,6 +86,7 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
 
   /** Sets the column types of later rows, for a segment whose partitions differ in them. */
   public void setTypes(List<DataType> types) {
+ this.types = types;
     encoder = new BlockEncoder(types, isCompressed);
   }
 
@@ -127,6 +131,10 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
     if (chunk.getSize() >= CHUNK_BYTES) {
       padChunk(0);
       storeChunk();
+      if (!isCompressed && needsCompression.getAsBoolean()) {
+        isCompressed = true;
+        setTypes(types);
+      }
     }
   }
 

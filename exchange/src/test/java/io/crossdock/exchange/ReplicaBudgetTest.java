@@ -10,7 +10,7 @@ class ReplicaBudgetTest {
   @Test
   void allowsABoundedBurstAndThenTheRateOfItsCores() {
     AtomicLong nowNanos = new AtomicLong();
-    ReplicaBudget budget = new ReplicaBudget(2, nowNanos::get);
+    ReplicaBudget budget = new ReplicaBudget(4, nowNanos::get);
     nowNanos.addAndGet(Duration.ofHours(1).toNanos());
     assertThat(budget.chargeBytes(256 << 20)).isZero();
     assertThat(budget.chargeBytes(32 << 20)).isEqualTo(Duration.ofSeconds(2).toNanos());

@@ -236,7 +236,20 @@ class SegmentStoreTest {
   }
 
   @Test
-  void compressesOnlyWithPeerOnAnotherHost() throws IOException {
+  void compressesTheRestOfASegmentThatExceedsMemory() throws IOException {
+    TestNode node = startNode();
+    long[] expected = new Random(1).longs(3_000_000, 0, 100).map(value -> value << 40).toArray();
+    LongVector values = new LongVector(DataType.BIGINT);
+    Arrays.stream(expected).forEach(values::appendLong);
+    SegmentWriter writer = node.store.createWriter(new SegmentId("job", "a"), TYPES, 1, AWAITED);
+    writer.appendBatch(0, RowBatch.of(expected.length, values));
+
+    assertThat(readAll(node, writer.seal().completion().join())).isEqualTo(expected);
+    assertThat(node.store.getDiskUsedBytes()).isBetween(2L * expected.length, 3L * expected.length);
+  }
+
+  @Test
+  void compressesASmallSegmentOnlyWithPeerOnAnotherHost() throws IOException {
     TestNode writer = startNode();
     TestNode sameHostPeer = startNode();
     TestNode remotePeer = new TestNode(directory.resolve("remote"), 1L << 30, "localhost");

@@ -29,7 +29,7 @@ public enum FeatureFlag {
 
   /** A background replica pauses while the peer's disk is slow. */
   REPLICA_PACING,
-  /** Background replicas send at most 8 MiB per second and core, the cheapest segments first. */
+  /** Background replicas send at most 4 MiB per second and core, the cheapest segments first. */
   REPLICA_BUDGET,
   /** An aggregation by a dense integer key addresses its states by the key, without an index. */
   DIRECT_AGGREGATION,
@@ -97,7 +97,7 @@ public enum FeatureFlag {
   /** Workers keep the hash tables of table data for later joins. */
   HASH_TABLE_CACHE,
 
-  /** Shuffle output and spills are compressed if the cluster has workers on other hosts. */
+  /** Shuffle output and spills are compressed if they cross hosts or exceed the memory for them. */
   SHUFFLE_COMPRESSION,
 
   /** A query's shuffle output waits longer for its disk write and replica than a batch job's. */
