@@ -1,7 +1,5 @@
 package io.crossdock.catalog;
 
-import java.util.Optional;
-import io.crossdock.plan.KeyBounds;
 import com.google.common.base.Suppliers;
 import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.ParquetField;
@@ -11,6 +9,7 @@ import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.parquet.read.StatisticsDecoder;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -179,17 +179,28 @@ public final class ParquetFileSet {
 
   /** See {@link io.crossdock.plan.ScanPlanner#listFileBounds}. */
   public List<KeyBounds> listFileBounds(PlanNode.TableScan scan, Column key) {
-    TableColumn column = scan.columns().stream().filter(candidate -> candidate.column().equals(key)).findFirst().orElseThrow().source();
+    TableColumn column =
+        scan.columns().stream()
+            .filter(candidate -> candidate.column().equals(key))
+            .findFirst()
+            .orElseThrow()
+            .source();
     if (column.type().isNested()) {
       return List.of();
     }
     List<KeyBounds> result =
-        mapFooters((file, footer) -> {
-          ColumnBounds bounds = summarizeColumn(file, footer, column).bounds();
-          return !bounds.mayHaveNulls() && bounds.min() instanceof ScalarValue.LongValue(long minimum) && bounds.max() instanceof ScalarValue.LongValue(long maximum)
-              ? Optional.of(new KeyBounds(file.info().location(), file.rowCount(), minimum, maximum))
-              : Optional.<KeyBounds>empty();
-        }).flatMap(Optional::stream).toList();
+        mapFooters(
+                (file, footer) -> {
+                  ColumnBounds bounds = summarizeColumn(file, footer, column).bounds();
+                  return !bounds.mayHaveNulls()
+                          && bounds.min() instanceof ScalarValue.LongValue(long minimum)
+                          && bounds.max() instanceof ScalarValue.LongValue(long maximum)
+                      ? Optional.of(
+                          new KeyBounds(file.info().location(), file.rowCount(), minimum, maximum))
+                      : Optional.<KeyBounds>empty();
+                })
+            .flatMap(Optional::stream)
+            .toList();
     return result.size() == files.size() ? result : List.of();
   }
 

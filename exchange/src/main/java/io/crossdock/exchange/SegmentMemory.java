@@ -62,10 +62,10 @@ final class SegmentMemory implements AutoCloseable {
   }
 
   long getCacheLimitBytes() {
- return cacheLimitBytes;
- }
+    return cacheLimitBytes;
+  }
 
- void addIndexBytes(long byteCount) {
+  void addIndexBytes(long byteCount) {
     indexBytes.addAndGet(byteCount);
   }
 

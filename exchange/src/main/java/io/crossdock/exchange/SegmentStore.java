@@ -157,7 +157,8 @@ public final class SegmentStore implements AutoCloseable {
   }
 
   /**
-   * Compresses later shuffle output and spills if one of {@code readers} is on another host. Within a host, a byte in memory costs less to send than to compress.
+   * Compresses later shuffle output and spills if one of {@code readers} is on another host. Within
+   * a host, a byte in memory costs less to send than to compress.
    */
   public void chooseCompression(Collection<NodeAddress> readers) {
     hasRemotePeers = readers.stream().anyMatch(transport.getLocalAddress()::isRemoteFrom);
@@ -208,16 +209,21 @@ public final class SegmentStore implements AutoCloseable {
 
   public SegmentWriter createWriter(
       SegmentId id, List<DataType> types, int partitionCount, SegmentOptions options) {
-    boolean allowsCompression = options.blobLocation() == null
-            && FeatureFlag.SHUFFLE_COMPRESSION.isEnabled();
+    boolean allowsCompression =
+        options.blobLocation() == null && FeatureFlag.SHUFFLE_COMPRESSION.isEnabled();
     return new SegmentWriter(
-        this, addSegment(id, options, null), types, partitionCount, () -> allowsCompression && (hasRemotePeers || exceedsMemory()));
+        this,
+        addSegment(id, options, null),
+        types,
+        partitionCount,
+        () -> allowsCompression && (hasRemotePeers || exceedsMemory()));
   }
 
   /** A byte that passes through the disk costs more than compressing it. */
   private boolean exceedsMemory() {
     SegmentDisk disk = resources.disk();
-    return disk.getUsedBytes(IoClass.QUERY) + disk.getUsedBytes(IoClass.BATCH) > resources.memory().getCacheLimitBytes() / 2;
+    return disk.getUsedBytes(IoClass.QUERY) + disk.getUsedBytes(IoClass.BATCH)
+        > resources.memory().getCacheLimitBytes() / 2;
   }
 
   private synchronized StoredSegment addSegment(

@@ -1,6 +1,5 @@
 package io.crossdock.exchange;
 
-import java.util.function.BooleanSupplier;
 import io.crossdock.storage.DirectWriter;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +40,8 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   private final long[] partitionRowCounts;
   private final BooleanSupplier needsCompression;
   private List<DataType> types;
- private boolean isCompressed;
- private BlockEncoder encoder;
+  private boolean isCompressed;
+  private BlockEncoder encoder;
   private boolean isSealed;
 
   SegmentWriter(
@@ -65,7 +65,7 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
     this.store = store;
     this.segment = segment;
     this.needsCompression = needsCompression;
- isCompressed = needsCompression.getAsBoolean();
+    isCompressed = needsCompression.getAsBoolean();
     encoder = new BlockEncoder(types, isCompressed);
     partitionBytes = new long[partitionCount];
     partitionRowCounts = new long[partitionCount];
@@ -86,7 +86,7 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
 
   /** Sets the column types of later rows, for a segment whose partitions differ in them. */
   public void setTypes(List<DataType> types) {
- this.types = types;
+    this.types = types;
     encoder = new BlockEncoder(types, isCompressed);
   }
 

@@ -1,6 +1,5 @@
 package io.crossdock.sqltests;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the rewrites that need millions of keys with the plans that they replace. */
 class ManyKeysRewriteTest {
@@ -49,10 +49,23 @@ class ManyKeysRewriteTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sum(CASE WHEN i % 700000 = 0 THEN 3 ELSE 0 END)", "sum(CASE WHEN i > 2199996 THEN 3 ELSE 0 END)", "sum(CASE WHEN i < 9 THEN -i ELSE 0 END)", "count(*) FILTER (WHERE i > 2199996)", "count(i) FILTER (WHERE i < 0)"})
+  @ValueSource(
+      strings = {
+        "sum(CASE WHEN i % 700000 = 0 THEN 3 ELSE 0 END)",
+        "sum(CASE WHEN i > 2199996 THEN 3 ELSE 0 END)",
+        "sum(CASE WHEN i < 9 THEN -i ELSE 0 END)",
+        "count(*) FILTER (WHERE i > 2199996)",
+        "count(i) FILTER (WHERE i < 0)"
+      })
   void ranksGroupsWhoseRowsAllFailTheMeasuresCondition(String measure) throws SQLException {
     try (Connection connection = CLUSTER.openConnection()) {
-      checkRewrite(connection, "SELECT i, " + measure + " FROM generate_series(1, 2200000) AS t(i) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10", "top_n_aggregation", "hash_bucket");
+      checkRewrite(
+          connection,
+          "SELECT i, "
+              + measure
+              + " FROM generate_series(1, 2200000) AS t(i) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
+          "top_n_aggregation",
+          "hash_bucket");
     }
   }
 

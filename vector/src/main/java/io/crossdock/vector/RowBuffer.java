@@ -6,6 +6,7 @@ import java.util.List;
 public final class RowBuffer {
   private final List<FlatVector> columns;
   private int rowCount;
+  private int reservedRowCount;
 
   public RowBuffer(List<DataType> types) {
     columns = types.stream().map(FlatVector::create).toList();
@@ -28,6 +29,19 @@ public final class RowBuffer {
       columns.get(i).appendRows(batch.getColumn(i), rows, offset, count);
     }
     rowCount += count;
+  }
+
+  /**
+   * Makes room for {@code count} more rows. Up to {@code expectedRowCount}, the vectors grow
+   * fourfold, which allocates and copies far less than their own growth.
+   */
+  public void reserveRows(int count, int expectedRowCount) {
+    int requiredCount = rowCount + count;
+    if (requiredCount > reservedRowCount) {
+      reservedRowCount =
+          Math.max(requiredCount, (int) Math.min(4L * rowCount, expectedRowCount + 2L * count));
+      columns.forEach(column -> column.ensureCapacity(reservedRowCount));
+    }
   }
 
   public void appendValues(List<ScalarValue> row) {

@@ -28,6 +28,9 @@ final class TaskMorsels {
 
   private static final int MAX_PARTITION_MORSELS_PER_DRIVER = 8;
 
+  /** The hash tables of a larger morsel leave the CPU cache. */
+  private static final long CACHED_PARTITION_MORSEL_BYTES = 4 << 20;
+
   private final int driverCount;
   private final boolean allowsStealing;
   private final Map<Integer, MorselQueue<ScanMorsel>> queuesByScanId = new HashMap<>();
@@ -86,7 +89,12 @@ final class TaskMorsels {
                 assignment.inputBytes() / driverCount / MIN_PARTITION_MORSEL_BYTES,
                 1,
                 MAX_PARTITION_MORSELS_PER_DRIVER);
-    long maxCount = requiresSinglePartitions ? Integer.MAX_VALUE : morselsPerDriver * driverCount;
+    long maxCount =
+        requiresSinglePartitions
+            ? Integer.MAX_VALUE
+            : Math.max(
+                morselsPerDriver * driverCount,
+                assignment.inputBytes() / CACHED_PARTITION_MORSEL_BYTES);
     int count = (int) Math.clamp(partitionCount, 1, maxCount);
     return IntStream.range(0, count)
         .mapToObj(index ->

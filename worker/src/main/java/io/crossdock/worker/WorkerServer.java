@@ -331,7 +331,9 @@ public final class WorkerServer implements AutoCloseable {
       cpuNanos.put(workloadClass, context.cpuScheduler().getClassCpuNanos(workloadClass));
       memoryBytes.put(workloadClass, pool.getUsedBytes(MemoryClass.of(workloadClass)));
     }
-    if (pool.hasWaiters() || pool.getUsedBytes() - pool.getUsedBytes(MemoryClass.CACHE) > pool.getCapacityBytes() / 2) {
+    if (pool.hasWaiters()
+        || pool.getUsedBytes() - pool.getUsedBytes(MemoryClass.CACHE)
+            > pool.getCapacityBytes() / 2) {
       context.cpuScheduler().restoreBatchShare();
     }
     context.joinInputCache().evictIdleEntries();

@@ -45,10 +45,15 @@ final class EngineNodes {
 
   /**
    * A kernel loops over one batch. With the default thresholds it is compiled twice, first for
-   * on-stack replacement; see journal/dense-run.md. {@code bin/crossdock worker} has the same options.
+   * on-stack replacement; see journal/dense-run.md. {@code bin/crossdock worker} has the same
+   * options.
    */
   private static final List<String> WORKER_COMPILER_OPTIONS =
-      List.of("-XX:Tier4InvocationThreshold=30000", "-XX:Tier4MinInvocationThreshold=100", "-XX:Tier4CompileThreshold=100000", "-XX:Tier4BackEdgeThreshold=1000000");
+      List.of(
+          "-XX:Tier4InvocationThreshold=30000",
+          "-XX:Tier4MinInvocationThreshold=100",
+          "-XX:Tier4CompileThreshold=100000",
+          "-XX:Tier4BackEdgeThreshold=1000000");
 
   static final String ADMIN_USER = "admin";
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
@@ -108,7 +113,7 @@ final class EngineNodes {
     config.putAll(spec.workerSettings());
     long heapKilobytes = spec.workerMemoryBytes() / 1024;
     List<String> jvmOptions = new ArrayList<>(WORKER_COMPILER_OPTIONS);
- jvmOptions.add("-Xms" + heapKilobytes + "k");
+    jvmOptions.add("-Xms" + heapKilobytes + "k");
     jvmOptions.add("-Xmx" + heapKilobytes + "k");
     jvmOptions.add(
         spec.workerMemoryBytes() <= MAX_PARALLEL_GC_HEAP_BYTES

@@ -80,10 +80,10 @@ public final class AggregationTable {
   }
 
   FlatVector getKeyColumn(int keyIndex) {
- return table.getKeyColumn(keyIndex);
- }
+    return table.getKeyColumn(keyIndex);
+  }
 
- boolean hasCheapLookups() {
+  boolean hasCheapLookups() {
     return table.isIndexedDirectly() || table.hasSeenRuns();
   }
 

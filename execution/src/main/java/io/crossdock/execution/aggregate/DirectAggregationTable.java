@@ -1,8 +1,8 @@
 package io.crossdock.execution.aggregate;
 
-import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.execution.hash.DirectKeyIndex;
 import io.crossdock.execution.hash.IntegerColumns;
+import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
@@ -33,16 +33,20 @@ final class DirectAggregationTable {
   private final FlatVector outputKeys;
   private final long stateBytes;
   private final long maxBytes;
- private final OperatorMemory memory;
+  private final OperatorMemory memory;
   private final long[] keys = new long[RowBatch.MAX_ROW_COUNT];
   private final boolean[] nullScratch = new boolean[RowBatch.MAX_ROW_COUNT];
   private final int[] ids = new int[RowBatch.MAX_ROW_COUNT];
   private int idCapacity;
- private boolean isClosed;
+  private boolean isClosed;
 
-  /** Takes ownership of {@code aggregates}, which have no groups. The caller releases {@code memory}. */
-  DirectAggregationTable(DataType keyType, AggregateSet aggregates, OperatorMemory memory, long maxBytes) {
- this.memory = memory;
+  /**
+   * Takes ownership of {@code aggregates}, which have no groups. The caller releases {@code
+   * memory}.
+   */
+  DirectAggregationTable(
+      DataType keyType, AggregateSet aggregates, OperatorMemory memory, long maxBytes) {
+    this.memory = memory;
     this.aggregates = aggregates;
     this.maxBytes = maxBytes;
     outputKeys = FlatVector.create(keyType);
@@ -61,7 +65,8 @@ final class DirectAggregationTable {
                 !call.isDistinct()
                     && AggregateRegistry.resolve(call).isMergeable()
                     && AggregateRegistry.getStateTypes(call).stream()
-                        .noneMatch(type -> type.isNested() || type.getPhysicalType() == PhysicalType.BYTES));
+                        .noneMatch(type ->
+                            type.isNested() || type.getPhysicalType() == PhysicalType.BYTES));
   }
 
   /**
@@ -96,7 +101,9 @@ final class DirectAggregationTable {
         : Math.min(maxBytes, 2 * MAX_BYTES_PER_GROUP * groupCount) / stateBytes;
   }
 
-  /** Returns the id of each row, negative if the table refuses its key. Valid until the next call. */
+  /**
+   * Returns the id of each row, negative if the table refuses its key. Valid until the next call.
+   */
   int[] findIds(ColumnVector key, int rowCount, boolean addsPages) {
     long[] values = IntegerColumns.readValues(key, rowCount, keys);
     boolean[] nulls = IntegerColumns.readNulls(key, rowCount, nullScratch);
@@ -134,7 +141,9 @@ final class DirectAggregationTable {
         groupIds, states.columns().subList(1, states.columns().size()), states.rowCount());
   }
 
-  /** Returns the next groups in key order, or null after the last. No row may be added afterwards. */
+  /**
+   * Returns the next groups in key order, or null after the last. No row may be added afterwards.
+   */
   @Nullable RowBatch drainGroups(boolean outputsStates) {
     int count = index.readKeys(keys, ids);
     if (count == 0) {

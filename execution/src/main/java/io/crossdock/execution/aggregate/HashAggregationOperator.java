@@ -57,7 +57,9 @@ public final class HashAggregationOperator implements Operator {
   public HashAggregationOperator(PlanNode.Aggregate node, OperatorContext context) {
     this.node = node;
     this.context = context;
-    aggregator = new NodeAggregator(node, context.getWorkingSetBytes(), context.getDirectTableBytes(), context);
+    aggregator =
+        new NodeAggregator(
+            node, context.getWorkingSetBytes(), context.getDirectTableBytes(), context);
     memory = new OperatorMemory(context);
     collectsRows =
         node.calls().stream().anyMatch(call -> !AggregateRegistry.resolve(call).isMergeable());
@@ -181,7 +183,7 @@ public final class HashAggregationOperator implements Operator {
       levels.getLast().rows.seal();
       context.addMetric("aggregation_partitioned_rows", levels.getLast().rows.getTotalRowCount());
       // The arrays of the frozen table are too large for a partition.
- aggregator.releaseArrays();
+      aggregator.releaseArrays();
       memory.forceReserve(0);
     }
     while (!levels.isEmpty()) {

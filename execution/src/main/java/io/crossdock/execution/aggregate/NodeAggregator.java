@@ -1,22 +1,26 @@
 package io.crossdock.execution.aggregate;
 
-import io.crossdock.execution.operator.OperatorContext;
-import io.crossdock.execution.operator.OperatorMemory;
-import io.crossdock.vector.FlatVector;
-import io.crossdock.storage.FeatureFlag;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.hash.IdSelection;
 import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Binds an {@link AggregationTable} to the input and output columns of an aggregation node. Many groups of a dense integer key move to a {@link DirectAggregationTable}, and the first table then keeps only the keys that this one refuses. */
+/**
+ * Binds an {@link AggregationTable} to the input and output columns of an aggregation node. Many
+ * groups of a dense integer key move to a {@link DirectAggregationTable}, and the first table then
+ * keeps only the keys that this one refuses.
+ */
 final class NodeAggregator implements AutoCloseable {
   /** The index and the states of fewer groups are in the CPU cache anyway. */
   private static final int MIN_DIRECT_GROUP_COUNT = 40_000;
@@ -25,7 +29,7 @@ final class NodeAggregator implements AutoCloseable {
   private final PlanNode.AggregateStep step;
   private final long maxBytes;
   private final long maxDirectBytes;
- private final OperatorMemory directMemory;
+  private final OperatorMemory directMemory;
   private final int[] keyIndexes;
 
   /** The input columns that form a state batch, if the step reads states. */
@@ -41,9 +45,12 @@ final class NodeAggregator implements AutoCloseable {
   private int[] outputGroupIds = new int[0];
   private int outputOffset;
 
-  NodeAggregator(PlanNode.Aggregate node, long maxBytes, long maxDirectBytes, OperatorContext context) {
- this.node = node; this.maxBytes = maxBytes; this.maxDirectBytes = maxDirectBytes;
- step = node.step();
+  NodeAggregator(
+      PlanNode.Aggregate node, long maxBytes, long maxDirectBytes, OperatorContext context) {
+    this.node = node;
+    this.maxBytes = maxBytes;
+    this.maxDirectBytes = maxDirectBytes;
+    step = node.step();
     List<Column> inputColumns = node.input().getOutputColumns();
     keyIndexes = ColumnLayout.getIndexes(inputColumns, node.groupKeys());
     stateBatchIndexes =
@@ -57,13 +64,17 @@ final class NodeAggregator implements AutoCloseable {
     table = createTable();
     rowSelector = new RowSelector(node.input().getOutputTypes());
     stateSelector = new RowSelector(table.getStateTypes());
-    boolean allowsDirectTable = FeatureFlag.DIRECT_AGGREGATION.isEnabled() && DirectAggregationTable.isSupported(ColumnLayout.getTypes(node.groupKeys()), node.calls());
+    boolean allowsDirectTable =
+        FeatureFlag.DIRECT_AGGREGATION.isEnabled()
+            && DirectAggregationTable.isSupported(
+                ColumnLayout.getTypes(node.groupKeys()), node.calls());
     nextDirectGroupCount = allowsDirectTable ? MIN_DIRECT_GROUP_COUNT : Long.MAX_VALUE;
- directMemory = new OperatorMemory(context);
- }
+    directMemory = new OperatorMemory(context);
+  }
 
   private AggregationTable createTable() {
-    return new AggregationTable(ColumnLayout.getTypes(node.groupKeys()), node.calls(), getRowColumns(), maxBytes);
+    return new AggregationTable(
+        ColumnLayout.getTypes(node.groupKeys()), node.calls(), getRowColumns(), maxBytes);
   }
 
   private List<Column> getRowColumns() {
@@ -106,7 +117,10 @@ final class NodeAggregator implements AutoCloseable {
     accumulateRows(table.addGroups(getKeys(remaining, hasStates)), remaining, hasStates);
   }
 
-  /** Aggregates the rows that {@code direct} accepts, and returns ids that are negative for the others. */
+  /**
+   * Aggregates the rows that {@code direct} accepts, and returns ids that are negative for the
+   * others.
+   */
   private int[] addToDirectTable(
       DirectAggregationTable direct, RowBatch batch, boolean hasStates, boolean addsPages) {
     int[] ids = direct.findIds(getKeys(batch, hasStates).getColumn(0), batch.rowCount(), addsPages);
@@ -125,7 +139,10 @@ final class NodeAggregator implements AutoCloseable {
     FlatVector keys = previous.getKeyColumn(0);
     DirectAggregationTable candidate =
         new DirectAggregationTable(
-            keys.getType(), new AggregateSet(node.calls(), getRowColumns()), directMemory, maxDirectBytes);
+            keys.getType(),
+            new AggregateSet(node.calls(), getRowColumns()),
+            directMemory,
+            maxDirectBytes);
     if (!candidate.tryAddPages(keys)) {
       nextDirectGroupCount = previous.getGroupCount() * 3L / 2;
       return;
@@ -176,8 +193,10 @@ final class NodeAggregator implements AutoCloseable {
 
   /** Does a short part of the work of the next {@link #drainGroups}; true when none is left. */
   boolean prepareOutput() {
- if (directTable != null) { return true; }
- int count = selectOutputGroups(table);
+    if (directTable != null) {
+      return true;
+    }
+    int count = selectOutputGroups(table);
     return table.prepareResults(outputGroupIds, count);
   }
 
@@ -186,13 +205,14 @@ final class NodeAggregator implements AutoCloseable {
    * null.
    */
   @Nullable RowBatch drainGroups() {
-    RowBatch directGroups = directTable == null ? null : directTable.drainGroups(step.outputsStates());
+    RowBatch directGroups =
+        directTable == null ? null : directTable.drainGroups(step.outputsStates());
     if (directGroups != null) {
       return directGroups;
     }
     directTable = null;
- directMemory.forceReserve(0);
- int count = selectOutputGroups(table);
+    directMemory.forceReserve(0);
+    int count = selectOutputGroups(table);
     if (count == 0) {
       outputOffset = 0;
       table.clear();
@@ -220,7 +240,9 @@ final class NodeAggregator implements AutoCloseable {
     return getHashTableBytes() * 5 / 2;
   }
 
-  /** Frees the arrays that {@link #drainGroups} keeps for reuse. Requires that there are no groups. */
+  /**
+   * Frees the arrays that {@link #drainGroups} keeps for reuse. Requires that there are no groups.
+   */
   void releaseArrays() {
     table = createTable();
   }

@@ -106,7 +106,7 @@ public final class PartialAggregationOperator implements Operator {
         tableRowCount = 0;
         if (isOverLimit) {
           isOverLimit = false;
- aggregator.releaseArrays();
+          aggregator.releaseArrays();
           memory.forceReserve(0);
         }
       }
@@ -125,6 +125,6 @@ public final class PartialAggregationOperator implements Operator {
       context.addMetric("aggregation_bypassed_rows", bypassedRowCount);
     }
     aggregator.close();
- memory.close();
+    memory.close();
   }
 }

@@ -115,7 +115,8 @@ public final class DirectKeyIndex {
           break;
         }
         int firstId = directory[cursorWord / wordsPerPage];
-        cursorBits = firstId == ABSENT ? 0 : usedBits[firstId / Long.SIZE + cursorWord % wordsPerPage];
+        cursorBits =
+            firstId == ABSENT ? 0 : usedBits[firstId / Long.SIZE + cursorWord % wordsPerPage];
         cursorWord += firstId == ABSENT ? wordsPerPage : 1;
         continue;
       }

@@ -85,12 +85,6 @@ public final class GroupTable {
     return table;
   }
 
-  static GroupTable createPageTable() {
-    GroupTable table = new GroupTable(List.of(DataType.BIGINT));
-    table.allowsPages = false;
-    return table;
-  }
-
   /** Returns the bytes of a hash index for {@code groupCount} groups. */
   public static long estimateIndexBytes(long groupCount) {
     return HashIndex.estimateBytes(groupCount);
@@ -112,7 +106,7 @@ public final class GroupTable {
   public boolean reservePages(ColumnVector key, int rowCount, int groupCount) {
     pagedIndex = Objects.requireNonNullElseGet(pagedIndex, PagedIndex::new);
     lookup.ensureCapacity(rowCount);
-    pagedIndex.computeCodes(lookup, key, rowCount, lookup.rows, true);
+    pagedIndex.computeCodes(lookup, key, rowCount, true);
     if (pagedIndex.getCodeCount() > ArrayLimits.getReservedPageLimit(groupCount)) {
       pagedIndex = null;
     }
@@ -273,7 +267,7 @@ public final class GroupTable {
     if (packing != null) {
       state.packKeys(packing, state.internKeys(keyColumns, rowCount, false), rowCount);
     } else if (pagedIndex != null) {
-      pagedIndex.computeCodes(state, keyColumns.getFirst(), rowCount, groupIds, false);
+      pagedIndex.computeCodes(state, keyColumns.getFirst(), rowCount, false);
     }
     if (isIndexedDirectly()) {
       array.findCodes(state.getCodes(), rowCount, groupIds);
@@ -341,10 +335,10 @@ public final class GroupTable {
     // Half of the limit keeps the next batches from undoing the change.
     long codeLimit = limits.getPageLimit(getGroupCount() + rowCount) / 2;
     PagedIndex candidate = new PagedIndex();
-    candidate.computeCodes(lookup, keyColumns.getFirst(), rowCount, lookup.rows, true);
+    candidate.computeCodes(lookup, keyColumns.getFirst(), rowCount, true);
     visitStoredKeys((batch, _) -> {
       if (candidate.getCodeCount() <= codeLimit) {
-        candidate.computeCodes(lookup, batch.getColumn(0), batch.rowCount(), lookup.rows, true);
+        candidate.computeCodes(lookup, batch.getColumn(0), batch.rowCount(), true);
       }
     });
     if (candidate.getCodeCount() > codeLimit) {
@@ -357,13 +351,13 @@ public final class GroupTable {
     index = new HashIndex();
     array.reset(candidate.getCodeCount());
     visitStoredKeys(this::indexDistinctKeys);
-    candidate.computeCodes(lookup, keyColumns.getFirst(), rowCount, lookup.rows, false);
+    candidate.computeCodes(lookup, keyColumns.getFirst(), rowCount, false);
     return true;
   }
 
   /** Computes the codes of a batch, or discards the index if the keys have become too sparse. */
   private void addPages(PagedIndex pages, ColumnVector key, int rowCount) {
-    pages.computeCodes(lookup, key, rowCount, lookup.rows, true);
+    pages.computeCodes(lookup, key, rowCount, true);
     if (allowsPages && pages.getCodeCount() > limits.getPageLimit(getGroupCount() + rowCount)) {
       mode = Mode.UNDECIDED;
       pagedIndex = null;
@@ -441,7 +435,7 @@ public final class GroupTable {
     if (packing != null) {
       lookup.packKeys(packing, batch.columns(), rowCount);
     } else if (pagedIndex != null) {
-      pagedIndex.computeCodes(lookup, batch.getColumn(0), rowCount, lookup.rows, false);
+      pagedIndex.computeCodes(lookup, batch.getColumn(0), rowCount, false);
     }
     if (isIndexedDirectly()) {
       long[] codes = lookup.getCodes();

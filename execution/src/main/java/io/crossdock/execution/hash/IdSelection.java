@@ -20,13 +20,23 @@ public final class IdSelection {
    * their count.
    */
   public static int selectNegativeRows(int[] ids, int count, int[] rows) {
-    int sign = 0;
-    for (int row = 0; row < count; row++) {
+    return hasNegativeId(ids, count) ? compressNegativeRows(ids, count, rows) : 0;
+  }
+
+  private static boolean hasNegativeId(int[] ids, int count) {
+    IntVector union = IntVector.zero(SPECIES);
+    int bound = SPECIES.loopBound(count);
+    for (int row = 0; row < bound; row += SPECIES.length()) {
+      union = union.or(IntVector.fromArray(SPECIES, ids, row));
+    }
+    int sign = union.reduceLanes(VectorOperators.OR);
+    for (int row = bound; row < count; row++) {
       sign |= ids[row];
     }
-    if (sign >= 0) {
-      return 0;
-    }
+    return sign < 0;
+  }
+
+  private static int compressNegativeRows(int[] ids, int count, int[] rows) {
     int absentCount = 0;
     int row = 0;
     for (int bound = USES_SIMD ? SPECIES.loopBound(count) : 0;

@@ -38,7 +38,9 @@ public interface OperatorContext {
     return 48 << 20;
   }
 
-  /** Returns the limit of a table that dense keys address, which gains nothing from partitioning. */
+  /**
+   * Returns the limit of a table that dense keys address, which gains nothing from partitioning.
+   */
   default long getDirectTableBytes() {
     return getWorkingSetBytes();
   }

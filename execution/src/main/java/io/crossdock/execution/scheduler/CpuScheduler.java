@@ -163,9 +163,9 @@ public final class CpuScheduler implements AutoCloseable {
   /** Ends the displacement of batch jobs by queries, for example so that they can spill. */
   public void restoreBatchShare() {
     callLocked(() -> {
- runQueue.clearBatchDebt();
- return true;
- });
+      runQueue.clearBatchDebt();
+      return true;
+    });
   }
 
   public long getClassCpuNanos(WorkloadClass workloadClass) {

@@ -43,8 +43,9 @@ final class RunQueue<T> {
   private static final long[] MAX_DEBT_NANOS = {5_000_000, 5_000_000, 1_500_000_000};
 
   /**
-   * Per thread. From this CPU time on, the queries of one level run in arrival order, and each level
-   * is {@link #LEVEL_FACTOR} times as long. Two of equal size would otherwise both finish last.
+   * Per thread. From this CPU time on, the queries of one level run in arrival order, and each
+   * level is {@link #LEVEL_FACTOR} times as long. Two of equal size would otherwise both finish
+   * last.
    */
   private static final long FIRST_LEVEL_NANOS = 600_000_000;
 

@@ -100,6 +100,7 @@ final class ShuffleBuffer {
         group = createGroup(storedRows);
         groups[index] = group;
       }
+      group.reserveRows(count, (int) rowLimit);
       group.appendRows(storedRows, rows, sorter.getStart(index), count);
       if (group.getRowCount() >= rowLimit || (hasWideRows && isOversized(group))) {
         fullGroups.set(index);

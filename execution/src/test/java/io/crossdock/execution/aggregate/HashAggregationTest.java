@@ -1,7 +1,5 @@
 package io.crossdock.execution.aggregate;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +24,8 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HashAggregationTest {
   @Test
@@ -57,21 +57,33 @@ class HashAggregationTest {
     for (int i = 0; i < 250_000; i++) {
       // The keys drift upwards until the smaller pool is exhausted, and then include outliers.
       long denseKey = firstKey + random.nextInt(100_000) + (i < 150_000 ? 0 : 3L * i);
-      long key = i > 200_000 && i % 3 == 0 ? random.nextLong(20_000) * 0x9E3779B97F4A7C15L : denseKey;
-      rows.add(TestRows.createRow(i % 1000 == 0 ? null : key, i % 7 == 0 ? null : random.nextLong(), null, null));
+      long key =
+          i > 200_000 && i % 3 == 0 ? random.nextLong(20_000) * 0x9E3779B97F4A7C15L : denseKey;
+      rows.add(
+          TestRows.createRow(
+              i % 1000 == 0 ? null : key, i % 7 == 0 ? null : random.nextLong(), null, null));
     }
-    var expected = TestRows.countRows(aggregateRows(rows, 1).stream().map(row -> row.subList(0, 4)).toList());
+    var expected =
+        TestRows.countRows(aggregateRows(rows, 1).stream().map(row -> row.subList(0, 4)).toList());
     for (int variant = 0; variant < 4; variant++) {
       TestContext context = variant < 2 ? new TestContext() : new TestContext(24 << 20, 400_000);
       PlanRunner runner = new PlanRunner(context, variant);
-      PlanNode.TableScan table = runner.createTable(List.of(DataType.BIGINT, DataType.BIGINT, DataType.TEXT, DataType.BOOLEAN), rows);
+      PlanNode.TableScan table =
+          runner.createTable(
+              List.of(DataType.BIGINT, DataType.BIGINT, DataType.TEXT, DataType.BOOLEAN), rows);
       List<Column> keys = table.outputs().subList(0, 1);
-      List<AggregateCall> calls = List.of(
-          AggregationPlans.createCall(runner, "count"),
-          AggregationPlans.createCall(runner, "sum", table.outputs().get(1)),
-          AggregationPlans.createCall(runner, "min", table.outputs().get(1)));
-      PlanNode plan = variant % 2 == 0 ? AggregationPlans.createSingle(table, keys, calls) : AggregationPlans.createPartialAndFinal(runner, table, keys, calls);
-      assertThat(TestRows.countRows(runner.runPlan(plan)).equals(expected)).as("variant %d", variant).isTrue();
+      List<AggregateCall> calls =
+          List.of(
+              AggregationPlans.createCall(runner, "count"),
+              AggregationPlans.createCall(runner, "sum", table.outputs().get(1)),
+              AggregationPlans.createCall(runner, "min", table.outputs().get(1)));
+      PlanNode plan =
+          variant % 2 == 0
+              ? AggregationPlans.createSingle(table, keys, calls)
+              : AggregationPlans.createPartialAndFinal(runner, table, keys, calls);
+      assertThat(TestRows.countRows(runner.runPlan(plan)).equals(expected))
+          .as("variant %d", variant)
+          .isTrue();
     }
   }
 

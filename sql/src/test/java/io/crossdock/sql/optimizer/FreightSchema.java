@@ -140,23 +140,41 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
 
   /** Returns the {@code EXPLAIN} text of a write of a query's rows to {@code directory}. */
   static String explainWrite(String directory, String sql) {
- return explainWrite(directory, sql, 1, List.of());
- }
+    return explainWrite(directory, sql, 1, List.of());
+  }
 
- static String explainWrite(String directory, String sql, int historyFactor, List<WriteTarget.PartitionField> partitionFields) {
+  static String explainWrite(
+      String directory,
+      String sql,
+      int historyFactor,
+      List<WriteTarget.PartitionField> partitionFields) {
     return explainPlan(
         sql,
         plan ->
             new PlanNode.TableWrite(
                 plan,
-                new WriteTarget(directory,
+                new WriteTarget(
+                    directory,
                     plan.getOutputColumns().stream()
-                        .map(column -> TableColumn.of(column.name(), column.type())).toList(), partitionFields, List.of(), WriteTarget.Compression.ZSTD, WriteTarget.DEFAULT_FILE_SIZE_BYTES), plan.getOutputColumns(), null), historyFactor);
+                        .map(column -> TableColumn.of(column.name(), column.type()))
+                        .toList(),
+                    partitionFields,
+                    List.of(),
+                    WriteTarget.Compression.ZSTD,
+                    WriteTarget.DEFAULT_FILE_SIZE_BYTES),
+                plan.getOutputColumns(),
+                null),
+        historyFactor);
   }
 
-  private static String explainPlan(String sql, UnaryOperator<PlanNode> addRoot, int historyFactor) {
+  private static String explainPlan(
+      String sql, UnaryOperator<PlanNode> addRoot, int historyFactor) {
     return explainPlan(
-        sql, addRoot, new FreightSchema(historyFactor, Map.of()), new OptimizerSettings(4, 16, 8L << 30), null);
+        sql,
+        addRoot,
+        new FreightSchema(historyFactor, Map.of()),
+        new OptimizerSettings(4, 16, 8L << 30),
+        null);
   }
 
   private static String explainPlan(
@@ -254,8 +272,17 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
 
   @Override
   public List<KeyBounds> listFileBounds(PlanNode.TableScan scan, Column key) {
-    return !key.name().equals("event_time") ? listKeyBounds(scan, key) : LongStream.range(0, 90).map(day -> FIRST_MICROS + day * Intervals.MICROS_PER_DAY)
-        .mapToObj(micros -> new KeyBounds("file-" + micros, 555_000L * historyFactor, micros, micros + Intervals.MICROS_PER_DAY - 1)).toList();
+    return !key.name().equals("event_time")
+        ? listKeyBounds(scan, key)
+        : LongStream.range(0, 90)
+            .map(day -> FIRST_MICROS + day * Intervals.MICROS_PER_DAY)
+            .mapToObj(micros ->
+                new KeyBounds(
+                    "file-" + micros,
+                    555_000L * historyFactor,
+                    micros,
+                    micros + Intervals.MICROS_PER_DAY - 1))
+            .toList();
   }
 
   private static long findFirstDay(PlanNode.TableScan scan) {

@@ -15,7 +15,7 @@ final class JoinRangeInferenceTest {
       strings = {
         "SELECT note, consignee FROM e JOIN route_plans USING (shipment_id)",
         "SELECT note, distance_km FROM e JOIN route_plans p USING (shipment_id) JOIN routes r ON r.route_id = p.route_id",
-"SELECT note, consignee FROM e LEFT JOIN route_plans USING (shipment_id)",
+        "SELECT note, consignee FROM e LEFT JOIN route_plans USING (shipment_id)",
         "SELECT note, consignee FROM route_plans RIGHT JOIN e USING (shipment_id)",
         "SELECT note FROM e WHERE NOT EXISTS (SELECT FROM route_plans p WHERE p.shipment_id = e.shipment_id)",
         "SELECT note, n FROM e JOIN (SELECT shipment_id, count(*) AS n FROM route_plans GROUP BY 1) p USING (shipment_id)"

@@ -1,11 +1,10 @@
 package io.crossdock.sql.optimizer;
 
-import io.crossdock.plan.table.WriteTarget.PartitionField;
-import io.crossdock.plan.table.WriteTarget.Transform;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.PlanNode.TableScan;
+import io.crossdock.plan.table.WriteTarget.PartitionField;
+import io.crossdock.plan.table.WriteTarget.Transform;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.stage.PartitionCacheAdvisor;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans with cached partitions, buckets and network costs, on clusters of several sizes. */
@@ -171,9 +171,21 @@ final class ShuffleAvoidanceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"DAY, 8, false", "MONTH, 1, false", "DAY, 1, true", "HOUR, 8, true", "BUCKET, 8, true"})
-  void shufflesAWriteUnlessLargeRunsOfFilesHoldOnePartition(Transform transform, int historyFactor, boolean isShuffled) {
-    String plan = FreightSchema.explainWrite("/tables/copy", "SELECT event_time, note FROM shipment_events", historyFactor, List.of(new PartitionField(0, transform, transform == Transform.BUCKET ? 4 : 0)));
+  @CsvSource({
+    "DAY, 8, false",
+    "MONTH, 1, false",
+    "DAY, 1, true",
+    "HOUR, 8, true",
+    "BUCKET, 8, true"
+  })
+  void shufflesAWriteUnlessLargeRunsOfFilesHoldOnePartition(
+      Transform transform, int historyFactor, boolean isShuffled) {
+    String plan =
+        FreightSchema.explainWrite(
+            "/tables/copy",
+            "SELECT event_time, note FROM shipment_events",
+            historyFactor,
+            List.of(new PartitionField(0, transform, transform == Transform.BUCKET ? 4 : 0)));
     assertThat(plan).startsWith(isShuffled ? "Stage 1" : "Stage 0");
   }
 

@@ -31,6 +31,7 @@ public final class CostModel {
   private static final double HASH_ENTRY_BYTES = 24;
   private static final long MAX_BROADCAST_BYTES = 512L << 20;
   private static final long CACHE_PARTITION_BYTES = 4L << 20;
+  private static final long SHARED_CACHE_PARTITION_BYTES = 32L << 20;
   private static final long MAX_PARTITION_BYTES = 128L << 20;
 
   /** A key range is a task of its own. A large cluster may have {@link #MIN_WAVE_LIMIT} waves. */
@@ -88,7 +89,9 @@ public final class CostModel {
     double forCache =
         Math.min(
             byteCount / CACHE_PARTITION_BYTES,
-            MAX_CACHE_PARTITIONS_PER_CORE * settings.coreCount());
+            Math.max(
+                MAX_CACHE_PARTITIONS_PER_CORE * settings.coreCount(),
+                Math.min(byteCount / SHARED_CACHE_PARTITION_BYTES, MIN_PARTITION_LIMIT)));
     // The coordinator merges partitions that turn out small, so the minimum allows for a low
     // estimate.
     int minimum = Math.min(settings.coreCount(), 64);

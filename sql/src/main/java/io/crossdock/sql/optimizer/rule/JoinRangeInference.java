@@ -77,15 +77,17 @@ public record JoinRangeInference(ScanPlanner scanPlanner, CardinalityEstimator e
                 ComparisonOperator.LESS_OR_EQUAL,
                 key,
                 Literal.ofLong(key.type(), range.maximum())));
-    return (Join) replaceScan(join,
-        new TableScan(
-            scan.scanId(),
-            scan.source(),
-            scan.columns(),
-            Expressions.combineConjuncts(
-                Plans.concatenate(Expressions.splitConjuncts(scan.filter()), bounds)),
-            scan.outputs(),
-            scan.isReplicated()));
+    return (Join)
+        replaceScan(
+            join,
+            new TableScan(
+                scan.scanId(),
+                scan.source(),
+                scan.columns(),
+                Expressions.combineConjuncts(
+                    Plans.concatenate(Expressions.splitConjuncts(scan.filter()), bounds)),
+                scan.outputs(),
+                scan.isReplicated()));
   }
 
   private double estimateSelectivity(TableScan scan, Column key, KeyRange range) {

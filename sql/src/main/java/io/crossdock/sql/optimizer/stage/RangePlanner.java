@@ -29,7 +29,7 @@ final class RangePlanner {
   private static final double MAX_IMBALANCE = 2;
 
   /** Bounds the work that a lost task repeats. */
-  static final double MAX_RANGE_ROW_COUNT = 32e6;
+  static final double MAX_RANGE_ROW_COUNT = 64e6;
 
   static final double PREFERRED_RANGE_ROW_COUNT = 2e6;
 

@@ -86,7 +86,7 @@ public final class StagePlanner {
     this.settings = settings;
     this.idAllocator = idAllocator;
     costModel = new CostModel(settings);
- writeInput = new PartitionedWriteInput(scanPlanner, estimator);
+    writeInput = new PartitionedWriteInput(scanPlanner, estimator);
     rangeAligner = new RangeAligner(scanPlanner, estimator, costModel, settings);
     stages =
         new StageList(
@@ -190,11 +190,13 @@ public final class StagePlanner {
           when write.input() instanceof Sort sort && TableWriteSorter.isSorted(write.target()) -> {
         List<Column> partitionKeys = TableWriteSorter.getPartitionKeys(write.target(), sort);
         Fragment input = planNode(sort.input());
- boolean isPartitioned = partitionKeys.isEmpty() || (settings.isEnabled(Rewrite.PARTITIONED_WRITE_INPUT) && writeInput.isPartitioned(write, input));
+        boolean isPartitioned =
+            partitionKeys.isEmpty()
+                || (settings.isEnabled(Rewrite.PARTITIONED_WRITE_INPUT)
+                    && writeInput.isPartitioned(write, input));
         yield applyNode(
             write,
-            applyNode(
-                sort, isPartitioned ? input : groupBy(input, sort.input(), partitionKeys)));
+            applyNode(sort, isPartitioned ? input : groupBy(input, sort.input(), partitionKeys)));
       }
       case TableWrite write ->
           applyNode(

@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer.stage;
 
-import io.crossdock.plan.table.TableColumn;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.TypeCoercion;
@@ -28,6 +27,7 @@ import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.sql.optimizer.analysis.Determinism;
 import io.crossdock.sql.optimizer.analysis.ExpressionProperties;
@@ -210,7 +210,9 @@ public final class TopNAggregationRewriter {
     PlanNode input = getAggregate(topN).input();
     PlanNode weightedRows = removeZeroWeights(input, measure);
     PlanNode rows = Plans.addColumns(weightedRows, additions);
-    Aggregate bounds = new Aggregate(weightedRows == input ? rows : addEmptyBuckets(rows, bucket, calls.getFirst(), topN),
+    Aggregate bounds =
+        new Aggregate(
+            weightedRows == input ? rows : addEmptyBuckets(rows, bucket, calls.getFirst(), topN),
             List.of(bucket),
             List.copyOf(calls),
             AggregateStep.SINGLE);
@@ -228,7 +230,8 @@ public final class TopNAggregationRewriter {
     Map<Column, Expression> definitions = Plans.getDefinitions(project);
     Expression condition = measure.filter() == null ? null : definitions.get(measure.filter());
     if (measure.name().equals("sum")
-        && Expressions.replaceColumns(measure.arguments().getFirst(), definitions) instanceof Expression.Case(List<Expression.When> branches, Literal otherwise)
+        && Expressions.replaceColumns(measure.arguments().getFirst(), definitions)
+            instanceof Expression.Case(List<Expression.When> branches, Literal otherwise)
         && branches.size() == 1
         && otherwise.value().equals(new ScalarValue.LongValue(0))) {
       condition = branches.getFirst().condition();
@@ -236,25 +239,39 @@ public final class TopNAggregationRewriter {
     if (condition == null || FunctionRegistry.canFail(condition)) {
       return input;
     }
-    Expression filter = Expressions.combineConjuncts(Plans.concatenate(Expressions.splitConjuncts(scan.filter()), Expressions.splitConjuncts(condition)));
-    return project.mapInputs(_ -> new TableScan(scan.scanId(), scan.source(), scan.columns(), filter, scan.outputs(), false));
+    Expression filter =
+        Expressions.combineConjuncts(
+            Plans.concatenate(
+                Expressions.splitConjuncts(scan.filter()), Expressions.splitConjuncts(condition)));
+    return project.mapInputs(_ ->
+        new TableScan(scan.scanId(), scan.source(), scan.columns(), filter, scan.outputs(), false));
   }
 
-  /** Adds a row of weight 0 for each bucket, because groups without any weight can be in the result. */
+  /**
+   * Adds a row of weight 0 for each bucket, because groups without any weight can be in the result.
+   */
   private PlanNode addEmptyBuckets(PlanNode rows, Column bucket, AggregateCall bound, TopN topN) {
     Column value = idAllocator.createColumn("value", DataType.BIGINT);
-    TableScan series = TableScan.of(idAllocator.createScanId(), new ScanSource.Series(0, 1, getBucketCount(topN)),
+    TableScan series =
+        TableScan.of(
+            idAllocator.createScanId(),
+            new ScanSource.Series(0, 1, getBucketCount(topN)),
             List.of(new PlanNode.ScanColumn(value, TableColumn.of(value.name(), value.type()))));
     List<Assignment> copies = new ArrayList<>();
     List<Assignment> constants = new ArrayList<>();
     for (Column column : rows.getOutputColumns()) {
-      Expression constant = column.equals(bucket) ? TypeCoercion.coerce(value, DataType.INTEGER)
-          : bound.name().equals("sum") && bound.arguments().contains(column) ? createZero(column.type())
-          : new Literal(column.type(), ScalarValue.ofNull());
+      Expression constant =
+          column.equals(bucket)
+              ? TypeCoercion.coerce(value, DataType.INTEGER)
+              : bound.name().equals("sum") && bound.arguments().contains(column)
+                  ? createZero(column.type())
+                  : new Literal(column.type(), ScalarValue.ofNull());
       addColumn(copies, column.name(), column);
       addColumn(constants, column.name(), constant);
     }
-    return new UnionAll(List.of(new Project(rows, copies), new Project(series, constants)), rows.getOutputColumns());
+    return new UnionAll(
+        List.of(new Project(rows, copies), new Project(series, constants)),
+        rows.getOutputColumns());
   }
 
   private static boolean isNeverNull(PlanNode input, Expression value) {
