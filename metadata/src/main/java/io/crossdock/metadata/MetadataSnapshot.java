@@ -66,10 +66,18 @@ public final class MetadataSnapshot implements MetadataView {
 
   @Override
   public <V> SortedMap<String, V> list(Keyspace<V> keyspace) {
+    return decodeEntries(keyspace, getContents(keyspace.name()).entries());
+  }
+
+  @Override
+  public <V> SortedMap<String, V> listRange(Keyspace<V> keyspace, String firstKey, String endKey) {
+    return decodeEntries(keyspace, getContents(keyspace.name()).entries().subMap(firstKey, endKey));
+  }
+
+  private static <V> SortedMap<String, V> decodeEntries(
+      Keyspace<V> keyspace, SortedMap<String, Entry> entries) {
     SortedMap<String, V> values = new TreeMap<>();
-    getContents(keyspace.name())
-        .entries()
-        .forEach((key, entry) -> values.put(key, entry.getValue(keyspace)));
+    entries.forEach((key, entry) -> values.put(key, entry.getValue(keyspace)));
     return values;
   }
 

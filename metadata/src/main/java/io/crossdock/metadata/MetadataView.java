@@ -10,4 +10,9 @@ public interface MetadataView {
 
   /** Returns all entries of {@code keyspace} in key order. */
   <V> SortedMap<String, V> list(Keyspace<V> keyspace);
+
+  /** Returns the entries from {@code firstKey} to before {@code endKey}. */
+  default <V> SortedMap<String, V> listRange(Keyspace<V> keyspace, String firstKey, String endKey) {
+    return list(keyspace).subMap(firstKey, endKey);
+  }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -139,6 +140,36 @@ class KafkaSinkTest {
         .hasSize(2000)
         .doesNotHaveDuplicates();
     fixture.executeSql("DROP SOURCE seeds CASCADE");
+  }
+
+  @Test
+  void stopsTakingInputDuringALongOutageOfItsTopic() throws Exception {
+    fixture.createSource("ticks", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "delayed", 1);
+    fixture.executeSql(
+        "ALTER SOURCE ticks SET (checkpoint_interval = '100 milliseconds')",
+        topic.formatCreateSink("SELECT v FROM ticks"),
+        "CREATE MATERIALIZED VIEW no_ticks AS SELECT v FROM ticks WHERE v < 0");
+    fixture.getAdmin().deleteTopics(List.of("delayed")).all().get();
+    AtomicInteger sentCount = new AtomicInteger();
+    String backlog = "SELECT unpublished_checkpoints FROM system.streams WHERE name = 'delayed'";
+    TestCluster.waitUntil(
+        "the sink is suspended",
+        () -> {
+          fixture.sendValues("ticks", sentCount.getAndIncrement());
+          return fixture.queryRows(backlog).equals(List.of("128"));
+        });
+    fixture.sendValues("ticks", sentCount.getAndIncrement());
+    fixture.waitUntilCommitted("no_ticks");
+    fixture.assertRows(backlog, "128");
+    fixture.assertRows(
+        "SELECT state, error LIKE '%does not exist' FROM system.jobs WHERE name = 'delayed'",
+        "running|t");
+    fixture.createTopic("delayed", 1);
+    assertThat(topic.readMessages())
+        .isEqualTo(
+            IntStream.range(0, sentCount.get()).mapToObj("null {'v':%d}"::formatted).toList());
+    fixture.executeSql("DROP SOURCE ticks CASCADE");
   }
 
   private static void setMaxMessageBytes(String topic, int byteCount) throws Exception {

@@ -73,6 +73,21 @@ public record Relation(
     return copyWith(name, newOwnerName, metadataLocation);
   }
 
+  public Relation withJobId(String newJobId) {
+    return new Relation(
+        id,
+        schemaName,
+        name,
+        kind,
+        ownerName,
+        directory,
+        metadataLocation,
+        definitionSql,
+        newJobId,
+        searchPath,
+        viewColumnNames);
+  }
+
   public Relation withName(String newName) {
     return copyWith(newName, ownerName, metadataLocation);
   }

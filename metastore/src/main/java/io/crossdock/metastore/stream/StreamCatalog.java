@@ -84,7 +84,7 @@ public final class StreamCatalog {
   /** Returns an output's entries of {@link #STATE_FILES} or {@link #RANGES}. */
   public static <V> SortedMap<String, V> listState(
       MetadataView view, Keyspace<V> keyspace, String outputId) {
-    return view.list(keyspace).subMap(outputId + "/", outputId + (char) ('/' + 1));
+    return view.listRange(keyspace, outputId + "/", outputId + (char) ('/' + 1));
   }
 
   public static String findSourceId(MetadataView view, SourceDefinition source) {
@@ -191,6 +191,14 @@ public final class StreamCatalog {
     return findRelationById(transaction.getSnapshot(), relationId)
         .flatMap(relation ->
             Relations.findRelation(transaction, relation.schemaName(), relation.name()));
+  }
+
+  /** Also finds a relation that {@code transaction} has created or renamed. */
+  public static Optional<Relation> readCurrentRelation(
+      MetadataTransaction transaction, String relationId) {
+    return readRelationById(transaction, relationId)
+        .filter(relation -> relation.id().equals(relationId))
+        .or(() -> findRelationById(transaction, relationId));
   }
 
   public static QualifiedName getOutputName(MetadataView view, StreamOutput output) {

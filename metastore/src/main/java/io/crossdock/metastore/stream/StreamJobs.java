@@ -6,6 +6,7 @@ import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
@@ -107,6 +108,10 @@ public final class StreamJobs {
               Math.max(merged.nowMicros(), progress.nowMicros()),
               merged.lastCheckpoint());
       jobIds.add(spec.jobId());
+      for (String tableId : List.of(output.tableId(), output.errorTableId())) {
+        StreamCatalog.readCurrentRelation(transaction, tableId)
+            .ifPresent(table -> Relations.putRelation(transaction, table.withJobId(jobId)));
+      }
       transaction.put(
           StreamCatalog.OUTPUTS, output.getId(), output.withSpec(spec.withJobId(jobId)));
     }

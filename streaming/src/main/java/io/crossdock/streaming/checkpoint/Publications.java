@@ -28,7 +28,7 @@ final class Publications {
    * A sink with this many unpublished checkpoints takes no input, which bounds the masters'
    * metadata.
    */
-  private static final int MAX_BATCH_COUNT = 256;
+  private static final int MAX_BATCH_COUNT = 128;
 
   private static final class Sink {
     final OutputSpec spec;

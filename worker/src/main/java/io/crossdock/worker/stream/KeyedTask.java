@@ -265,7 +265,7 @@ final class KeyedTask extends StreamTask {
     long checkpointId = step.barrier().checkpointId();
     long cpuNanos = takeCpuNanos();
     List<RangeManifest> ranges = migration == null ? List.of() : migration.takeRemovedRanges();
-    var _ =
+    CompletableFuture<?> acknowledgement =
         job.watchFailure(
                 id.outputId(),
                 step.snapshot()
@@ -284,6 +284,7 @@ final class KeyedTask extends StreamTask {
                             step.barrier().maxBufferedBytes(),
                             System.nanoTime() - step.startNanos(),
                             cpuNanos)));
+    progress.awaitAcknowledgement(acknowledgement);
     // No checkpoint would commit the merges that follow a rewrite.
     hasFinishedRewrite = node.output().isRewriting();
     if (!hasFinishedRewrite) {

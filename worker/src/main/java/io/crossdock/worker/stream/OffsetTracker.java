@@ -38,6 +38,7 @@ final class OffsetTracker {
 
   private final Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
   private final Set<Integer> exhaustedPartitions = new HashSet<>();
+  private final Set<Integer> partitionsWithKnownEnd = new HashSet<>();
   private final String topic;
   private @Nullable String topicId;
 
@@ -71,6 +72,9 @@ final class OffsetTracker {
               "the log was truncated below offset %d and written again".formatted(firstOffset)),
           null);
     }
+    if (chunk.getEndOffset() >= 0) {
+      partitionsWithKnownEnd.add(chunk.getPartitionId());
+    }
     LogPosition next = chunk.getNextPosition();
     if (next.nextOffset() >= firstOffset) {
       topicId = chunkTopicId;
@@ -102,7 +106,8 @@ final class OffsetTracker {
 
   /** Returns the partitions that are not known to have been read to their end. */
   Set<Integer> getUnreadPartitionIds() {
-    return Sets.difference(positions.keySet(), exhaustedPartitions);
+    return Sets.difference(
+        positions.keySet(), Sets.intersection(exhaustedPartitions, partitionsWithKnownEnd));
   }
 
   ReadPosition getReadPosition() {

@@ -17,10 +17,19 @@ final class ProgressReporter {
   private final KeyGroupId task;
   private long lastReportNanos = System.nanoTime();
   private @Nullable CompletableFuture<Boolean> blockedTimer;
+  private CompletableFuture<?> acknowledgement = CompletableFuture.completedFuture(true);
 
   ProgressReporter(DeployedJob job, KeyGroupId task) {
     this.job = job;
     this.task = task;
+  }
+
+  /**
+   * Suppresses the reports of progress until {@code future} completes, because work on the next
+   * step must not hide a stalled upload.
+   */
+  void awaitAcknowledgement(CompletableFuture<?> future) {
+    acknowledgement = future;
   }
 
   void recordProgress() {
@@ -28,7 +37,7 @@ final class ProgressReporter {
       blockedTimer.complete(true);
       blockedTimer = null;
     }
-    if (System.nanoTime() - lastReportNanos > REPORT_INTERVAL_NANOS) {
+    if (acknowledgement.isDone() && System.nanoTime() - lastReportNanos > REPORT_INTERVAL_NANOS) {
       lastReportNanos = System.nanoTime();
       job.sendReport(new StreamReport.CheckpointProgressed(job.getEpoch(), task));
     }

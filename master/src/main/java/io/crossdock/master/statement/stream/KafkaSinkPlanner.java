@@ -19,6 +19,7 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -81,6 +82,39 @@ final class KafkaSinkPlanner {
 
   /** Returns the key and the value of each row of {@code query}, as JSON objects. */
   PlanNode encodeRows(LogicalPlan query) {
+    Expression key =
+        keyNames.isEmpty()
+            ? Expression.Literal.ofNull(DataType.TEXT)
+            : encodeObject(findKeyColumns(query));
+    return new PlanNode.Project(
+        query.root(),
+        List.of(
+            new PlanNode.Assignment(ids.createColumn("key", DataType.TEXT), key),
+            new PlanNode.Assignment(
+                ids.createColumn("value", DataType.TEXT), encodeObject(indexColumns(query)))));
+  }
+
+  /** Returns true if the key includes all group keys of the query's final aggregation. */
+  boolean hasUniqueKeys(LogicalPlan query) {
+    Set<Expression> keys = new HashSet<>(findKeyColumns(query).values());
+    // NULL and JSON's null are different groups with the same message key.
+    keys.removeIf(key -> key.type().containsType(DataType::isJson));
+    PlanNode node = query.root();
+    for (;
+        node instanceof PlanNode.Project || node instanceof PlanNode.Filter;
+        node = node.getInputs().getFirst()) {
+      if (node instanceof PlanNode.Project project) {
+        keys.addAll(
+            project.assignments().stream()
+                .filter(assignment -> keys.contains(assignment.column()))
+                .map(PlanNode.Assignment::expression)
+                .toList());
+      }
+    }
+    return node instanceof PlanNode.Aggregate aggregate && keys.containsAll(aggregate.groupKeys());
+  }
+
+  private static Map<String, Column> indexColumns(LogicalPlan query) {
     Map<String, Column> columns = new LinkedHashMap<>();
     for (DataType.Field field : query.fields()) {
       if (columns.put(field.name(), query.root().getOutputColumns().get(columns.size())) != null) {
@@ -89,6 +123,11 @@ final class KafkaSinkPlanner {
             "column \"%s\" specified more than once".formatted(field.name()));
       }
     }
+    return columns;
+  }
+
+  private Map<String, Column> findKeyColumns(LogicalPlan query) {
+    Map<String, Column> columns = indexColumns(query);
     Map<String, Column> keyColumns = new LinkedHashMap<>();
     for (String written : keyNames) {
       String name = columns.containsKey(written) ? written : written.toLowerCase(Locale.ROOT);
@@ -100,16 +139,7 @@ final class KafkaSinkPlanner {
       }
       keyColumns.put(name, column);
     }
-    return new PlanNode.Project(
-        query.root(),
-        List.of(
-            new PlanNode.Assignment(
-                ids.createColumn("key", DataType.TEXT),
-                keyColumns.isEmpty()
-                    ? Expression.Literal.ofNull(DataType.TEXT)
-                    : encodeObject(keyColumns)),
-            new PlanNode.Assignment(
-                ids.createColumn("value", DataType.TEXT), encodeObject(columns))));
+    return keyColumns;
   }
 
   private static Expression encodeObject(Map<String, Column> columns) {

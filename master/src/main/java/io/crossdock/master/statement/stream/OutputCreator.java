@@ -160,12 +160,15 @@ final class OutputCreator {
 
   StreamOutput createKafkaSink(QualifiedName name, Statement.CreateKafkaSink statement) {
     KafkaSinkPlanner planner = new KafkaSinkPlanner(name, statement.options(), ids);
-    PlanNode messages = planner.encodeRows(createPlanner().planQuery(statement.query(), List.of()));
+    LogicalPlan query = createPlanner().planQuery(statement.query(), List.of());
+    PlanNode messages = planner.encodeRows(query);
     StreamTarget target =
         new StreamTarget(
             planner.isUpsert() ? StreamTarget.Kind.CHANGES : StreamTarget.Kind.APPEND, 0, null);
     StreamPlan plan = planStream(messages, target);
-    if (!plan.isAppendOnly()) {
+    // Only plain events have an order in which the last row of a key can win.
+    boolean isOrdered = plan.stages().size() == 1 && plan.listViewIds().isEmpty();
+    if (planner.isUpsert() && !isOrdered && !planner.hasUniqueKeys(query)) {
       plan = planStream(planner.requireUniqueKeys(messages), target);
     }
     TopicTarget topic = planner.createTarget(plan);

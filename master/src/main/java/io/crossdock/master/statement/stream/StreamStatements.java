@@ -579,11 +579,8 @@ final class StreamStatements {
                 SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(name.name(), kindName)));
   }
 
-  /** Also finds a table that this transaction has created or renamed. */
   private Relation getTable(String relationId) {
-    return StreamCatalog.readRelationById(transaction, relationId)
-        .filter(relation -> relation.id().equals(relationId))
-        .or(() -> StreamCatalog.findRelationById(transaction, relationId))
+    return StreamCatalog.readCurrentRelation(transaction, relationId)
         .orElseThrow(StreamStatements::createSnapshotConflict);
   }
 
