@@ -35,7 +35,7 @@ sealed interface StageHead {
   /** The events of a source; the leaf is its scan. Runs in source tasks. */
   record SourceEvents() implements StageHead {}
   /** The rows of another view of the job as of this output's creation, and then their changes. Runs where they arise. */
-  record ViewChanges(String outputId) implements StageHead {}
+  record ViewChanges(String outputId, List<Integer> columnIndexes) implements StageHead {}
   /** One task per key group. */
   record Keyed(List<KeyedInput> inputs, KeyedFunction function) implements StageHead {}
 }
@@ -49,7 +49,7 @@ rows. The stages that no other stage reads produce the output. One that only app
 function, an aggregation or a materialization, maintains the table's rows and deletion vectors.
 
 **Operators.** The runtime knows a keyed function only through `KeyedOperators`, which creates the operator of a key group, and the
-combiner that a sender runs before the channel, such as a partial aggregation.
+`ChannelFormat` of each input: the checks, the expiry and the combiner, such as a partial aggregation, that a sender runs before the channel.
 
 ```java
 /** pollOutput returns the changes of the result, if another stage or an appender reads them. No method blocks. */
@@ -58,6 +58,7 @@ interface KeyedOperator extends SourceOperator {
   void addInput(int inputIndex, RowBatch changes);
   /** All inputs have delivered their barrier. The output of the step is complete when the operator needs input again. */
   CompletableFuture<StateSnapshot> finishStep(long nowMicros, long watermarkMicros);
+  void startMerges();
   void startSpill();
   long getRetainedBytes();
 }
@@ -66,8 +67,47 @@ interface KeyedOperator extends SourceOperator {
 The task forwards the barrier when the output is complete, and acknowledges the checkpoint when the snapshot is durable. Input continues
 between the two. State is the existing log-structured merge tree. A state file names its stage, and stage 1 if it is of an earlier release.
 
-**Jobs.** A job has all sources and outputs that are connected by a view. Creating a view that connects two jobs merges them in one log
-entry. Offsets are kept by output and source. One barrier passes all stages, and one log entry commits them.
+The input of a step arrives in any order, so a retraction can precede its row.
 
-**Errors.** An event that fails before the first keyed stage goes to the error table with its payload. A row that fails later is in the error
-table for as long as it is in the failing operator's input.
+The first interface ran the merges within `finishStep`. They would then have delayed the barrier at each level, so they are a separate call.
+
+**Alignment.** A task has one gate for all senders of all its inputs, with one pool of credits. A channel behind its barrier gets none. This
+cannot deadlock: a task queues the barrier on all its channels before any later row, and the network thread drains a queue as credits arrive.
+By induction from the last stage, every row before a barrier gets a credit. After a timeout only the earliest unacknowledged stage counts
+against its workers, because the later ones are waiting for it.
+
+**Jobs.** A job is a connected component of sources and outputs. `CREATE` and `DROP` compute the components again, so jobs also split. Each
+source keeps its lease, and a job uses that of one of its sources. A separate job id was considered; it needs a migration of every lease and gains nothing.
+A moved output continues at the higher checkpoint id of both jobs, because directories are named by it. Offsets are kept by output and source.
+The first source has the key of earlier releases, so no offsets are converted.
+
+**Watermarks** were per job and only chose cold state. Lateness needs more: a view that is catching up must not get the watermark of the others.
+So each output has one in the log. It never decreases, never exceeds the clock, and is held by every partition that has unread records.
+
+**Errors.** An event that fails before the first keyed stage goes to the error table with its payload. A row that fails later is appended
+once. Its retraction fails too, and is dropped. The first plan was to remove the error row then, but that needs a keyed stage and state for each stage that can fail.
+
+## Views that read views
+
+A reader's first stage runs in the tasks of the view's last stage, so no channel and no interval is added. The hard part is a reader that has
+missed changes, because it is new, paused or failed.
+
+| Option | Problem |
+| --- | --- |
+| Plan the view's query again inside the reader | Kafka may no longer have the events, and each reader repeats the work and the state |
+| Stop the view with its reader | A role that may only `SELECT` could stop another role's view |
+| Rebuild the reader | A sink would repeat its rows |
+| Keep a changelog while a reader is stopped | It grows without bound |
+| **Log the version that the reader has, pin its files, and scan the difference** | A paused reader keeps one version of the view, also through an erasure |
+
+The difference is by file: one that only the old version has counts with weight -1, and one that only the new version has with +1. A changed
+deletion vector makes it both. A view that only appends has no weights, and its compactions move rows, so its reader selects by Iceberg's row lineage.
+
+A scan above 8 MB runs as one long step beside the checkpoints, with the mechanism of rescaling. The view moves on meanwhile, so a second difference
+follows. That one is always part of a checkpoint. Otherwise a view whose merges keep rewriting its files would never be joined.
+
+## Mistakes
+
+- Once input continued during uploads, a task's work on the next step reported progress, which extended the timeout of a stalled upload without
+  limit. That is [an earlier bug](bugs/progress-reports-hid-stalled-checkpoint.md) again. It was found by reading; no test covers this variant.
+- `system.source_offsets` first had no rows for an output without a source of its own, so every test of a chain timed out.

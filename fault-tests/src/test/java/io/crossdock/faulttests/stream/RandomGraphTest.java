@@ -40,8 +40,8 @@ class RandomGraphTest {
 
   @Test
   void everyOutputEqualsItsQuery() throws Exception {
-    try (StreamFixture _ =
-        fixture = new StreamFixture("random-graph", "--masters=1", "--workers=3")) {
+    try (StreamFixture started = new StreamFixture("random-graph", "--masters=1", "--workers=3")) {
+      fixture = started;
       for (String source : SOURCES) {
         fixture.createSource(source, 2, "k BIGINT, v BIGINT");
       }
