@@ -56,6 +56,7 @@ final class JobCoordinator {
   private static final int MAX_SPLITS_FOR_CHEAP_EVENTS = 1024;
 
   private static final int MAX_WORKERS_FOR_CHEAP_EVENTS = 32;
+ private static final int MAX_PLAN_BYTES_FOR_CHEAP_EVENTS = 64 << 10;
 
   private final JobSpec spec;
   private final JobWorkers workers;
@@ -102,7 +103,7 @@ final class JobCoordinator {
     workers.setLiveWorkers(liveWorkers);
     hasCheapEvents =
         FeatureFlag.INLINE_REPORTS.isEnabled()
-            && liveWorkers.size() <= MAX_WORKERS_FOR_CHEAP_EVENTS
+            && spec.plan().encodedPlanBytes() <= MAX_PLAN_BYTES_FOR_CHEAP_EVENTS && liveWorkers.size() <= MAX_WORKERS_FOR_CHEAP_EVENTS
             && spec.plan().splitsByScanId().values().stream().mapToLong(List::size).sum()
                 <= MAX_SPLITS_FOR_CHEAP_EVENTS;
     if (spec.durability() != null) {

@@ -25,19 +25,23 @@ import java.util.function.Predicate;
  * @param splitsByScanId the splits of every scan of the plan
  * @param keyBoundsByScanId the files' bounds, for the scans that are divided by key range
  * @param sizeFactor divides the minimum size of a task; above 1 only in tests of distributed plans
+ * @param encodedPlanBytes the size of the encoding of {@code plan}, or 0 if it is not known
  */
 public record JobPlan(
     DistributedPlan plan,
     Map<Integer, List<Split>> splitsByScanId,
-    Map<Integer, List<KeyBounds>> keyBoundsByScanId,
-    int sizeFactor) {
+    Map<Integer, List<KeyBounds>> keyBoundsByScanId, int sizeFactor, long encodedPlanBytes) {
   private static final long MAX_ENCODED_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 8, 1 << 30);
+
+  public JobPlan(DistributedPlan plan, Map<Integer, List<Split>> splitsByScanId, Map<Integer, List<KeyBounds>> keyBoundsByScanId, int sizeFactor) {
+    this(plan, splitsByScanId, keyBoundsByScanId, sizeFactor, 0);
+  }
 
   /** Lists the splits of {@code plan}'s scans, unless the plan is too large to be sent. Blocks. */
   public static JobPlan resolveSplits(
       DistributedPlan plan, ScanPlanner scanPlanner, int sizeFactor) {
-    checkEncodedSize(plan);
+    long encodedPlanBytes = checkEncodedSize(plan);
     Map<Integer, List<Split>> splits = new HashMap<>();
     Map<Integer, List<KeyBounds>> keyBounds = new HashMap<>();
     for (Stage stage : plan.stages()) {
@@ -55,11 +59,11 @@ public record JobPlan(
         }
       }
     }
-    return new JobPlan(plan, splits, keyBounds, sizeFactor);
+    return new JobPlan(plan, splits, keyBounds, sizeFactor, encodedPlanBytes);
   }
 
   /** The nodes of a plan share their constants, but its encoding repeats them. */
-  private static void checkEncodedSize(DistributedPlan plan) {
+  private static long checkEncodedSize(DistributedPlan plan) {
     long byteCount;
     try {
       byteCount = RecordCodec.countEncodedBytes(plan, MAX_ENCODED_BYTES);
@@ -73,6 +77,7 @@ public record JobPlan(
               .formatted(MAX_ENCODED_BYTES));
     }
     HeapGuard.checkAllocation(byteCount);
+ return byteCount;
   }
 
   /** Returns a plan whose divided scans read only the splits that {@code isSelected} accepts. */
