@@ -56,7 +56,7 @@ final class JobCoordinator {
   private static final int MAX_SPLITS_FOR_CHEAP_EVENTS = 1024;
 
   private static final int MAX_WORKERS_FOR_CHEAP_EVENTS = 32;
- private static final int MAX_PLAN_BYTES_FOR_CHEAP_EVENTS = 64 << 10;
+  private static final int MAX_PLAN_BYTES_FOR_CHEAP_EVENTS = 64 << 10;
 
   private final JobSpec spec;
   private final JobWorkers workers;
@@ -103,7 +103,8 @@ final class JobCoordinator {
     workers.setLiveWorkers(liveWorkers);
     hasCheapEvents =
         FeatureFlag.INLINE_REPORTS.isEnabled()
-            && spec.plan().encodedPlanBytes() <= MAX_PLAN_BYTES_FOR_CHEAP_EVENTS && liveWorkers.size() <= MAX_WORKERS_FOR_CHEAP_EVENTS
+            && spec.plan().encodedPlanBytes() <= MAX_PLAN_BYTES_FOR_CHEAP_EVENTS
+            && liveWorkers.size() <= MAX_WORKERS_FOR_CHEAP_EVENTS
             && spec.plan().splitsByScanId().values().stream().mapToLong(List::size).sum()
                 <= MAX_SPLITS_FOR_CHEAP_EVENTS;
     if (spec.durability() != null) {
@@ -204,8 +205,9 @@ final class JobCoordinator {
     statistics.recordMetrics(report.attempt(), report.metrics());
     StageRun stage = stages.get(report.attempt().stageId());
     int endTaskIndex = stage.getEndTaskIndex();
+    boolean hadIsolatedTasks = stage.hasIsolatedTasks();
     stage.commitAttempt(task, requireNonNull(task.findAttemptOn(sender)), report);
-    if (stage.getEndTaskIndex() != endTaskIndex) {
+    if (hadIsolatedTasks || stage.getEndTaskIndex() != endTaskIndex) {
       dispatcher.requestDispatch();
     }
   }

@@ -30,11 +30,17 @@ import java.util.function.Predicate;
 public record JobPlan(
     DistributedPlan plan,
     Map<Integer, List<Split>> splitsByScanId,
-    Map<Integer, List<KeyBounds>> keyBoundsByScanId, int sizeFactor, long encodedPlanBytes) {
+    Map<Integer, List<KeyBounds>> keyBoundsByScanId,
+    int sizeFactor,
+    long encodedPlanBytes) {
   private static final long MAX_ENCODED_BYTES =
       Math.min(Runtime.getRuntime().maxMemory() / 8, 1 << 30);
 
-  public JobPlan(DistributedPlan plan, Map<Integer, List<Split>> splitsByScanId, Map<Integer, List<KeyBounds>> keyBoundsByScanId, int sizeFactor) {
+  public JobPlan(
+      DistributedPlan plan,
+      Map<Integer, List<Split>> splitsByScanId,
+      Map<Integer, List<KeyBounds>> keyBoundsByScanId,
+      int sizeFactor) {
     this(plan, splitsByScanId, keyBoundsByScanId, sizeFactor, 0);
   }
 
@@ -77,7 +83,7 @@ public record JobPlan(
               .formatted(MAX_ENCODED_BYTES));
     }
     HeapGuard.checkAllocation(byteCount);
- return byteCount;
+    return byteCount;
   }
 
   /** Returns a plan whose divided scans read only the splits that {@code isSelected} accepts. */

@@ -32,7 +32,10 @@ public final class RecentQueries {
         && splits.stream().allMatch(Split.File.class::isInstance)
         && plan.plan().getRootStage().root().findNodes(PlanNode.TableWrite.class).isEmpty()) {
       long maxBytes = MAX_TOTAL_BYTES / 8;
-      long byteCount = plan.encodedPlanBytes() > 0 ? plan.encodedPlanBytes() : RecordCodec.countEncodedBytes(plan.plan(), maxBytes);
+      long byteCount =
+          plan.encodedPlanBytes() > 0
+              ? plan.encodedPlanBytes()
+              : RecordCodec.countEncodedBytes(plan.plan(), maxBytes);
       if (byteCount <= maxBytes) {
         addQuery(new Query(plan, splits.size(), byteCount, cpuMillis));
       }
