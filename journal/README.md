@@ -35,6 +35,9 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 
 - [The query coordinator](query-coordinator.md)
 - [The worker as the unit of execution](worker-tasks.md)
+- [A mailbox per job](job-mailboxes.md)
+- [Hedged attempts for short queries](hedged-attempts.md)
+- [Budgets for recovery](recovery-budgets.md)
 - [CPU scheduler](cpu-scheduler.md)
 - [The fixed cost of a query is mostly cold code](query-fixed-cost.md)
 - [The latency of queries under load](query-tail.md)

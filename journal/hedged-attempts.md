@@ -1,0 +1,42 @@
+# Hedged attempts for short queries
+
+## Problem
+
+A frozen worker held every query that had a task on it until failure detection, for up to 5.5 s. The target is 0.5 s.
+
+## Options
+
+Only the last was built.
+
+| Option | For | Against |
+| --- | --- | --- |
+| A shorter failure timeout | No new mechanism | One collection pause discards a batch job's outputs and restarts streams |
+| Repeat any attempt that is later than its siblings | Also covers slow workers | A lookup has no siblings. Each query pays the delay, and with one of 4 workers frozen, 25% of the attempts need a hedge, far above the budget. Skew and cold caches also look late |
+| **A late query probes its workers, and a silent one is suspected** | Later queries avoid the worker and need no hedge. A busy worker still answers | Does not help with a worker that answers but is slow |
+
+A query probes from its second tick of 100 ms, and two ticks without any message make the suspicion. So the delay is 300 to 400 ms.
+
+A second attempt alone was not enough:
+
+- Output that the worker committed before it froze has no replica yet, and its readers hang. The query computes it again and restarts them.
+- With S3 tables, the new attempt would ask the frozen owner's cache and wait 2 s. The master tells the workers of each new suspect.
+- A long scan keeps the suspect in its layout. A pause of 300 ms would otherwise move a worker's whole share to cold caches.
+
+## Result
+
+Two workers of 2 cores with local tables, on a busy machine. One got `SIGSTOP`, and one client ran lookups, aggregates and joins for 3 s. The
+settings alternated.
+
+| | Slowest query, ms | Second slowest | Queries finished |
+| --- | --- | --- | --- |
+| With `hedging` | 370; 407; 367 | 44; 63; 51 | 152; 156; 145 |
+| Without | 4,740; 4,927; 4,953 | | 1; 1; 1 |
+
+It has not been timed with S3 tables or under load.
+
+## What still waits for failure detection
+
+- A client that reads a stored result from the frozen worker, or a large result that awaits its replica there.
+- An indeterminate output without a confirmed replica, once the client has rows: a rerun would fail the query. Seed 3,111 of the simulation
+  with a `LIMIT` and a frozen worker reaches this case, and fails because that scenario never declares the loss.
+- Every query, if more than one worker in 20 is silent.

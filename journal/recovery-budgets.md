@@ -1,0 +1,38 @@
+# Budgets for recovery
+
+## Problem
+
+With five cold workers per core, each master of a 1,000-worker cluster declared over 4,000 losses, although no process died. 33,539 tasks
+reran, 55 of 61 queries did not finish, and each worker had about 1,000 open descriptors.
+
+## The loops, and what bounds each
+
+These come from reading the code. **The storm has not been reproduced or rerun,** so no change here has a measured gain.
+
+| Loop | Bound |
+| --- | --- |
+| A starved worker is declared lost, and its reruns and cache fills starve the next | The timeout is 30 s instead of 5 once more than 9 workers, and a tenth of all, were 2 s late within a minute. A closed connection still counts at once |
+| Every worker probed a lost one, with a new connection and handshake. This fits the descriptors | Only a worker with a connection probes; the others do at their first read |
+| Each loss was a message to every worker, which rebuilt its peer lists | Above 32 workers, losses are sent once per 250 ms |
+| Up to half of the workers replayed four queries each, per master | 64 replayed queries at a time per master |
+| Only task slots limited reruns | See below |
+| A name lookup blocked an event loop that carries Raft and heartbeats | Lookups have their own threads |
+
+Lateness is counted over a minute, because under starvation few workers are silent at the same moment. The cost is that a rack of 21 of 200
+workers that loses power is noticed after 30 s.
+
+## Reruns
+
+A fixed share of the cores would slow the common case: a batch join that loses 5% of a shuffle would rerun it on a quarter of the cores while
+its consumers wait on the rest. So a job counts only the *other* jobs' reruns against the budget, and always has one task. Queries stop at half
+of the cores and batch jobs at a quarter, which gives queries the priority without a queue.
+
+## Finished stages
+
+A stage's output was deleted once its consumers' output had replicas. The loss of both copies of 2 later outputs then reran 32 of 59 tasks.
+Output now stays until any worker has used a quarter of its disk limit. The threshold is low because a heartbeat is up to 500 ms old, and a
+full disk fails a job where a double loss only slows it.
+
+## Not built
+
+Raft still shares the event loops, although no large job runs on them now. The budgets are per master, and connections and cache fills have none.
