@@ -78,7 +78,7 @@ each query. Medians in ms; a column differs from the first in one setting. Diffe
   the decoding of the plan and the creation of operators leave the critical path. Sending commits directly between workers would save one hop,
   and was not built.
 - **Tasks of 32 instead of 8 million rows per driver gained nothing measurable** (256 million generated rows into 200,000 groups: 3.68, 2.46
-  and 2.25 s against 2.70, 2.47 and 2.31 s; the first run was cold). The estimate had been 25%. They stay because they cut the messages to a quarter.
+  and 2.25 s against 2.70, 2.47 and 2.31 s; the first run was cold). The estimate had been 25%. They stay because they need fewer round trips.
 
 ## Decisions on the way
 

@@ -330,7 +330,9 @@ final class JobCoordinator {
     retainsOutputs = !isDiskShort && FeatureFlag.OUTPUT_RETENTION.isEnabled();
     result.handleTick();
     dispatcher.handleTick();
-    if (!completion.isDone()
+    // After a second attempt of a write, its commit must search for orphaned files.
+    if (!result.isWrite()
+        && !completion.isDone()
         && hedging.handleTick(statistics.getCpuNanos(), result.hasDeliveredRows())) {
       dispatcher.requestDispatch();
     }

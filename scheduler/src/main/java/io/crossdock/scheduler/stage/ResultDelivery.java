@@ -39,6 +39,10 @@ final class ResultDelivery {
     isWrite = !root.stage.root().findNodes(PlanNode.TableWrite.class).isEmpty();
   }
 
+  boolean isWrite() {
+    return isWrite;
+  }
+
   void setCoreCount(int coreCount) {
     maxWindow = TASKS_AHEAD_PER_CORE * coreCount;
   }
