@@ -57,7 +57,7 @@ final class ArchitectureTest {
         .should()
         .onlyBeAccessed()
         .byClassesThat()
-        .haveNameMatching(".*[.](AggregateSet|AggregationTable)([$].*)?")
+        .haveNameMatching(".*[.](AggregateSet|(Direct)?AggregationTable)([$].*)?")
         .check(CLASSES);
     noClasses()
         .that()

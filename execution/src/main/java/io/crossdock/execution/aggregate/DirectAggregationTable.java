@@ -4,6 +4,7 @@ import io.crossdock.execution.hash.DirectKeyIndex;
 import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.Column;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -40,14 +41,15 @@ final class DirectAggregationTable {
   private int idCapacity;
   private boolean isClosed;
 
-  /**
-   * Takes ownership of {@code aggregates}, which have no groups. The caller releases {@code
-   * memory}.
-   */
+  /** The caller releases {@code memory}. */
   DirectAggregationTable(
-      DataType keyType, AggregateSet aggregates, OperatorMemory memory, long maxBytes) {
+      DataType keyType,
+      List<AggregateCall> calls,
+      List<Column> inputColumns,
+      OperatorMemory memory,
+      long maxBytes) {
     this.memory = memory;
-    this.aggregates = aggregates;
+    aggregates = new AggregateSet(calls, inputColumns);
     this.maxBytes = maxBytes;
     outputKeys = FlatVector.create(keyType);
     aggregates.ensureGroupCount(RowBatch.MAX_ROW_COUNT);

@@ -139,10 +139,7 @@ final class NodeAggregator implements AutoCloseable {
     FlatVector keys = previous.getKeyColumn(0);
     DirectAggregationTable candidate =
         new DirectAggregationTable(
-            keys.getType(),
-            new AggregateSet(node.calls(), getRowColumns()),
-            directMemory,
-            maxDirectBytes);
+            keys.getType(), node.calls(), getRowColumns(), directMemory, maxDirectBytes);
     if (!candidate.tryAddPages(keys)) {
       nextDirectGroupCount = previous.getGroupCount() * 3L / 2;
       return;

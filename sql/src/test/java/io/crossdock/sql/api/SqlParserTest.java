@@ -103,7 +103,7 @@ class SqlParserTest {
           CREATE UNIQUE INDEX i ON t (a) | 0A000
           DROP TABLE hive.public.t | 0A000
           SELECT * FROM hive.public.t | 0A000
-          SELECT * FROM TABLE(SESSION(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) | 0A000
+          SELECT * FROM TABLE(CUMULATE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) | 0A000
           WITH RECURSIVE r AS (SELECT * FROM r) TABLE r | 42P19
           """)
   void reportsSqlState(String sql, String expectedCode) {
