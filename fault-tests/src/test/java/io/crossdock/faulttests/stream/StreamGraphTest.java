@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -112,6 +113,57 @@ class StreamGraphTest {
     fixture.executeSql("DROP MATERIALIZED VIEW counts CASCADE");
     fixture.assertRefused("SELECT * FROM frequent", "42P01");
     fixture.executeSql("DROP SOURCE votes CASCADE");
+  }
+
+  @Test
+  void retractionMatchesTheScannedRowForEachType() throws Exception {
+    fixture.createSource("samples", 1, "v INTEGER");
+    List<String> values =
+        List.of(
+            "n::smallint",
+            "n::real / 3",
+            "-0.0::float8 * n",
+            "n / 3.0",
+            "(n * 1.50)::numeric",
+            "(n / 3.0)::numeric(10, 2)",
+            "n::text::char(4)",
+            "n::text::varchar(4)",
+            "n::text::bytea",
+            "n::text::name",
+            "('{\"a\":  ' || n || '.0}')::json",
+            "jsonb_build_object('a', n)",
+            "n * INTERVAL '25 hours 0.5 seconds'",
+            "TIME '10:00' + n * INTERVAL '1 microsecond'",
+            "to_timestamp(n)",
+            "DATE '2026-01-01' + n::int",
+            "md5(n::text)::uuid",
+            "ARRAY[n * 1.50, NULL]",
+            "ROW(n, 'a')",
+            "NULL");
+    String columns =
+        IntStream.range(0, values.size())
+            .mapToObj(i -> values.get(i) + " AS c" + i)
+            .collect(Collectors.joining(", "));
+    fixture.sendValues("samples", 1, 2);
+    fixture.executeSql(
+        "BEGIN",
+        "CREATE MATERIALIZED VIEW typed AS SELECT %s FROM (SELECT count(*) AS n FROM samples GROUP BY v) AS counts"
+            .formatted(columns),
+        "CREATE MATERIALIZED VIEW plain AS SELECT v FROM samples",
+        "CREATE MATERIALIZED VIEW early AS SELECT count(*) FROM typed",
+        "COMMIT");
+    fixture.waitUntilCommitted("early", "plain");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW typed_copy AS SELECT * FROM typed",
+        "CREATE MATERIALIZED VIEW late AS SELECT count(*) FROM plain");
+    fixture.waitUntilCommitted("typed_copy", "late");
+    fixture.sendValues("samples", 1, 3);
+    fixture.waitUntilCommitted("typed_copy", "late");
+    fixture.assertRows(
+        "SELECT * FROM typed_copy",
+        fixture.queryRows("SELECT * FROM typed").toArray(String[]::new));
+    fixture.assertRows("SELECT * FROM early, late", "3|4");
+    fixture.executeSql("DROP SOURCE samples CASCADE");
   }
 
   @Test
