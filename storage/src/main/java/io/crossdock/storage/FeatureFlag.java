@@ -39,6 +39,9 @@ public enum FeatureFlag {
   /** Jobs leave a worker that is far slower than the others. */
   SLOW_WORKER_AVOIDANCE,
 
+  /** On a slow blob store, a view that writes little runs with one key group. */
+  KEY_GROUP_MERGING,
+
   /** In a large cluster, queries and batch jobs avoid the few workers that run streams. */
   STREAM_WORKER_RESERVATION,
 

@@ -234,7 +234,7 @@ public final class CheckpointCoordinator {
 
   private void startEpoch() {
     if (start == null) {
-      start = checkpointLog.beginEpoch();
+      start = checkpointLog.beginEpoch(history.getSmallOutputs());
     }
     List<NodeAddress> usableWorkers = getUsableWorkers();
     if (start.outputs().isEmpty() && start.publications().isEmpty()) {
@@ -438,6 +438,7 @@ public final class CheckpointCoordinator {
     Supplier<CheckpointSummary> summary =
         () -> checkpoint.buildSummary(environment.getEpochMillis(), null);
     List<String> advancedOutputIds = checkpoint.listAdvancedOutputIds(log.getLocalSnapshot());
+
     try {
       checkpointLog.commitCheckpoint(current, checkpoint, summary);
     } catch (QueryException e) {
@@ -451,6 +452,10 @@ public final class CheckpointCoordinator {
     }
     pending = null;
     history.recordCheckpoint(summary.get());
+    boolean needsResize =
+        history
+            .getSmallOutputs()
+            .recordCheckpoint(log.getLocalSnapshot(), current.outputs(), checkpoint.getKeyGroups());
     current.joinedTables().releaseLoadsBefore(checkpoint.getFirstUnloadedId());
     advancedOutputIds.forEach(history::recordOutputProgress);
 
@@ -485,7 +490,8 @@ public final class CheckpointCoordinator {
       return;
     }
     // Only the tasks of a new epoch can use an earlier retention clock.
-    if (current.isOutdated(getUsableWorkers())
+    if (needsResize
+        || current.isOutdated(getUsableWorkers())
         || current.publications().needsNewEpoch(log.getLocalSnapshot())
         || readRetentionMicros() < interval.nowMicros()) {
       // Right after a commit, a restart repeats the least work.

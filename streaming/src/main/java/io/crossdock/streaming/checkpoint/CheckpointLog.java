@@ -27,6 +27,7 @@ import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
+import io.crossdock.streaming.placement.SmallOutputs;
 import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,7 +91,7 @@ final class CheckpointLog {
   }
 
   /** Skips the ids that earlier epochs can have used, and discards their files. */
-  EpochStart beginEpoch() {
+  EpochStart beginEpoch(SmallOutputs smallOutputs) {
     return log.updateAndGet(transaction -> {
       lease.verify(transaction);
       MetadataSnapshot snapshot = transaction.getSnapshot();
@@ -108,6 +109,7 @@ final class CheckpointLog {
       transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
       Publications publications = new Publications(snapshot, outputs);
       outputs.removeIf(output -> !output.isRunning() || publications.isSuspended(output));
+      outputs.replaceAll(smallOutputs::resizeOutput);
       ViewReaders views = new ViewReaders(snapshot, tables, outputs);
       Map<String, UncommittedRewrite> rewrites =
           StateRewrites.planRewrites(snapshot, outputs, views, progress.nextCheckpointId());

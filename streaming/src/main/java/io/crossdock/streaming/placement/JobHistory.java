@@ -42,6 +42,7 @@ public final class JobHistory {
   private final Map<String, Integer> outputFailureCounts = new HashMap<>();
   private final BrokenLinks brokenLinks = new BrokenLinks();
   private final Map<String, String> publicationErrors = new HashMap<>();
+  private final SmallOutputs smallOutputs = new SmallOutputs();
   private final RetentionClock retentionClock = new RetentionClock();
   private int consecutiveFailureCount;
   private long consecutiveCheckpointCount;
@@ -54,6 +55,10 @@ public final class JobHistory {
 
   public BrokenLinks getBrokenLinks() {
     return brokenLinks;
+  }
+
+  public SmallOutputs getSmallOutputs() {
+    return smallOutputs;
   }
 
   public RetentionClock getRetentionClock() {
