@@ -1,5 +1,7 @@
 package io.crossdock.plan;
 
+import io.crossdock.plan.Expression.Call;
+import io.crossdock.vector.ScalarValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,12 @@ public record Stage(
     @Nullable RangePartitioning ranges,
     boolean keepsPages,
     @Nullable String cacheLayout) {
+  /**
+   * The function that returns the index of a row's range of a sort order. Its arguments are the
+   * range count, the directions, the boundaries and the keys. Only the optimizer calls it.
+   */
+  public static final String SORT_RANGE = "sort_range";
+
   public Stage(
       int id,
       PlanNode root,
@@ -50,6 +58,29 @@ public record Stage(
   public Stage withoutCaching() {
     return new Stage(
         id, root, partitionKeys, partitionCount, isIndeterminate, ranges, keepsPages, null);
+  }
+
+  /**
+   * Returns the range count if the partition key is a {@link #SORT_RANGE}, and otherwise 0. Such a
+   * key is not hashed: ascending partitions have ascending ranges.
+   */
+  public int getSortRangeCount() {
+    Expression.Call call = findSortRangeCall(root);
+    return call != null
+            && call.arguments().getFirst()
+                instanceof Expression.Literal(_, ScalarValue.LongValue(long rangeCount))
+        ? (int) rangeCount
+        : 0;
+  }
+
+  /** Returns null unless {@code node} is a projection that ends with a {@link #SORT_RANGE}. */
+  public static Expression.@Nullable Call findSortRangeCall(PlanNode node) {
+    return node instanceof PlanNode.Project project
+            && !project.assignments().isEmpty()
+            && project.assignments().getLast().expression() instanceof Expression.Call call
+            && call.name().equals(SORT_RANGE)
+        ? call
+        : null;
   }
 
   public List<PlanNode.TableScan> getScans() {

@@ -154,7 +154,10 @@ final class StageTaskFactory implements TaskOperatorFactory {
             .mapToInt(key -> columnIds.indexOf(key.id()))
             .toArray();
     return new RowPartitioner(
-        keyIndexes, stage.stage().partitionCount(), stage.stage().keepsPages());
+        keyIndexes,
+        stage.stage().partitionCount(),
+        stage.stage().keepsPages(),
+        stage.stage().getSortRangeCount());
   }
 
   private record CountingSource(SourceOperator source, AtomicLong rowCount)

@@ -25,6 +25,7 @@ import io.crossdock.execution.aggregate.sum.ScaledMomentsAccumulator;
 import io.crossdock.execution.aggregate.sum.ScaledSumAccumulator;
 import io.crossdock.execution.aggregate.sum.SumAccumulator;
 import io.crossdock.execution.function.cast.ResultConverter;
+import io.crossdock.execution.aggregate.collecting.BoundaryAccumulator;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.DataType;
@@ -54,6 +55,9 @@ public final class AggregateRegistry {
    * each percentile its fraction and whether it interpolates.
    */
   public static final String SELECT_PERCENTILES = "select_percentiles";
+
+  /** See {@link BoundaryAccumulator}. Only the optimizer calls it. */
+  public static final String SORT_BOUNDARIES = "sort_boundaries";
 
   private static final List<DataType> DOUBLE_PAIR = List.of(DataType.DOUBLE, DataType.DOUBLE);
 
@@ -384,6 +388,14 @@ public final class AggregateRegistry {
           DataType.ofArray(types.getFirst()),
           PercentileAccumulator.STATE_TYPES,
           options -> new PercentileAccumulator(options.arguments()));
+    }
+    if (name.equals(SORT_BOUNDARIES)) {
+      return bind(
+          name,
+          types,
+          BoundaryAccumulator.getResultType(types),
+          BoundaryAccumulator.getStateTypes(types),
+          options -> new BoundaryAccumulator(options.arguments()));
     }
     Resolver resolver = RESOLVERS.get(name);
     Binding binding = resolver == null ? null : resolver.resolveTypes(name, types);

@@ -1,5 +1,7 @@
 package io.crossdock.execution.pipeline;
 
+import io.crossdock.plan.Stage;
+import io.crossdock.execution.sort.SortRangeOperator;
 import io.crossdock.execution.aggregate.HashAggregationOperator;
 import io.crossdock.execution.aggregate.PartialAggregationOperator;
 import io.crossdock.execution.operator.ExpandOperator;
@@ -31,7 +33,10 @@ public final class Operators {
       case PlanNode.Filter filter ->
           new FilterProjectOperator(
               filter.getOutputColumns(), filter.predicate(), filter.getOutputColumns(), evaluation);
-      case PlanNode.Project project -> createProjection(project, null, evaluation);
+      case PlanNode.Project project -> {
+        Expression.Call sortRange = Stage.findSortRangeCall(project);
+        yield sortRange == null ? createProjection(project, null, evaluation) : new SortRangeOperator(project, sortRange);
+      }
       case PlanNode.Aggregate aggregate ->
           aggregate.step().outputsStates()
               ? new PartialAggregationOperator(aggregate, context)

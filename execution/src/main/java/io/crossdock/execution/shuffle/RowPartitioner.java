@@ -7,6 +7,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
+import java.util.Arrays;
 
 /** Computes the partition of each row from the hash of its keys. Not thread-safe. */
 public final class RowPartitioner {
@@ -16,6 +17,7 @@ public final class RowPartitioner {
   private final int[] keyIndexes;
   private final int partitionCount;
   private final boolean keepsPages;
+  private final int[] partitionsByRange;
   private final VectorHasher hasher = new VectorHasher();
   private final IntVector partitions = new IntVector(DataType.INTEGER);
   private long[] hashes = new long[0];
@@ -28,6 +30,15 @@ public final class RowPartitioner {
    *     dense in their partition; see {@link PagedIndex}
    */
   public RowPartitioner(int[] keyIndexes, int partitionCount, boolean keepsPages) {
+    this(keyIndexes, partitionCount, keepsPages, 0);
+  }
+
+  /** With a {@code sortRangeCount} above 0, the only key is a range index, which is not hashed. */
+  public RowPartitioner(
+      int[] keyIndexes, int partitionCount, boolean keepsPages, int sortRangeCount) {
+    partitionsByRange = new int[sortRangeCount];
+    Arrays.setAll(
+        partitionsByRange, range -> (int) ((long) range * partitionCount / sortRangeCount));
     this.keyIndexes = keyIndexes;
     this.partitionCount = partitionCount;
     this.keepsPages = keepsPages;
@@ -40,6 +51,14 @@ public final class RowPartitioner {
   /** Returns the partition of each row, in a vector that the next call reuses. */
   public IntVector computePartitions(RowBatch batch) {
     int rowCount = batch.rowCount();
+    if (partitionsByRange.length > 0) {
+      ColumnVector ranges = batch.getColumn(keyIndexes[0]);
+      partitions.reset(rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        partitions.getValues()[row] = partitionsByRange[ranges.getInt(row)];
+      }
+      return partitions;
+    }
     if (hashes.length < rowCount) {
       hashes = new long[Math.max(rowCount, Math.min(2 * hashes.length, RowBatch.MAX_ROW_COUNT))];
       nullScratch = new boolean[hashes.length];

@@ -3,10 +3,13 @@ package io.crossdock.sql.optimizer.stage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.math.LongMath;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.JoinType;
@@ -30,8 +33,11 @@ import io.crossdock.plan.PlanNode.Values;
 import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SortKey;
+import io.crossdock.plan.WindowCall;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.PlanningGuard;
+import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.optimizer.analysis.Determinism;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
@@ -68,6 +74,7 @@ public final class StagePlanner {
   private final StageList stages;
   private final MergeTreePlanner treePlanner;
   private final PartitionedWriteInput writeInput;
+  private final SortPartitioner sortPartitioner;
   private final PartitionCachePlanner cachePlanner;
 
   /** The fragment that starts with each read of a shared stage. */
@@ -75,6 +82,9 @@ public final class StagePlanner {
 
   /** The rows that a row change writes. The first input reads the rewritten files. */
   private @Nullable UnionAll rowChangeUnion;
+
+  /** The highest node that is not a projection or a write. No exchange reorders its rows. */
+  private @Nullable PlanNode resultNode;
 
   public StagePlanner(
       ScanPlanner scanPlanner,
@@ -96,6 +106,7 @@ public final class StagePlanner {
                     ? estimator.findScanEstimate(key)
                     : null);
     treePlanner = new MergeTreePlanner(settings, estimator, stages);
+    sortPartitioner = new SortPartitioner(estimator, settings, idAllocator, stages);
     cachePlanner =
         new PartitionCachePlanner(
             settings.isEnabled(Rewrite.PARTITION_CACHE) ? cacheAdvisor : null,
@@ -107,6 +118,10 @@ public final class StagePlanner {
   public DistributedPlan planStages(PlanNode plan, EvaluationContext context) {
     if (plan instanceof TableWrite write && write.changes() != null) {
       rowChangeUnion = write.findNodes(UnionAll.class).stream().findFirst().orElse(null);
+    }
+    resultNode = plan;
+    while (resultNode instanceof Project || resultNode instanceof TableWrite) {
+      resultNode = resultNode.getInputs().getFirst();
     }
     stages.addStage(planNode(plan), List.of(), 0);
     return new DistributedPlan(
@@ -177,10 +192,16 @@ public final class StagePlanner {
       case Aggregate aggregate -> planAggregate(aggregate);
       case Join join -> planJoin(join);
       case UnionAll union -> planUnion(union);
-      case Window window ->
-          applyNode(
-              node, groupBy(planNode(window.input()), window.input(), window.partitionKeys()));
-      case Sort sort -> applyNode(node, gatherRows(planNode(sort.input()), sort.input()));
+      case Window window -> planWindow(window, planNode(window.input()));
+      case Sort sort ->
+          sortRows(planNode(sort.input()), sort.input(), sort.keys(), node == resultNode);
+      case Limit limit when limit.input() instanceof Sort sort -> planSortedLimit(limit, sort);
+      case Limit limit
+          when limit.input() instanceof Project(Sort sort, _)
+              && sort.getOutputColumns().containsAll(limit.getOutputColumns()) -> {
+        Fragment rows = planSortedLimit(new Limit(sort, limit.offset(), limit.count()), sort);
+        yield rows.withRoot(Plans.selectColumns(rows.root(), limit.getOutputColumns()));
+      }
       case TopN topN -> planInTwoSteps(topN, topN);
       case Limit limit when limit.count() > Long.MAX_VALUE - 1 - limit.offset() ->
           applyNode(node, gatherRows(planNode(limit.input()), limit.input()));
@@ -207,6 +228,60 @@ public final class StagePlanner {
 
   private static Fragment applyNode(PlanNode node, Fragment input) {
     return input.withRoot(node.mapInputs(_ -> input.root()));
+  }
+
+  private Fragment planWindow(Window window, Fragment input) {
+    if (RangeWindowPlanner.isSupported(window)
+        && sortPartitioner.isBeneficial(input, window.input(), window.sortKeys())) {
+      return new RangeWindowPlanner(
+              idAllocator,
+              stages,
+              window,
+              sortPartitioner.partitionRows(input, window.input(), window.sortKeys()))
+          .planWindow();
+    }
+    return applyNode(window, groupBy(input, window.input(), window.partitionKeys()));
+  }
+
+  /** Only the tasks of the root stage are read in order, so any other sort is one task. */
+  private Fragment sortRows(
+      Fragment input, PlanNode logicalNode, List<SortKey> keys, boolean isResult) {
+    if (isResult && sortPartitioner.isBeneficial(input, logicalNode, keys)) {
+      return sortPartitioner.sortRows(input, logicalNode, keys);
+    }
+    Fragment gathered = gatherRows(input, logicalNode);
+    return gathered.withRoot(new Sort(gathered.root(), keys));
+  }
+
+  /** Selects the rows of a limit that is too large for a top-N by their row numbers. */
+  private Fragment planSortedLimit(Limit limit, Sort sort) {
+    Fragment input = planNode(sort.input());
+    if (limit.count() == 0 || !sortPartitioner.isBeneficial(input, sort.input(), sort.keys())) {
+      return applyNode(limit, sortRows(input, sort.input(), sort.keys(), false));
+    }
+    Column number = idAllocator.createColumn("row_number", DataType.BIGINT);
+    WindowCall call =
+        new WindowCall(number, "row_number", List.of(), null, false, LogicalNodes.DEFAULT_FRAME);
+    Fragment numbered =
+        planWindow(new Window(sort.input(), List.of(), sort.keys(), List.of(call)), input);
+    long lastNumber = LongMath.saturatedAdd(limit.offset(), limit.count());
+    PlanNode selected =
+        Plans.addFilter(
+            numbered.root(),
+            List.of(
+                new Expression.Comparison(
+                    ComparisonOperator.GREATER,
+                    number,
+                    Expression.Literal.ofLong(DataType.BIGINT, limit.offset())),
+                new Expression.Comparison(
+                    ComparisonOperator.LESS_OR_EQUAL,
+                    number,
+                    Expression.Literal.ofLong(DataType.BIGINT, lastNumber))));
+    return sortRows(
+        numbered.withRoot(Plans.selectColumns(selected, limit.getOutputColumns())),
+        limit,
+        sort.keys(),
+        limit == resultNode);
   }
 
   private Fragment planFilter(Filter filter) {

@@ -144,7 +144,7 @@ public final class TopNAggregationRewriter {
         .orElse(null);
   }
 
-  private static boolean hasExactBound(DataType type) {
+  static boolean hasExactBound(DataType type) {
     return switch (type.kind()) {
       case SMALLINT, INTEGER, BIGINT -> true;
       case NUMERIC -> !type.isUnconstrainedNumeric() && type.precision() <= MAX_SUMMED_PRECISION;
@@ -152,7 +152,7 @@ public final class TopNAggregationRewriter {
     };
   }
 
-  private static boolean isRepeatableScan(PlanNode node) {
+  static boolean isRepeatableScan(PlanNode node) {
     return switch (node) {
       case TableScan scan ->
           (scan.source() instanceof ScanSource.IcebergTable
