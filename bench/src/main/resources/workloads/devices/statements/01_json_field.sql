@@ -1,0 +1,1 @@
+SELECT payload::json ->> 'status' AS status, count(*) FROM reports GROUP BY 1 ORDER BY 1;
