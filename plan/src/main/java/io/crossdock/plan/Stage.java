@@ -1,6 +1,5 @@
 package io.crossdock.plan;
 
-import io.crossdock.plan.Expression.Call;
 import io.crossdock.vector.ScalarValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

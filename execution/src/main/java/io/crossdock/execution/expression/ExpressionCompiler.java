@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles expressions over one input layout. Compilation only assembles precompiled kernels. A
@@ -44,9 +45,11 @@ public final class ExpressionCompiler {
   private final EvaluationContext context;
   // False below an expression that is already evaluated per dictionary entry.
   private final boolean usesDictionaries;
+  // Null in the fallback of a JSON extraction.
+  private final @Nullable JsonExtractions jsonExtractions;
 
   public ExpressionCompiler(List<Column> inputLayout, EvaluationContext context) {
-    this(new HashMap<>(), context, true);
+    this(new HashMap<>(), context, true, new JsonExtractions());
     for (int i = 0; i < inputLayout.size(); i++) {
       indexesByColumnId.putIfAbsent(inputLayout.get(i).id(), i);
     }
@@ -55,14 +58,28 @@ public final class ExpressionCompiler {
   private ExpressionCompiler(
       Map<Integer, Integer> indexesByColumnId,
       EvaluationContext context,
-      boolean usesDictionaries) {
+      boolean usesDictionaries,
+      @Nullable JsonExtractions jsonExtractions) {
+    this.jsonExtractions = jsonExtractions;
     this.indexesByColumnId = indexesByColumnId;
     this.context = context;
     this.usesDictionaries = usesDictionaries;
   }
 
   public Evaluator compile(Expression expression) {
-    return createEvaluator(ConstantFolder.foldConstants(expression, context));
+    return createEvaluator(foldConstants(expression));
+  }
+
+  Expression foldConstants(Expression expression) {
+    return ConstantFolder.foldConstants(expression, context);
+  }
+
+  /** Returns a compiler for batches that have {@code columns} before this compiler's layout. */
+  ExpressionCompiler prependColumns(List<Column> columns) {
+    Map<Integer, Integer> indexes = new HashMap<>();
+    columns.forEach(column -> indexes.put(column.id(), indexes.size()));
+    indexesByColumnId.forEach((id, index) -> indexes.put(id, columns.size() + index));
+    return new ExpressionCompiler(indexes, context, usesDictionaries, jsonExtractions);
   }
 
   public RowFilter compileFilter(Expression predicate) {
@@ -89,8 +106,7 @@ public final class ExpressionCompiler {
           redactErrors(createEvaluator(call.arguments().getFirst()));
       case Expression.Call call when call.name().equals(IS_TRUE_OR_ERROR) ->
           new TrueOrErrorEvaluator(() -> compileFilter(call.arguments().getFirst()));
-      case Expression.Call call ->
-          createKernelEvaluator(call, FunctionRegistry.bindKernel(call, context));
+      case Expression.Call call -> createCallEvaluator(call);
       case Expression.Cast(Expression operand, DataType type) when operand.type().equals(type) ->
           createEvaluator(operand);
       case Expression.Cast(Expression.Literal(DataType from, ScalarValue value), DataType type)
@@ -145,6 +161,21 @@ public final class ExpressionCompiler {
               conditional.type());
       case Expression.Coalesce coalesce -> createCoalesceEvaluator(coalesce);
     };
+  }
+
+  private Evaluator createCallEvaluator(Expression.Call call) {
+    Evaluator extraction =
+        jsonExtractions == null
+            ? null
+            : jsonExtractions.createEvaluator(
+                call,
+                this::getColumnIndex,
+                () ->
+                    new ExpressionCompiler(indexesByColumnId, context, false, null)
+                        .createEvaluator(call));
+    return extraction != null
+        ? extraction
+        : createKernelEvaluator(call, FunctionRegistry.bindKernel(call, context));
   }
 
   private static Evaluator redactErrors(Evaluator evaluator) {
@@ -259,7 +290,7 @@ public final class ExpressionCompiler {
   }
 
   private ExpressionCompiler createPlainCompiler() {
-    return new ExpressionCompiler(indexesByColumnId, context, false);
+    return new ExpressionCompiler(indexesByColumnId, context, false, jsonExtractions);
   }
 
   /** Returns the index of the one column that determines {@code expression}, or else -1. */

@@ -1,7 +1,5 @@
 package io.crossdock.execution.pipeline;
 
-import io.crossdock.plan.Stage;
-import io.crossdock.execution.sort.SortRangeOperator;
 import io.crossdock.execution.aggregate.HashAggregationOperator;
 import io.crossdock.execution.aggregate.PartialAggregationOperator;
 import io.crossdock.execution.operator.ExpandOperator;
@@ -11,12 +9,14 @@ import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.UnnestOperator;
 import io.crossdock.execution.sort.SortOperator;
+import io.crossdock.execution.sort.SortRangeOperator;
 import io.crossdock.execution.sort.TopNOperator;
 import io.crossdock.execution.window.TimeWindowOperator;
 import io.crossdock.execution.window.WindowOperator;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Stage;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the operators of plan nodes that have one input. */
@@ -35,7 +35,9 @@ public final class Operators {
               filter.getOutputColumns(), filter.predicate(), filter.getOutputColumns(), evaluation);
       case PlanNode.Project project -> {
         Expression.Call sortRange = Stage.findSortRangeCall(project);
-        yield sortRange == null ? createProjection(project, null, evaluation) : new SortRangeOperator(project, sortRange);
+        yield sortRange == null
+            ? createProjection(project, null, evaluation)
+            : new SortRangeOperator(project, sortRange);
       }
       case PlanNode.Aggregate aggregate ->
           aggregate.step().outputsStates()

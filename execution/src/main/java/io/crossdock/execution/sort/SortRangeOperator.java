@@ -1,13 +1,13 @@
 package io.crossdock.execution.sort;
 
-import io.crossdock.plan.PlanNode;
-import io.crossdock.execution.function.kernel.CallSite;
-import io.crossdock.plan.Column;
-import io.crossdock.execution.operator.ColumnLayout;
-import io.crossdock.plan.Expression;
-import io.crossdock.execution.operator.TransformOperator;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
+
+import io.crossdock.execution.function.kernel.CallSite;
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.execution.operator.TransformOperator;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.SortKey;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.ColumnVector;
@@ -15,6 +15,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowVector;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -44,7 +45,9 @@ public final class SortRangeOperator extends TransformOperator {
     List<Column> outputs = project.getOutputColumns();
     order = parseOrder(requireNonNull(CallSite.findConstantText(arguments.get(1))));
     boundariesIndex = ColumnLayout.getIndex(layout, (Column) arguments.get(2));
-    keyIndexes = ColumnLayout.getIndexes(layout, arguments.stream().skip(3).map(Column.class::cast).toList());
+    keyIndexes =
+        ColumnLayout.getIndexes(
+            layout, arguments.stream().skip(3).map(Column.class::cast).toList());
     outputIndexes = ColumnLayout.getIndexes(layout, outputs.subList(0, outputs.size() - 1));
   }
 
@@ -80,7 +83,8 @@ public final class SortRangeOperator extends TransformOperator {
   /**
    * Returns the number of boundaries that do not follow each row of {@code keys}.
    *
-   * @param boundaryArray the result of the aggregate {@code sort_boundaries}, equal in all rows and calls
+   * @param boundaryArray the result of the aggregate {@code sort_boundaries}, equal in all rows and
+   *     calls
    */
   private IntVector findRanges(ColumnVector boundaryArray, RowBatch keys) {
     ranges.reset(keys.rowCount());

@@ -1,11 +1,11 @@
 package io.crossdock.execution.aggregate.collecting;
 
-import io.crossdock.execution.sort.SortRangeOperator;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.execution.aggregate.accumulator.Accumulator;
 import io.crossdock.execution.function.kernel.CallSite;
 import io.crossdock.execution.hash.GroupTable;
+import io.crossdock.execution.sort.SortRangeOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BytesVector;
@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the boundaries that divide the rows of one group into sort ranges of about equal size.
  *
- * <p>The arguments are the range count, the text of {@link SortRangeOperator#formatOrder}, the keys, and
- * one value that distinguishes rows with equal keys. The sample is the rows with the smallest
- * distinct hashes, with their counts. It does not depend on the order or the division of the input,
- * so a rerun returns the same boundaries.
+ * <p>The arguments are the range count, the text of {@link SortRangeOperator#formatOrder}, the
+ * keys, and one value that distinguishes rows with equal keys. The sample is the rows with the
+ * smallest distinct hashes, with their counts. It does not depend on the order or the division of
+ * the input, so a rerun returns the same boundaries.
  */
 public final class BoundaryAccumulator implements Accumulator {
   private static final int FIRST_KEY_INDEX = 2;
