@@ -151,6 +151,11 @@ final class BitStateMatcher implements RegexMatcher {
         if (!acceptsPosition(state, position++)) {
           return -1;
         }
+      } else if (kind == RegexProgram.Kind.SPLIT
+          && states[state.next].kind == RegexProgram.Kind.CHARACTER
+          && states[state.next].next == index) {
+        repeatCharacter(index, position);
+        return -1;
       } else if (kind == RegexProgram.Kind.SPLIT) {
         if (!markVisited(index, position)) {
           return -1;
@@ -167,6 +172,26 @@ final class BitStateMatcher implements RegexMatcher {
         return markVisited(index, position) ? position : -1;
       } else if (position != (kind == RegexProgram.Kind.TEXT_START ? 0 : text.length())) {
         return -1;
+      }
+    }
+  }
+
+  /** Runs a greedy loop over one character class, and pushes the exits that can succeed. */
+  private void repeatCharacter(int splitIndex, int start) {
+    RegexProgram.State body = states[states[splitIndex].next];
+    int exitIndex = states[splitIndex].operand;
+    RegexProgram.State follower = states[exitIndex];
+    while (follower.kind == RegexProgram.Kind.SAVE) {
+      follower = states[follower.next];
+    }
+    boolean requiresCharacter = follower.kind == RegexProgram.Kind.CHARACTER;
+    int minExit = follower.kind == RegexProgram.Kind.TEXT_END ? text.length() : 0;
+    for (int position = start; markVisited(splitIndex, position); position++) {
+      if (requiresCharacter ? acceptsPosition(follower, position) : position >= minExit) {
+        pushEntry(exitIndex, position);
+      }
+      if (!acceptsPosition(body, position)) {
+        return;
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.crossdock.execution.function.regex;
 
+import io.crossdock.vector.BooleanVector;
+import io.crossdock.vector.FlatVector;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 
 import io.crossdock.execution.function.definition.FunctionTable;
@@ -26,29 +28,36 @@ public final class RegexFunctions {
     @Nullable Object apply(Arguments row, RegexMatcher matcher, String text);
   }
 
+  @FunctionalInterface
+  private interface RegexKernel {
+    void appendResult(Arguments row, CompiledRegex regex, LazyDfa.Outcome outcome, FlatVector result);
+  }
+
+  private static final Function<Arguments, String> PATTERN_ARGUMENT = row -> row.getString(1);
+
   private RegexFunctions() {}
 
   public static void defineFunctions(FunctionTable table) {
     String predicate = "text, text -> boolean";
     table
         .define("~", "True if the regular expression matches a part of the string.")
-        .add(predicate, mapMatches(_ -> "", (_, matcher, _) -> matcher.find(0)));
+        .add(predicate, testMatches(PATTERN_ARGUMENT, _ -> "", true));
     table
         .define("~*", "Like `~`, ignoring case.")
-        .add(predicate, mapMatches(_ -> "i", (_, matcher, _) -> matcher.find(0)));
+        .add(predicate, testMatches(PATTERN_ARGUMENT, _ -> "i", true));
     table
         .define("!~", "The negation of `~`.")
-        .add(predicate, mapMatches(_ -> "", (_, matcher, _) -> !matcher.find(0)));
+        .add(predicate, testMatches(PATTERN_ARGUMENT, _ -> "", false));
     table
         .define("!~*", "The negation of `~*`.")
-        .add(predicate, mapMatches(_ -> "i", (_, matcher, _) -> !matcher.find(0)));
+        .add(predicate, testMatches(PATTERN_ARGUMENT, _ -> "i", false));
     Function<Arguments, String> similarPattern =
         row -> RegexTranslator.convertSimilarPattern(row.getString(1), row.getString(2, "\\"));
     table
         .define("similar_to", "`string SIMILAR TO pattern [ESCAPE character]`.")
         .add(
             "text, text, text? -> boolean",
-            mapMatches(similarPattern, _ -> "", (_, matcher, _) -> matcher.find(0)));
+            testMatches(similarPattern, _ -> "", true));
     MatchFunction firstGroup =
         (_, matcher, text) ->
             matcher.find(0) ? getGroup(matcher, text, Math.min(1, matcher.getGroupCount())) : null;
@@ -64,7 +73,7 @@ public final class RegexFunctions {
             "Like `~`, with options: `i` ignores case, and `n` makes `^`, `$` and `.` respect lines.")
         .add(
             "text, text, text? -> boolean",
-            mapMatches(readOptions(2), (_, matcher, _) -> matcher.find(0)));
+            testMatches(PATTERN_ARGUMENT, readOptions(2), true));
     table
         .define(
             "regexp_match", "The groups of the first match, or the whole match if there are none.")
@@ -168,30 +177,52 @@ public final class RegexFunctions {
 
   private static KernelFactory mapMatches(
       Function<Arguments, String> options, MatchFunction function) {
-    return mapMatches(row -> row.getString(1), options, function);
+    return mapMatches(PATTERN_ARGUMENT, options, function);
   }
 
-  /**
-   * Returns a kernel that compiles a pattern only when it differs from that of the previous row.
-   */
   private static KernelFactory mapMatches(
-      Function<Arguments, String> pattern,
-      Function<Arguments, String> options,
-      MatchFunction function) {
+      Function<Arguments, String> pattern, Function<Arguments, String> options, MatchFunction function) {
+    return mapRegex(
+        pattern,
+        options,
+        (row, regex, outcome, result) -> {
+          String text = row.getString(0);
+          RegexMatcher matcher =
+              outcome == LazyDfa.Outcome.NO_MATCH ? new RegexMatcher.WithoutMatch() : regex.matchers().apply(text);
+          Kernels.appendObject(function.apply(row, matcher, text), result);
+        });
+  }
+
+  private static KernelFactory testMatches(
+      Function<Arguments, String> pattern, Function<Arguments, String> options, boolean resultOfMatch) {
+    return mapRegex(
+        pattern,
+        options,
+        (row, regex, outcome, result) -> {
+          boolean hasMatch =
+              outcome == LazyDfa.Outcome.UNKNOWN
+                  ? regex.matchers().apply(row.getString(0)).find(0)
+                  : outcome == LazyDfa.Outcome.MATCH;
+          ((BooleanVector) result).appendBoolean(hasMatch == resultOfMatch);
+        });
+  }
+
+  /** Returns a kernel that compiles a pattern only when it differs from that of the previous row. */
+  private static KernelFactory mapRegex(
+      Function<Arguments, String> pattern, Function<Arguments, String> options, RegexKernel kernel) {
     return site -> {
-      LastValueCache<List<String>, Function<String, RegexMatcher>> patterns =
-          new LastValueCache<>(key ->
-              RegexTranslator.compilePattern(Arguments.checkPattern(key.get(0)), key.get(1)));
+      LastValueCache<List<String>, CompiledRegex> patterns =
+          new LastValueCache<>(key -> RegexTranslator.compileRegex(Arguments.checkPattern(key.get(0)), key.get(1)));
       boolean isConstant = site.areConstantFrom(1);
       Arguments row = new Arguments(site);
       return (arguments, rowCount, result) -> {
-        Function<String, RegexMatcher> compiled = null;
+        CompiledRegex regex = null;
         for (int i = 0; i < rowCount; i++) {
-          String text = row.moveTo(arguments, i).getString(0);
-          if (compiled == null || !isConstant) {
-            compiled = patterns.getValue(List.of(pattern.apply(row), options.apply(row)));
+          row.moveTo(arguments, i);
+          if (regex == null || !isConstant) {
+            regex = patterns.getValue(List.of(pattern.apply(row), options.apply(row)));
           }
-          Kernels.appendObject(function.apply(row, compiled.apply(text), text), result);
+          kernel.appendResult(row, regex, regex.searchText(row.getData(0), row.getStart(0), row.getEnd(0)), result);
         }
       };
     };

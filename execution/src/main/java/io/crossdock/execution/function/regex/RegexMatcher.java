@@ -14,6 +14,29 @@ public interface RegexMatcher {
 
   int getEnd(int group);
 
+  /** The matcher of a text that is known to have no match. */
+  record WithoutMatch() implements RegexMatcher {
+    @Override
+    public boolean find(int startIndex) {
+      return false;
+    }
+
+    @Override
+    public int getGroupCount() {
+      return 0;
+    }
+
+    @Override
+    public int getStart(int group) {
+      return -1;
+    }
+
+    @Override
+    public int getEnd(int group) {
+      return -1;
+    }
+  }
+
   /** A matcher of RE2/J, which takes linear time. */
   record Linear(Matcher matcher) implements RegexMatcher {
     @Override

@@ -1,5 +1,11 @@
 package io.crossdock.execution.function.regex;
 
+import com.google.common.base.Suppliers;
+import java.util.Comparator;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.function.Supplier;
 import io.crossdock.execution.function.regex.RegexNode.Preference;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,8 +13,9 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The automaton that {@link BitStateMatcher} runs on ASCII text. Not thread-safe. */
+/** The automaton that {@link BitStateMatcher} runs on ASCII text, and {@link LazyDfa} on any. Not thread-safe. */
 final class RegexProgram {
+  static final int MATCH_STATE = 0;
   private static final int MAX_STATE_COUNT = 1_000;
 
   enum Kind {
@@ -33,12 +40,39 @@ final class RegexProgram {
     /** By character: 1 if the class contains it, -1 if not, and 0 before its first test. */
     private final byte[] membership;
 
+    /** The class for RE2/J, whose Unicode tables decide for other texts too; empty if invalid. */
+    private final Supplier<Optional<com.google.re2j.Pattern>> unicodeClass =
+        Suppliers.memoize(this::compileUnicodeClass);
+
     State(Kind kind, int next, int operand, @Nullable Pattern characterClass) {
       this.kind = kind;
       this.next = next;
       this.operand = operand;
       this.characterClass = characterClass;
       membership = new byte[characterClass == null ? 0 : 128];
+    }
+
+    private Optional<com.google.re2j.Pattern> compileUnicodeClass() {
+      Pattern pattern = Objects.requireNonNull(characterClass);
+      String options =
+          ((pattern.flags() & Pattern.CASE_INSENSITIVE) == 0 ? "" : "(?i)")
+              + ((pattern.flags() & Pattern.DOTALL) == 0 ? "" : "(?s)");
+      try {
+        return Optional.of(com.google.re2j.Pattern.compile(options + pattern.pattern()));
+      } catch (com.google.re2j.PatternSyntaxException _) {
+        return Optional.empty();
+      }
+    }
+
+    boolean supportsUnicode() {
+      return unicodeClass.get().isPresent();
+    }
+
+    /** A code point beyond ASCII requires {@link #supportsUnicode}. */
+    boolean acceptsCodePoint(int codePoint) {
+      return codePoint < membership.length
+          ? acceptsCharacter((char) codePoint)
+          : unicodeClass.get().orElseThrow().matches(Character.toString(codePoint));
     }
 
     boolean acceptsCharacter(char character) {
@@ -60,6 +94,9 @@ final class RegexProgram {
   /** Every match starts with this text. */
   final String literalPrefix;
 
+  /** Every match contains these bytes. */
+  final byte[] requiredLiteral;
+
   /**
    * True if the first path to the end of a match may not have the groups that PostgreSQL selects.
    */
@@ -71,6 +108,12 @@ final class RegexProgram {
   private RegexProgram(RegexNode root, boolean needsPreferences) {
     startState = compileNode(root, addState(Kind.MATCH, 0, 0, null), false);
     literalPrefix = findLiteralPrefix(states.get(startState));
+    List<StringBuilder> literals = new ArrayList<>(List.of(new StringBuilder()));
+    collectLiterals(root, literals);
+    requiredLiteral =
+        Collections.max(literals, Comparator.comparingInt(StringBuilder::length))
+            .toString()
+            .getBytes(StandardCharsets.UTF_8);
     prefersShortest = root.getPreference() == Preference.SHORTEST;
     requiresUniquePath =
         needsPreferences
@@ -87,12 +130,25 @@ final class RegexProgram {
 
   private String findLiteralPrefix(State state) {
     Pattern pattern = state.characterClass;
-    return pattern == null
-            || (pattern.flags() & Pattern.CASE_INSENSITIVE) != 0
-            || pattern.pattern().length() > 1
-            || pattern.pattern().equals(".")
-        ? ""
-        : pattern.pattern() + findLiteralPrefix(states.get(state.next));
+    return pattern != null && isLiteral(pattern)
+        ? pattern.pattern() + findLiteralPrefix(states.get(state.next))
+        : "";
+  }
+
+  private static boolean isLiteral(Pattern atom) {
+    return (atom.flags() & Pattern.CASE_INSENSITIVE) == 0
+        && atom.pattern().length() == 1
+        && !".^".contains(atom.pattern());
+  }
+
+  /** Extends the last of {@code literals}, and starts a new one after each variable part. */
+  private static void collectLiterals(RegexNode node, List<StringBuilder> literals) {
+    switch (node) {
+      case RegexNode.Atom(Pattern atom) when isLiteral(atom) -> literals.getLast().append(atom.pattern());
+      case RegexNode.Sequence(List<RegexNode> items) -> items.forEach(item -> collectLiterals(item, literals));
+      case RegexNode.Group group -> collectLiterals(group.body(), literals);
+      default -> literals.add(new StringBuilder());
+    }
   }
 
   int getGroupCount() {

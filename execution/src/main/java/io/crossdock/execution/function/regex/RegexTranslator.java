@@ -81,6 +81,10 @@ public final class RegexTranslator {
 
   /** Compiles {@code pattern} with PostgreSQL's option letters. The letter g is ignored. */
   public static Function<String, RegexMatcher> compilePattern(String pattern, String options) {
+    return compileRegex(pattern, options).matchers();
+  }
+
+  static CompiledRegex compileRegex(String pattern, String options) {
     if (pattern.startsWith("***")) {
       throw QueryException.createUnsupported("the regular expression prefix ***");
     }
@@ -120,7 +124,7 @@ public final class RegexTranslator {
       Function<String, RegexMatcher> matchers =
           translator.compileGeneralMatcher(flags, needsPreferences);
       RegexProgram program = translator.compileProgram(flags, needsPreferences);
-      return program == null ? matchers : BitStateMatcher.createFactory(program, matchers);
+      return program == null ? new CompiledRegex(matchers, null) : new CompiledRegex(BitStateMatcher.createFactory(program, matchers), new LazyDfa(program));
     } catch (PatternSyntaxException e) {
       throw createSyntaxError(e.getDescription(), e);
     } catch (java.util.regex.PatternSyntaxException e) {

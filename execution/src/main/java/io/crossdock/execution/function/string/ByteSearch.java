@@ -5,14 +5,14 @@ import io.crossdock.vector.text.Utf8;
 import java.util.Arrays;
 
 /** Substring search that tests the first and last byte of eight candidate positions at a time. */
-final class ByteSearch {
+public final class ByteSearch {
   /** A search for a shorter needle takes nearly linear time, and needs no cancellation check. */
   static final int LONG_NEEDLE_BYTES = 256;
 
   private ByteSearch() {}
 
   /** Returns the first position of the needle in {@code data} before {@code end}, or -1. */
-  static int findBytes(
+  public static int findBytes(
       byte[] data, int start, int end, byte[] needle, int needleStart, int needleLength) {
     if (needleLength == 0) {
       return start;
