@@ -1,5 +1,6 @@
 package io.crossdock.execution.aggregate.sum;
 
+import io.crossdock.vector.RowBatch;
 import io.crossdock.execution.aggregate.accumulator.AbstractAccumulator;
 import io.crossdock.execution.aggregate.accumulator.NonNullRows;
 import io.crossdock.vector.ColumnVector;
@@ -39,6 +40,10 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
 
   private static final int CARRY_SHIFT = 60;
   private static final int MAX_CACHED_WORD_COUNT = 1 << 15;
+  private static final int MIN_BATCH_ROW_COUNT = 64;
+
+  /** Bounds the passes over a batch, and keeps every digit that counts from underflowing. */
+  private static final int MAX_BATCH_BIN_SPAN = 3;
   // A header is the highest bin, which is 0 only for a group without rows, and these flags.
   private static final int BIN_MASK = 0xFF;
   private static final int POSITIVE_INFINITY = 1 << 8;
@@ -73,13 +78,89 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
   @Override
   public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
     NonNullRows rows = argumentRows.load(groupIds, arguments, rowCount);
-    int[] groups = rows.getGroupIds();
-    double[] values = ((DoubleVector) rows.getColumn(0)).getValues();
-    if (words.length > MAX_CACHED_WORD_COUNT) {
-      prefetchGroups(groups, rows.getRowCount());
+    addValues(rows.getGroupIds(), ((DoubleVector) rows.getColumn(0)).getValues(), rows.getRowCount());
+  }
+
+  /** Has exactly the effect of {@link #addValue} for each of the first {@code count} values. */
+  void addValues(int[] groupIds, double[] values, int count) {
+    if (count >= MIN_BATCH_ROW_COUNT
+        && count <= RowBatch.MAX_ROW_COUNT
+        && getGroupCount() <= count / 4
+        && tryAddBatch(groupIds, values, count)) {
+      return;
     }
-    for (int row = 0, end = rows.getRowCount(); row < end; row++) {
-      addValue(groups[row], values[row]);
+    if (words.length > MAX_CACHED_WORD_COUNT) {
+      prefetchGroups(groupIds, count);
+    }
+    for (int row = 0; row < count; row++) {
+      addValue(groupIds[row], values[row]);
+    }
+  }
+
+  /** Returns false, and adds no digit, if a value is not finite or the magnitudes are extreme. */
+  private boolean tryAddBatch(int[] groupIds, double[] values, int count) {
+    double maxMagnitude = 0;
+    for (int row = 0; row < count; row++) {
+      maxMagnitude = Math.max(maxMagnitude, Math.abs(values[row]));
+    }
+    int highestBin = findHighestBin(maxMagnitude);
+    if (!Double.isFinite(maxMagnitude) || (highestBin == 1 && maxMagnitude > 0)) {
+      return false;
+    }
+    int lowestTopBin = raiseTopBins(groupIds, values, count, highestBin);
+    if (maxMagnitude == 0 || highestBin - lowestTopBin > MAX_BATCH_BIN_SPAN) {
+      return maxMagnitude == 0;
+    }
+    DigitSplitter splitter = DigitSplitter.getThreadInstance();
+    splitter.loadValues(values, count, Math.scalb(1.0, -GRID_EXPONENT - highestBin * BIN_BITS));
+    for (int bin = highestBin;
+        bin > lowestTopBin - binCount && splitter.hasRemainder(count);
+        bin -= DigitSplitter.BINS_PER_PASS) {
+      addBinTotals(splitter.sumNextBins(groupIds, count, getGroupCount()), bin);
+    }
+    return true;
+  }
+
+  private static int findHighestBin(double value) {
+    int exponent = (int) (Double.doubleToRawLongBits(value) >>> FRACTION_BITS) & SPECIAL_EXPONENT;
+    return (exponent - 1 + FRACTION_BITS) / BIN_BITS;
+  }
+
+  /** Raises each group's top bin to that of its values, and returns a lower bound of those bins. */
+  private int raiseTopBins(int[] groupIds, double[] values, int count, int highestBin) {
+    int lowestTopBin = BIN_MASK;
+    for (int groupId = 0; groupId < getGroupCount(); groupId++) {
+      lowestTopBin = Math.min(lowestTopBin, (int) words[groupId * stride] & BIN_MASK);
+    }
+    if (lowestTopBin >= highestBin) {
+      return lowestTopBin;
+    }
+    for (int row = 0; row < count; row++) {
+      if (((int) words[groupIds[row] * stride] & BIN_MASK) < highestBin) {
+        raiseTopBin(groupIds[row] * stride, findHighestBin(values[row]));
+      }
+    }
+    if (highestBin - lowestTopBin <= MAX_BATCH_BIN_SPAN) {
+      return lowestTopBin;
+    }
+    // Groups without rows, or with only zeros, get no digits.
+    lowestTopBin = highestBin;
+    for (int row = 0; row < count; row++) {
+      int topBin = (int) words[groupIds[row] * stride] & BIN_MASK;
+      lowestTopBin = topBin < lowestTopBin && values[row] != 0 ? topBin : lowestTopBin;
+    }
+    return lowestTopBin;
+  }
+
+  private void addBinTotals(double[] totals, int firstBin) {
+    for (int groupId = 0; groupId < getGroupCount(); groupId++) {
+      int firstPosition = 1 + ((int) words[groupId * stride] & BIN_MASK) - firstBin;
+      for (int i = 0; i < DigitSplitter.BINS_PER_PASS && firstPosition + i <= binCount; i++) {
+        long total = (long) totals[groupId * DigitSplitter.BINS_PER_PASS + i];
+        if (total != 0) {
+          addTotal(groupId * stride + firstPosition + i, total >> 63, total);
+        }
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.execution.aggregate.sum;
 
+import org.jspecify.annotations.Nullable;
 import io.crossdock.execution.aggregate.accumulator.CompositeAccumulator;
 import io.crossdock.execution.aggregate.accumulator.CountAccumulator;
 import io.crossdock.execution.aggregate.accumulator.NonNullRows;
@@ -43,6 +44,8 @@ public final class MomentsAccumulator extends CompositeAccumulator {
   private final BinnedSumAccumulator[] resultSums;
 
   private final NonNullRows rows = new NonNullRows();
+  private double[] convertedValues = new double[0];
+  private double[] products = new double[0];
 
   /** One argument can be of any number type; two, which are (y, x), are DOUBLE. */
   public MomentsAccumulator(
@@ -88,25 +91,64 @@ public final class MomentsAccumulator extends CompositeAccumulator {
     int[] groups = rows.getGroupIds();
     counts.addRows(groups, List.of(), count);
     FlatVector xs = rows.getColumn(xIndex);
+    if (products.length < count) {
+      products = new double[count];
+      convertedValues = new double[xs instanceof DoubleVector ? 0 : count];
+    }
+    double[] x = convertExactly(xs, count);
+    if (x == null) {
+      for (int row = 0; row < count; row++) {
+        addInteger(groups[row], Decimals.getHigh(xs, row), Decimals.getLow(xs, row));
+      }
+      return;
+    }
+    sums[0].addValues(groups, x, count);
+    addProducts(sums[1], groups, x, x, count);
+    if (arguments.size() == 2) {
+      double[] y = ((DoubleVector) rows.getColumn(yIndex)).getValues();
+      sums[2].addValues(groups, y, count);
+      addProducts(sums[3], groups, y, y, count);
+      addProducts(sums[4], groups, x, y, count);
+    }
+  }
+
+  /** Returns the unscaled values as doubles, or null if one has more than 53 bits. */
+  private double @Nullable [] convertExactly(FlatVector values, int count) {
+    if (values instanceof DoubleVector doubles) {
+      return doubles.getValues();
+    }
     for (int row = 0; row < count; row++) {
-      if (arguments.size() == 2) {
-        double y = rows.getColumn(yIndex).getDouble(row);
-        sums[2].addValue(groups[row], y);
-        addProduct(sums[3], groups[row], y, y);
-        addProduct(sums[4], groups[row], xs.getDouble(row), y);
+      long low = Decimals.getLow(values, row);
+      if (Decimals.getHigh(values, row) != low >> 63 || low >> 53 != low >> 63) {
+        return null;
       }
-      if (xs instanceof DoubleVector doubles) {
-        addSplitValue(groups[row], doubles.getDouble(row), 0);
-      } else if (xs instanceof Int128Vector wide) {
-        addInteger(groups[row], wide.getHighs()[row], wide.getLows()[row]);
-      } else {
-        addInteger(groups[row], xs.getLong(row) >> 63, xs.getLong(row));
-      }
+      convertedValues[row] = (double) low;
+    }
+    return convertedValues;
+  }
+
+  /** Like {@link #addProduct} for each row. */
+  private void addProducts(BinnedSumAccumulator sum, int[] groupIds, double[] left, double[] right, int count) {
+    double[] terms = products;
+    for (int row = 0; row < count; row++) {
+      terms[row] = left[row] * right[row];
+    }
+    sum.addValues(groupIds, terms, count);
+    double maxError = 0;
+    for (int row = 0; row < count; row++) {
+      terms[row] = Math.fma(left[row], right[row], -terms[row]);
+      maxError = Math.max(maxError, Math.abs(terms[row]));
+    }
+    for (int row = 0; !Double.isFinite(maxError) && row < count; row++) {
+      terms[row] = Double.isFinite(terms[row]) ? terms[row] : 0;
+    }
+    if (maxError != 0) {
+      sum.addValues(groupIds, terms, count);
     }
   }
 
   private void addInteger(int groupId, long high, long low) {
-    if (high == low >> 53) {
+    if (high == low >> 63 && high == low >> 53) {
       addSplitValue(groupId, (double) low, 0);
     } else {
       BigInteger value = Decimals.toBigInteger(high, low);

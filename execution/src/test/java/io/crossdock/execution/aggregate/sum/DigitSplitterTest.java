@@ -1,0 +1,68 @@
+package io.crossdock.execution.aggregate.sum;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.math.BigInteger;
+import io.crossdock.vector.Decimals;
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.execution.aggregate.accumulator.Accumulator;
+import io.crossdock.execution.testing.TestRows;
+import io.crossdock.plan.Column;
+import java.math.BigDecimal;
+import io.crossdock.vector.DataType;
+import static org.assertj.core.api.Assertions.assertThat;
+class DigitSplitterTest {
+  private static List<List<Object>> readStates(Accumulator accumulator, List<DataType> types, int groupCount) {
+    List<FlatVector> states = types.stream().map(FlatVector::create).toList();
+    accumulator.readStates(IntStream.range(0, groupCount).toArray(), groupCount, states);
+    return TestRows.readRows(new RowBatch(states, groupCount));
+  }
+
+  @Test
+  void givesABatchTheStateOfItsSingleValues() {
+    for (int seed = 0; seed < 1500; seed++) {
+      Random random = new Random(seed);
+      int binCount = random.nextBoolean() ? 3 : 5;
+      int groupCount = 1 + random.nextInt(1 << random.nextInt(8));
+      BinnedSumAccumulator actual = new BinnedSumAccumulator(binCount);
+      BinnedSumAccumulator expected = new BinnedSumAccumulator(binCount);
+      actual.ensureGroupCount(groupCount);
+      expected.ensureGroupCount(groupCount);
+      int baseExponent = random.nextInt(-1100, 1030);
+      int groupStep = random.nextInt(1 << random.nextInt(8));
+      for (int batch = 0; batch < 3; batch++) {
+        int[] groupIds = random.ints(random.nextInt(4097), 0, 1 + random.nextInt(groupCount)).toArray();
+        int spread = 1 << random.nextInt(12);
+        int batchExponent = baseExponent + random.nextInt(-60, 60);
+        double[] values = new double[groupIds.length];
+        for (int i = 0; i < values.length; i++) {
+          int exponent = batchExponent - random.nextInt(spread) - groupIds[i] % 4 * groupStep;
+          values[i] = groupIds[i] == 5 || i % 9 == 0 ? 0 : Math.scalb(random.nextGaussian(), exponent);
+          expected.addValue(groupIds[i], values[i]);
+        }
+        actual.addValues(groupIds, values, values.length);
+      }
+      List<DataType> types = BinnedSumAccumulator.getStateTypes(binCount);
+      assertThat(readStates(actual, types, groupCount)).as("seed %d", seed).isEqualTo(readStates(expected, types, groupCount));
+    }
+  }
+
+  @Test
+  void keepsTheHighWordOfAValueThatEqualsItsTopBits() {
+    DataType type = DataType.ofNumeric(30, 0);
+    FlatVector values = FlatVector.create(type);
+    BigDecimal half = new BigDecimal(BigInteger.ONE.shiftLeft(63).add(BigInteger.ONE.shiftLeft(52)));
+    Decimals.appendBigDecimal(values, BigDecimal.ZERO);
+    Decimals.appendBigDecimal(values, half.add(half));
+    Accumulator deviation = AggregateRegistry.createAccumulator("stddev_pop", List.of(new Column(0, "x", type)));
+    deviation.ensureGroupCount(1);
+    deviation.addRows(new int[2], List.of(values), 2);
+    FlatVector result = FlatVector.create(DataType.NUMERIC);
+    deviation.readResults(new int[1], 1, result);
+    assertThat(Decimals.toBigDecimal(result, 0)).isEqualByComparingTo(half);
+  }
+}
