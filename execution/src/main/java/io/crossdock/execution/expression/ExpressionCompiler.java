@@ -45,7 +45,7 @@ public final class ExpressionCompiler {
   private final EvaluationContext context;
   // False below an expression that is already evaluated per dictionary entry.
   private final boolean usesDictionaries;
-  // Null in the fallback of a JSON extraction.
+  // Null in a compiler of plain kernels, below a JSON extraction or a table of days.
   private final @Nullable JsonExtractions jsonExtractions;
 
   public ExpressionCompiler(List<Column> inputLayout, EvaluationContext context) {
@@ -93,6 +93,10 @@ public final class ExpressionCompiler {
     if (dictionaryColumn >= 0) {
       return new DictionaryEvaluator(
           dictionaryColumn, createPlainCompiler().createEvaluator(expression), expression.type());
+    }
+    Expression day = jsonExtractions != null ? DayEvaluator.findOperand(expression, context) : null;
+    if (day != null) {
+      return createDayEvaluator(expression, day);
     }
     return switch (expression) {
       case Column column -> new ColumnEvaluator(getColumnIndex(column), column.type());
@@ -161,6 +165,18 @@ public final class ExpressionCompiler {
               conditional.type());
       case Expression.Coalesce coalesce -> createCoalesceEvaluator(coalesce);
     };
+  }
+
+  private Evaluator createDayEvaluator(Expression expression, Expression day) {
+    Column column = new Column(0, "day", day.type());
+    Evaluator function =
+        new ExpressionCompiler(Map.of(column.id(), 0), context, false, null)
+            .createEvaluator(replaceNode(expression, day, column));
+    return new DayEvaluator(createEvaluator(day), day.type(), function, expression.type());
+  }
+
+  private static Expression replaceNode(Expression root, Expression node, Expression replacement) {
+    return root == node ? replacement : root.mapChildren(child -> replaceNode(child, node, replacement));
   }
 
   private Evaluator createCallEvaluator(Expression.Call call) {

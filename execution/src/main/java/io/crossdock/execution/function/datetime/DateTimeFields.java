@@ -91,27 +91,29 @@ public final class DateTimeFields {
     };
   }
 
-  /** A constant calendar field of a date or timestamp gets a loop without per-row dispatch. */
+  /** Returns whether a function of a timestamp converts it to a calendar date, and reads no more. */
+  public static boolean needsCalendar(String functionName, String unitName) {
+    DateTimeUnit first = functionName.equals("date_trunc") ? DateTimeUnit.WEEK : DateTimeUnit.DAY;
+    return EnumSet.range(first, DateTimeUnit.ISOYEAR).contains(DateTimeUnit.findUnit(unitName));
+  }
+
+  /** The hour or minute of a timestamp gets a loop without per-row dispatch. */
   private static Kernel createExtractKernel(CallSite site) {
     DateTimeUnit unit = findConstantUnit(site.arguments());
-    boolean isDate = site.getType(1).equals(DataType.DATE);
-    if (unit == null
-        || !EnumSet.range(DateTimeUnit.DAY, DateTimeUnit.ISOYEAR).contains(unit)
-        || !(isDate || site.getType(1).equals(DataType.TIMESTAMP))
+    boolean isUtc =
+        site.getType(1).equals(DataType.TIMESTAMP)
+            || (site.getType(1).equals(DataType.TIMESTAMPTZ) && site.getZone().equals(ZoneOffset.UTC));
+    if ((unit != DateTimeUnit.HOUR && unit != DateTimeUnit.MINUTE)
+        || !isUtc
         || !site.resultType().equals(CALENDAR_FIELD)) {
       return mapUnit(DateTimeFields::appendField).createKernel(site);
     }
-    Arguments row = new Arguments(site);
     return (arguments, rowCount, result) -> {
+      long[] input = getLongs(arguments[1]);
       long[] output = resetLongs(result, rowCount);
-      long previousDay = 0;
       for (int i = 0; i < rowCount; i++) {
-        long day =
-            isDate
-                ? getLow(arguments[1], i)
-                : Math.floorDiv(getLow(arguments[1], i), MICROS_PER_DAY);
-        output[i] = i > 0 && day == previousDay ? output[i - 1] : computeDateField(unit, day, row);
-        previousDay = day;
+        int minuteOfDay = (int) (Math.floorMod(input[i], MICROS_PER_DAY) / MICROS_PER_MINUTE);
+        output[i] = unit == DateTimeUnit.HOUR ? minuteOfDay / 60 : minuteOfDay % 60;
       }
     };
   }

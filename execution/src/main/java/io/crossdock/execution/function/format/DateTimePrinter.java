@@ -37,6 +37,7 @@ final class DateTimePrinter {
                   + " PST SAST SST UTC WAT WEST WET WIB WIT WITA")
               .split(" "));
 
+  private final TextBuffer output;
   private final boolean isInterval;
   private final long epochDay;
   private final long year;
@@ -45,7 +46,8 @@ final class DateTimePrinter {
   private final long micros;
   private final @Nullable ZonedDateTime zonedTime;
 
-  DateTimePrinter(Interval interval) {
+  DateTimePrinter(Interval interval, TextBuffer output) {
+    this.output = output;
     isInterval = true;
     epochDay = 0;
     year = interval.months() / 12;
@@ -56,7 +58,8 @@ final class DateTimePrinter {
   }
 
   /** {@code zone} is null for a timestamp without a time zone. */
-  DateTimePrinter(long timestamp, @Nullable ZoneId zone) {
+  DateTimePrinter(long timestamp, @Nullable ZoneId zone, TextBuffer output) {
+    this.output = output;
     long local = zone == null ? timestamp : TimeZones.toLocal(zone, timestamp);
     isInterval = false;
     epochDay = Math.floorDiv(local, MICROS_PER_DAY);
@@ -71,90 +74,98 @@ final class DateTimePrinter {
             : Instant.ofEpochSecond(Math.floorDiv(timestamp, MICROS_PER_SECOND)).atZone(zone);
   }
 
-  String formatTemplate(DateTimeTemplate template) {
-    StringBuilder output = new StringBuilder();
-    template
-        .items()
-        .forEach(item -> output.append(item.isLiteral() ? item.text() : formatItem(item)));
-    return output.toString();
+  void appendTemplate(DateTimeTemplate template) {
+    for (DateTimeTemplate.Item item : template.items()) {
+      if (!item.isLiteral()) {
+        appendItem(item);
+      } else if (item.text().charAt(0) <= Byte.MAX_VALUE) {
+        output.appendByte(item.text().charAt(0));
+      } else {
+        output.appendString(item.text());
+      }
+    }
   }
 
-  private String formatItem(DateTimeTemplate.Item item) {
-    String keyword = item.getKeyword();
+  private void appendItem(DateTimeTemplate.Item item) {
+    String keyword = item.keyword();
     long hour = micros / MICROS_PER_HOUR;
     long displayedYear = isInterval || year > 0 ? year : 1 - year;
-    return switch (keyword) {
-      case "HH", "HH12" -> formatNumber(item, hour % 12 == 0 ? 12 : hour % 12, 2);
-      case "HH24" -> formatNumber(item, hour, 2);
-      case "MI" -> formatNumber(item, micros / MICROS_PER_MINUTE % 60, 2);
-      case "SS" -> formatNumber(item, micros / MICROS_PER_SECOND % 60, 2);
-      case "SSSS", "SSSSS" -> formatNumber(item, micros / MICROS_PER_SECOND, 1);
-      case "MS" -> formatFraction(3);
-      case "US" -> formatFraction(6);
-      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> formatFraction(keyword.charAt(2) - '0');
-      case "AM", "PM" -> applyCase(item, hour % 24 >= 12 ? "PM" : "AM");
-      case "A.M.", "P.M." -> applyCase(item, hour % 24 >= 12 ? "P.M." : "A.M.");
-      case "YYYY" -> formatNumber(item, displayedYear, 4);
+    switch (keyword) {
+      case "HH", "HH12" -> appendNumber(item, hour % 12 == 0 ? 12 : hour % 12, 2);
+      case "HH24" -> appendNumber(item, hour, 2);
+      case "MI" -> appendNumber(item, micros / MICROS_PER_MINUTE % 60, 2);
+      case "SS" -> appendNumber(item, micros / MICROS_PER_SECOND % 60, 2);
+      case "SSSS", "SSSSS" -> appendNumber(item, micros / MICROS_PER_SECOND, 1);
+      case "MS" -> appendFraction(3);
+      case "US" -> appendFraction(6);
+      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> appendFraction(keyword.charAt(2) - '0');
+      case "AM", "PM" -> appendName(item, hour % 24 >= 12 ? "PM" : "AM");
+      case "A.M.", "P.M." -> appendName(item, hour % 24 >= 12 ? "P.M." : "A.M.");
+      case "YYYY" -> appendNumber(item, displayedYear, 4);
       case "YYY", "YY", "Y" ->
-          formatNumber(
+          appendNumber(
               item, displayedYear % Decimals.getPowerOfTen(keyword.length()), keyword.length());
-      case "Y,YYY" -> "%d,%03d".formatted(displayedYear / 1000, displayedYear % 1000);
-      case "MM" -> formatNumber(item, month, 2);
-      case "DD" -> formatNumber(item, day, day < 0 ? 1 : 2);
-      default -> formatCalendarItem(item);
-    };
+      case "Y,YYY" -> output.appendString("%d,%03d".formatted(displayedYear / 1000, displayedYear % 1000));
+      case "MM" -> appendNumber(item, month, 2);
+      case "DD" -> appendNumber(item, day, day < 0 ? 1 : 2);
+      default -> appendCalendarItem(item);
+    }
   }
 
-  private String formatCalendarItem(DateTimeTemplate.Item item) {
-    String keyword = item.getKeyword();
+  private void appendCalendarItem(DateTimeTemplate.Item item) {
+    String keyword = item.keyword();
     if (isInterval) {
       throw new QueryException(
           SqlState.INVALID_DATETIME_FORMAT,
           "invalid format specification \"%s\" for an interval value".formatted(item.text()));
     }
     int isoDay = Dates.getIsoDayOfWeek(epochDay);
-    int offset = zonedTime == null ? 0 : zonedTime.getOffset().getTotalSeconds();
-    String offsetHours = "%s%02d".formatted(offset < 0 ? "-" : "+", Math.abs(offset) / 3600);
-    String offsetMinutes = "%02d".formatted(Math.abs(offset) / 60 % 60);
-    return switch (keyword) {
-      case "AD", "BC" -> applyCase(item, year > 0 ? "AD" : "BC");
-      case "A.D.", "B.C." -> applyCase(item, year > 0 ? "A.D." : "B.C.");
-      case "MONTH" -> padName(item, Month.of(month).name(), 9);
-      case "MON" -> applyCase(item, Month.of(month).name().substring(0, 3));
-      case "RM" -> padName(item, ROMAN_MONTHS.get(month - 1), 4);
-      case "DAY" -> padName(item, DayOfWeek.of(isoDay).name(), 9);
-      case "DY" -> applyCase(item, DayOfWeek.of(isoDay).name().substring(0, 3));
-      case "DDD" -> formatNumber(item, Dates.getDayOfYear(epochDay), 3);
-      case "IDDD" -> formatNumber(item, (Dates.getIsoWeek(epochDay) - 1) * 7L + isoDay, 3);
-      case "D" -> formatNumber(item, isoDay % 7 + 1, 1);
-      case "ID" -> formatNumber(item, isoDay, 1);
-      case "W" -> formatNumber(item, (day + 6) / 7, 1);
-      case "WW" -> formatNumber(item, (Dates.getDayOfYear(epochDay) + 6) / 7, 2);
-      case "IW" -> formatNumber(item, Dates.getIsoWeek(epochDay), 2);
+    switch (keyword) {
+      case "AD", "BC" -> appendName(item, year > 0 ? "AD" : "BC");
+      case "A.D.", "B.C." -> appendName(item, year > 0 ? "A.D." : "B.C.");
+      case "MONTH" -> appendPaddedName(item, Month.of(month).name(), 9);
+      case "MON" -> appendName(item, Month.of(month).name().substring(0, 3));
+      case "RM" -> appendPaddedName(item, ROMAN_MONTHS.get(month - 1), 4);
+      case "DAY" -> appendPaddedName(item, DayOfWeek.of(isoDay).name(), 9);
+      case "DY" -> appendName(item, DayOfWeek.of(isoDay).name().substring(0, 3));
+      case "DDD" -> appendNumber(item, Dates.getDayOfYear(epochDay), 3);
+      case "IDDD" -> appendNumber(item, (Dates.getIsoWeek(epochDay) - 1) * 7L + isoDay, 3);
+      case "D" -> appendNumber(item, isoDay % 7 + 1, 1);
+      case "ID" -> appendNumber(item, isoDay, 1);
+      case "W" -> appendNumber(item, (day + 6) / 7, 1);
+      case "WW" -> appendNumber(item, (Dates.getDayOfYear(epochDay) + 6) / 7, 2);
+      case "IW" -> appendNumber(item, Dates.getIsoWeek(epochDay), 2);
       case "IYYY", "IYY", "IY", "I" -> {
         long isoYear =
             Dates.getIsoYear(epochDay) > 0
                 ? Dates.getIsoYear(epochDay)
                 : 1 - Dates.getIsoYear(epochDay);
-        yield formatNumber(
+        appendNumber(
             item,
             keyword.length() == 4 ? isoYear : isoYear % Decimals.getPowerOfTen(keyword.length()),
             keyword.length());
       }
-      case "CC" -> formatNumber(item, year > 0 ? (year + 99) / 100 : year / 100 - 1, 2);
-      case "J" -> formatNumber(item, epochDay - Dates.MIN_DAY, 1);
-      case "Q" -> formatNumber(item, (month + 2) / 3, 1);
-      case "TZH" -> offsetHours;
-      case "TZM" -> offsetMinutes;
-      case "OF" -> offset % 3600 == 0 ? offsetHours : offsetHours + ":" + offsetMinutes;
-      default ->
-          zonedTime == null
-              ? ""
-              : applyCase(
-                  item,
-                  abbreviateZone(
-                      zonedTime, offset % 3600 == 0 ? offsetHours : offsetHours + offsetMinutes));
-    };
+      case "CC" -> appendNumber(item, year > 0 ? (year + 99) / 100 : year / 100 - 1, 2);
+      case "J" -> appendNumber(item, epochDay - Dates.MIN_DAY, 1);
+      case "Q" -> appendNumber(item, (month + 2) / 3, 1);
+      default -> appendZoneItem(item);
+    }
+  }
+
+  private void appendZoneItem(DateTimeTemplate.Item item) {
+    int offset = zonedTime == null ? 0 : zonedTime.getOffset().getTotalSeconds();
+    String offsetHours = "%s%02d".formatted(offset < 0 ? "-" : "+", Math.abs(offset) / 3600);
+    String offsetMinutes = "%02d".formatted(Math.abs(offset) / 60 % 60);
+    switch (item.keyword()) {
+      case "TZH" -> output.appendString(offsetHours);
+      case "TZM" -> output.appendString(offsetMinutes);
+      case "OF" -> output.appendString(offset % 3600 == 0 ? offsetHours : offsetHours + ":" + offsetMinutes);
+      default -> {
+        if (zonedTime != null) {
+          appendName(item, abbreviateZone(zonedTime, offset % 3600 == 0 ? offsetHours : offsetHours + offsetMinutes));
+        }
+      }
+    }
   }
 
   private static String abbreviateZone(ZonedDateTime time, String offsetText) {
@@ -165,33 +176,35 @@ final class DateTimePrinter {
     return ZONE_ABBREVIATIONS.contains(name) ? name : offsetText;
   }
 
-  private String formatFraction(int digitCount) {
+  private void appendFraction(int digitCount) {
     long fraction = micros % MICROS_PER_SECOND / Decimals.getPowerOfTen(6 - digitCount);
-    String sign = fraction < 0 ? "-" : "";
-    return sign + new TextBuffer().appendMagnitude(fraction, digitCount - sign.length());
+    if (fraction < 0) {
+      output.appendByte('-');
+    }
+    output.appendMagnitude(fraction, fraction < 0 ? digitCount - 1 : digitCount);
   }
 
-  private static String formatNumber(DateTimeTemplate.Item item, long value, int width) {
-    String digits =
-        new TextBuffer()
-            .appendString(value < 0 ? "-" : "")
-            .appendMagnitude(value, item.isFillMode() ? 1 : width)
-            .toString();
-    return item.ordinalSuffix().isEmpty()
-        ? digits
-        : digits + DateTimeTemplate.getOrdinalSuffix(value, item.ordinalSuffix());
+  private void appendNumber(DateTimeTemplate.Item item, long value, int width) {
+    if (value < 0) {
+      output.appendByte('-');
+    }
+    output.appendMagnitude(value, item.isFillMode() ? 1 : width);
+    if (!item.ordinalSuffix().isEmpty()) {
+      output.appendString(DateTimeTemplate.getOrdinalSuffix(value, item.ordinalSuffix()));
+    }
   }
 
-  private static String padName(DateTimeTemplate.Item item, String name, int width) {
-    return applyCase(item, name) + " ".repeat(item.isFillMode() ? 0 : width - name.length());
+  private void appendPaddedName(DateTimeTemplate.Item item, String name, int width) {
+    appendName(item, name);
+    output.appendString(" ".repeat(item.isFillMode() ? 0 : width - name.length()));
   }
 
-  /** Gives an upper-case name the letter case of the pattern. */
-  private static String applyCase(DateTimeTemplate.Item item, String name) {
+  /** Appends an upper-case name in the letter case of the pattern. */
+  private void appendName(DateTimeTemplate.Item item, String name) {
     int upperCount =
-        item.text().equals(item.getKeyword())
+        item.text().equals(item.keyword())
             ? name.length()
             : Character.isUpperCase(item.text().charAt(0)) ? 1 : 0;
-    return name.substring(0, upperCount) + name.substring(upperCount).toLowerCase(Locale.ROOT);
+    output.appendString(name.substring(0, upperCount) + name.substring(upperCount).toLowerCase(Locale.ROOT));
   }
 }

@@ -39,7 +39,7 @@ final class DateTimeScanner {
       DateTimeTemplate.Item item = items.get(i);
       if (item.isLiteral()) {
         skipLiteral(
-            item.text(), i + 1 < items.size() && items.get(i + 1).getKeyword().equals("TZH"));
+            item.text(), i + 1 < items.size() && items.get(i + 1).keyword().equals("TZH"));
         continue;
       }
       while (position < text.length() && Character.isWhitespace(text.charAt(position))) {
@@ -51,7 +51,7 @@ final class DateTimeScanner {
               && !items.get(i + 1).isLiteral()
               && !item.isFillMode()
               && item.ordinalSuffix().isEmpty();
-      readField(item.getKeyword(), isFixedWidth);
+      readField(item.keyword(), isFixedWidth);
       position += item.ordinalSuffix().length();
     }
   }

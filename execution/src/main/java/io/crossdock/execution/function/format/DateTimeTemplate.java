@@ -15,9 +15,9 @@ record DateTimeTemplate(List<Item> items) {
    * @param isFillMode true with the prefix FM, which removes padding
    * @param ordinalSuffix {@code TH}, {@code th} or empty
    */
-  record Item(String text, boolean isLiteral, boolean isFillMode, String ordinalSuffix) {
-    String getKeyword() {
-      return text.toUpperCase(Locale.ROOT);
+  record Item(String text, boolean isLiteral, boolean isFillMode, String ordinalSuffix, String keyword) {
+    Item(String text, boolean isLiteral, boolean isFillMode, String ordinalSuffix) {
+      this(text, isLiteral, isFillMode, ordinalSuffix, text.toUpperCase(Locale.ROOT));
     }
   }
 
@@ -30,6 +30,13 @@ record DateTimeTemplate(List<Item> items) {
           "(?:FX|fx)|(?<fill>FM|fm)?(?:TM|tm)?(?<keyword>Month|Mon|Day|Dy|%s|%s)(?<ordinal>TH|th)?|\"(?<quoted>[^\"]*)\"?|(?:\\\\(?=\"))?(?<character>.)"
               .formatted(KEYWORDS, KEYWORDS.toLowerCase(Locale.ROOT)),
           Pattern.DOTALL);
+
+  private static final Pattern DAY_KEYWORD =
+      Pattern.compile("Y+|IY*|MM|MON|MONTH|RM|D+|DAY|DY|ID|IDDD|IW|W+|Q|J|CC");
+
+  boolean hasOnlyDayFields() {
+    return items.stream().allMatch(item -> item.isLiteral() || DAY_KEYWORD.matcher(item.keyword()).matches());
+  }
 
   static DateTimeTemplate parseTemplate(String template) {
     List<Item> items = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.crossdock.execution.function.format;
 
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.text.TextBuffer;
 import static io.crossdock.execution.function.kernel.Kernels.mapRows;
 import static io.crossdock.execution.function.kernel.Trait.FLOATING_POINT_ONLY;
 
@@ -18,6 +20,9 @@ import java.util.function.Function;
 
 /** Conversions to and from text by a template, which is the second argument. */
 public final class FormattingFunctions {
+  /** Bounds the size of a table of formatted days. */
+  private static final int MAX_DAY_TEMPLATE_LENGTH = 64;
+
   private FormattingFunctions() {}
 
   public static void defineFunctions(FunctionTable table) {
@@ -27,14 +32,14 @@ public final class FormattingFunctions {
             "Formats a date or time with patterns such as `YYYY-MM-DD HH24:MI:SS`, `Mon`, `Day`, `IW` and `Q`, and the modifiers `FM` and `TH`.")
         .add(
             "timestamptz, text -> text",
-            formatTimes(row -> new DateTimePrinter(row.getLong(0), row.getZone())))
+            formatTimes((row, output) -> new DateTimePrinter(row.getLong(0), row.getZone(), output)))
         .add(
             "timestamp, text -> text",
-            formatTimes(row -> new DateTimePrinter(row.getLong(0), null)))
+            formatTimes((row, output) -> new DateTimePrinter(row.getLong(0), null, output)))
         .add(
             "time, text -> text",
-            formatTimes(row -> new DateTimePrinter(new Interval(0, 0, row.getLong(0)))))
-        .add("interval, text -> text", formatTimes(row -> new DateTimePrinter(row.getInterval(0))));
+            formatTimes((row, output) -> new DateTimePrinter(new Interval(0, 0, row.getLong(0)), output)))
+        .add("interval, text -> text", formatTimes((row, output) -> new DateTimePrinter(row.getInterval(0), output)));
     KernelFactory exact =
         mapTemplate(
             NumberTemplate::new,
@@ -98,13 +103,32 @@ public final class FormattingFunctions {
         (row, template) -> template.formatFloatingPoint(row.getDouble(0), digits.getPrecision()));
   }
 
-  private static KernelFactory formatTimes(Function<Arguments, DateTimePrinter> printerFactory) {
-    return mapTemplate(
-        DateTimeTemplate::parseTemplate,
-        (row, template) ->
-            row.getLength(1) == 0
-                ? ScalarValue.ofNull()
-                : printerFactory.apply(row).formatTemplate(template));
+  /** Returns whether {@code to_char} gives all times of a day the same text. */
+  public static boolean formatsOnlyTheDay(String template) {
+    return template.length() <= MAX_DAY_TEMPLATE_LENGTH && DateTimeTemplate.parseTemplate(template).hasOnlyDayFields();
+  }
+
+  private static KernelFactory formatTimes(BiFunction<Arguments, TextBuffer, DateTimePrinter> printerFactory) {
+    return site -> {
+      LastValueCache<String, DateTimeTemplate> templates =
+          new LastValueCache<>(text -> DateTimeTemplate.parseTemplate(Arguments.checkPattern(text)));
+      boolean isConstant = site.areConstantFrom(1);
+      Arguments row = new Arguments(site);
+      TextBuffer output = new TextBuffer();
+      return (arguments, rowCount, result) -> {
+        DateTimeTemplate template = null;
+        for (int i = 0; i < rowCount; i++) {
+          if (row.moveTo(arguments, i).getLength(1) == 0) {
+            result.appendNull();
+            continue;
+          }
+          template = template == null || !isConstant ? templates.getValue(row.getString(1)) : template;
+          output.clear();
+          printerFactory.apply(row, output).appendTemplate(template);
+          ((BytesVector) result).appendBytes(output.getData(), 0, output.getSize());
+        }
+      };
+    };
   }
 
   private static <T> KernelFactory mapTemplate(
