@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates an aggregate over frames, with each distinct frame as one group of an accumulator.
- * Short frames add their rows. Long ones merge the states of a segment tree, in logarithmic time
+ * Unless a {@link SlidingFrame} computes the states, short frames add their rows. Long ones merge the states of a segment tree, in logarithmic time
  * and without subtraction, so that every frame has the result of a plain aggregation.
  */
 final class FrameAggregator implements WindowEvaluator {
@@ -29,6 +29,7 @@ final class FrameAggregator implements WindowEvaluator {
   private static final int FAN_OUT = 1 << FAN_OUT_BITS;
   private static final int MAX_DIRECT_ROWS_PER_ROW = 8;
   private static final int CAPACITY = RowBatch.MAX_ROW_COUNT;
+  private static final int[] ALL_GROUPS = IntStream.range(0, CAPACITY).toArray();
 
   private final Partitions partitions;
   private final List<Evaluator> arguments;
@@ -41,6 +42,8 @@ final class FrameAggregator implements WindowEvaluator {
   private final FlatVector result;
   private final DictionaryVector sharedResult;
   private final @Nullable BlockSummaries summaries;
+  private final @Nullable SlidingFrame slidingFrame;
+  private boolean isSliding;
   // Entry k holds the state of each aligned block of FAN_OUT^(k + 1) rows.
   private final List<RowBuffer> levels = new ArrayList<>();
   private final int[] ranges = new int[CAPACITY * FrameFinder.FRAME_LENGTH];
@@ -64,7 +67,9 @@ final class FrameAggregator implements WindowEvaluator {
       List<Evaluator> arguments,
       ArgumentWidth width,
       FrameFinder frames,
-      int filterIndex) {
+      int filterIndex,
+      @Nullable SlidingFrame slidingFrame) {
+    this.slidingFrame = frames.isWholePartition() ? null : slidingFrame;
     this.partitions = partitions;
     this.arguments = arguments;
     this.width = width;
@@ -118,6 +123,7 @@ final class FrameAggregator implements WindowEvaluator {
       sharedRanges = new int[0];
       maxPendingCount = Math.min(CAPACITY, width.getRowsPerBatch());
       outsideState = summarizeOutside();
+      isSliding = slidingFrame != null && slidingFrame.startRows(partitions.getBatch());
     }
     int groupCount = findDistinctFrames(rows, count);
     if (signature.isMergeable() && maxPendingCount == CAPACITY) {
@@ -140,6 +146,11 @@ final class FrameAggregator implements WindowEvaluator {
 
   /** Aggregates the frames in {@link #ranges}, which it overwrites, for {@code count} rows. */
   private void aggregateFrames(int groupCount, int count) {
+    if (slidingFrame != null && isSliding) {
+      startGroups(groupCount);
+      accumulator.mergeStates(ALL_GROUPS, slidingFrame.computeStates(ranges, groupCount), groupCount);
+      return;
+    }
     int rangeCount = groupCount * FrameFinder.FRAME_LENGTH / 2;
     long totalLength = 0;
     int maxLength = 0;
@@ -154,20 +165,24 @@ final class FrameAggregator implements WindowEvaluator {
     while (levels.size() < topLevel) {
       buildLevel();
     }
-    accumulator.clear();
-
-    accumulator.ensureGroupCount(groupCount);
-    if (outsideState != null) {
-      accumulator.mergeStates(
-          IntStream.range(0, groupCount).toArray(),
-          outsideState.stream().map(state -> new ConstantVector(state, groupCount)).toList(),
-          groupCount);
-    }
+    startGroups(groupCount);
     for (int level = 0; level <= topLevel; level++) {
       for (int i = 0; i < rangeCount; i++) {
         addRangeEnds(i, level, level == topLevel);
       }
       flushNodes(level);
+    }
+  }
+
+  private void startGroups(int groupCount) {
+    accumulator.clear();
+
+    accumulator.ensureGroupCount(groupCount);
+    if (outsideState != null) {
+      accumulator.mergeStates(
+          ALL_GROUPS,
+          outsideState.stream().map(state -> new ConstantVector(state, groupCount)).toList(),
+          groupCount);
     }
   }
 

@@ -46,7 +46,7 @@ final class WindowCalls {
                     arguments,
                     width,
                     frames,
-                    call.filter() == null ? -1 : ColumnLayout.getIndex(columns, call.filter()));
+                    call.filter() == null ? -1 : ColumnLayout.getIndex(columns, call.filter()), SlidingFrame.createIfSupported(call, columns));
           });
     }
   }
