@@ -1,5 +1,7 @@
 package io.crossdock.execution.hash;
 
+import io.crossdock.vector.DoubleVector;
+import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
@@ -33,8 +35,14 @@ public final class KeyComparison {
         && bytes.getType().hasByteOrder()
         && !(column instanceof ConstantVector)) {
       compareBytes(bytes, indexes, (BytesVector) stored, groupIds, rowCount, differences);
-    } else if (base.mayHaveNulls() || stored.mayHaveNulls() || column instanceof ConstantVector) {
+    } else if (column instanceof ConstantVector && base.isNull(0)) {
+      for (int row = 0; row < rowCount; row++) {
+        differences[row] |= stored.isNull(Math.max(groupIds[row], 0)) ? 0 : 1;
+      }
+    } else if (!hasOneWord(base)) {
       compareValues(column, stored, groupIds, rowCount, differences);
+    } else if (base.mayHaveNulls() || stored.mayHaveNulls() || column instanceof ConstantVector) {
+      compareWords(column, stored, groupIds, rowCount, differences);
     } else if (base instanceof LongVector longs) {
       compareLongs(
           longs.getValues(),
@@ -53,8 +61,44 @@ public final class KeyComparison {
           differences);
 
     } else {
-      compareValues(column, stored, groupIds, rowCount, differences);
+      compareWords(column, stored, groupIds, rowCount, differences);
     }
+  }
+
+  private static boolean hasOneWord(FlatVector vector) {
+    return vector instanceof LongVector
+        || vector instanceof IntVector
+        || vector instanceof DoubleVector
+        || vector instanceof BooleanVector;
+  }
+
+  private static void compareWords(
+      ColumnVector column, FlatVector stored, int[] groupIds, int rowCount, long[] differences) {
+    FlatVector values = column.getBase();
+    int[] indexes = column instanceof DictionaryVector dictionary ? dictionary.getIndexes() : null;
+    int rowMask = column instanceof ConstantVector ? 0 : -1;
+    boolean[] nulls = values.getNulls();
+    boolean[] storedNulls = stored.getNulls();
+    for (int row = 0; row < rowCount; row++) {
+      int index = indexes == null ? row & rowMask : indexes[row];
+      int groupId = Math.max(groupIds[row], 0);
+      long nullBit = nulls != null && nulls[index] ? 1 : 0;
+      long storedNullBit = storedNulls != null && storedNulls[groupId] ? 1 : 0;
+      differences[row] |=
+          (nullBit ^ storedNullBit) | ((readWord(values, index) ^ readWord(stored, groupId)) & (nullBit - 1));
+    }
+  }
+
+  private static long readWord(FlatVector vector, int row) {
+    if (vector instanceof LongVector longs) {
+      return longs.getValues()[row];
+    } else if (vector instanceof IntVector ints) {
+      return ints.getValues()[row];
+    } else if (vector instanceof DoubleVector doubles) {
+      // Adding 0.0 turns -0.0 into 0.0, and the conversion gives all NaNs the same bits.
+      return Double.doubleToLongBits(doubles.getValues()[row] + 0.0);
+    }
+    return ((BooleanVector) vector).getValues()[row] ? 1 : 0;
   }
 
   private static void compareLongs(

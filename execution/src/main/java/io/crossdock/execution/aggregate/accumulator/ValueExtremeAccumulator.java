@@ -1,5 +1,10 @@
 package io.crossdock.execution.aggregate.accumulator;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.BytesVector;
+import com.google.common.primitives.Longs;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -15,15 +20,30 @@ import java.util.List;
 public final class ValueExtremeAccumulator extends AbstractAccumulator {
   private static final int MIN_COMPACTION_SIZE = 1024;
 
+  /** Sorting a dictionary costs about as many comparisons per entry. */
+  private static final int MIN_ROWS_PER_RANKED_ENTRY = 16;
+
   private final int direction;
 
   /** Row 0 is NULL, the result of a group without values. */
   private FlatVector candidates;
 
   private int[] candidateRows = new int[0];
+  private final FlatVector flatValues;
+  private @Nullable FlatVector dictionary;
+  private long dictionaryRowCount;
+
+  /** A better entry has a higher rank, and a later dictionary has higher ranks than all before. */
+  private long[] entryRanks = new long[0];
+
+  private long lastRank;
+
+  /** The highest rank that each group has been offered. */
+  private long[] groupRanks = new long[0];
 
   public ValueExtremeAccumulator(DataType type, boolean isMinimum) {
     direction = isMinimum ? -1 : 1;
+    flatValues = FlatVector.create(type);
     candidates = FlatVector.create(type);
     candidates.appendNull();
   }
@@ -31,18 +51,74 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
   @Override
   public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
     ColumnVector values = arguments.getFirst();
-    for (int row = 0; row < rowCount; row++) {
-      int current = candidateRows[groupIds[row]];
-      if (!values.isNull(row)
-          && (current == 0
-              || Integer.signum(compareToCandidate(values, row, current)) == direction)) {
-        candidateRows[groupIds[row]] = candidates.getSize();
-        candidates.appendRow(values, row);
+    if (!values.getType().hasByteOrder()) {
+      for (int row = 0; row < rowCount; row++) {
+        offerValue(groupIds[row], values, row);
+      }
+    } else if (values instanceof DictionaryVector encoded && rankDictionary(encoded.getBase(), rowCount)) {
+      addRankedStrings(groupIds, encoded, rowCount);
+    } else {
+      BytesVector strings = (BytesVector) values.flatten(flatValues);
+      for (int row = 0; row < rowCount; row++) {
+        offerString(groupIds[row], strings, row);
       }
     }
     long minSize = candidates.getRetainedBytes() > RowBatch.MAX_BYTES ? 1 : MIN_COMPACTION_SIZE;
     if (candidates.getSize() > minSize + 2L * getGroupCount()) {
       compactCandidates();
+    }
+  }
+
+  private void offerValue(int groupId, ColumnVector values, int row) {
+    int current = candidateRows[groupId];
+    if (!values.isNull(row) && (current == 0 || Integer.signum(compareToCandidate(values, row, current)) == direction)) {
+      replaceCandidate(groupId, values, row);
+    }
+  }
+
+  private void offerString(int groupId, BytesVector values, int row) {
+    int current = candidateRows[groupId];
+    if (!values.isNull(row)
+        && (current == 0
+            || Integer.signum(ValueOrder.compareBytes(values, row, (BytesVector) candidates, current)) == direction)) {
+      replaceCandidate(groupId, values, row);
+    }
+  }
+
+  private void replaceCandidate(int groupId, ColumnVector values, int row) {
+    candidateRows[groupId] = candidates.getSize();
+    candidates.appendRow(values, row);
+  }
+
+  /** Returns whether {@link #entryRanks} describes {@code entries}. */
+  private boolean rankDictionary(FlatVector entries, int rowCount) {
+    if (entries != dictionary) {
+      dictionary = entries;
+      dictionaryRowCount = 0;
+      entryRanks = new long[0];
+    }
+    dictionaryRowCount += rowCount;
+    if (entryRanks.length != entries.getSize()
+        && entries.getSize() <= Math.min(RowBatch.MAX_ROW_COUNT, dictionaryRowCount / MIN_ROWS_PER_RANKED_ENTRY)) {
+      entryRanks = new long[entries.getSize()];
+      IntStream.range(0, entries.getSize())
+          .filter(index -> !entries.isNull(index))
+          .boxed()
+          .sorted((left, right) -> direction * ValueOrder.compareRows(entries, left, entries, right))
+          .forEachOrdered(index -> entryRanks[index] = ++lastRank);
+    }
+    return entryRanks.length == entries.getSize();
+  }
+
+  private void addRankedStrings(int[] groupIds, DictionaryVector values, int rowCount) {
+    groupRanks = Longs.ensureCapacity(groupRanks, candidateRows.length, 0);
+    int[] indexes = values.getIndexes();
+    for (int row = 0; row < rowCount; row++) {
+      long rank = entryRanks[indexes[row]];
+      if (rank > groupRanks[groupIds[row]]) {
+        groupRanks[groupIds[row]] = rank;
+        offerString(groupIds[row], (BytesVector) values.getBase(), indexes[row]);
+      }
     }
   }
 
@@ -88,13 +164,14 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
   @Override
   public void clear() {
     super.clear();
+    Arrays.fill(groupRanks, 0);
     candidates.clear();
     candidates.appendNull();
   }
 
   @Override
   public long getRetainedBytes() {
-    return candidates.getRetainedBytes() + (long) candidateRows.length * Integer.BYTES;
+    return candidates.getRetainedBytes() + (long) candidateRows.length * Integer.BYTES + (long) groupRanks.length * Long.BYTES;
   }
 
   @Override
