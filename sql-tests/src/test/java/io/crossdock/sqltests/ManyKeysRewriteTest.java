@@ -88,6 +88,27 @@ class ManyKeysRewriteTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, count(DISTINCT a), count(DISTINCT label), sum(DISTINCT a), avg(i), max(label), count(*) FROM t GROUP BY k ORDER BY k",
+        "SELECT count(DISTINCT a) FILTER (WHERE i > 150000), count(DISTINCT k), stddev(i::float8) FROM t",
+        "SELECT count(DISTINCT a), sum(i), count(*) FROM t WHERE i % 2 <> i % 4 % 2"
+      })
+  void scansOncePerDistinctArgument(String query) throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      SqlCluster.useNewSchema(connection);
+      Outcome.requireSuccess(
+          connection,
+          """
+          CREATE TABLE t AS
+          SELECT i, nullif(i % 7, 3) AS k, CASE WHEN i % 7 > 0 THEN i % 1000 END AS a, 'label ' || nullif(i % 30, 9) AS label
+          FROM generate_series(1, 800000) AS t(i)
+          """);
+      checkRewrite(connection, query, "distinct_splitting", "any_value");
+    }
+  }
+
   private static void checkRewrite(
       Connection connection, String query, String rewriteName, String planText) {
     assertThat(readRows(connection, "EXPLAIN " + query).toString()).contains(planText);

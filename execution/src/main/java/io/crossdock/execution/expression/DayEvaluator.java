@@ -1,26 +1,27 @@
 package io.crossdock.execution.expression;
 
-import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.LongVector;
-import io.crossdock.vector.DictionaryVector;
-import io.crossdock.plan.Expression;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.IntVector;
-import io.crossdock.vector.FlatVector;
-import io.crossdock.execution.function.format.FormattingFunctions;
 import io.crossdock.execution.function.datetime.DateTimeFields;
-import io.crossdock.vector.text.ValueText;
-import java.time.ZoneOffset;
-import java.util.Set;
-import io.crossdock.vector.QueryException;
-import java.util.List;
-import io.crossdock.vector.BytesVector;
+import io.crossdock.execution.function.format.FormattingFunctions;
 import io.crossdock.execution.function.kernel.CallSite;
 import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expression;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.text.Dates;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.vector.text.TimeZones;
+import io.crossdock.vector.text.ValueText;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Evaluates an expression that depends only on the day of a date or timestamp once per day, in a
  * table of consecutive days. Text is returned as a dictionary, which later operators can cache.
@@ -126,7 +127,9 @@ final class DayEvaluator implements Evaluator {
     if (minDay > maxDay || minDay < -MAX_DAY_MAGNITUDE || maxDay > MAX_DAY_MAGNITUDE) {
       return false;
     }
-    if (minDay >= firstDay && maxDay < firstDay + dayCount && (nulls == null || table.getSize() > dayCount)) {
+    if (minDay >= firstDay
+        && maxDay < firstDay + dayCount
+        && (nulls == null || table.getSize() > dayCount)) {
       return true;
     }
     // A new table costs at most as much as the rows that have missed the previous one.

@@ -176,7 +176,9 @@ public final class ExpressionCompiler {
   }
 
   private static Expression replaceNode(Expression root, Expression node, Expression replacement) {
-    return root == node ? replacement : root.mapChildren(child -> replaceNode(child, node, replacement));
+    return root == node
+        ? replacement
+        : root.mapChildren(child -> replaceNode(child, node, replacement));
   }
 
   private Evaluator createCallEvaluator(Expression.Call call) {

@@ -1,11 +1,11 @@
 package io.crossdock.execution.hash;
 
-import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
@@ -85,7 +85,8 @@ public final class KeyComparison {
       long nullBit = nulls != null && nulls[index] ? 1 : 0;
       long storedNullBit = storedNulls != null && storedNulls[groupId] ? 1 : 0;
       differences[row] |=
-          (nullBit ^ storedNullBit) | ((readWord(values, index) ^ readWord(stored, groupId)) & (nullBit - 1));
+          (nullBit ^ storedNullBit)
+              | ((readWord(values, index) ^ readWord(stored, groupId)) & (nullBit - 1));
     }
   }
 

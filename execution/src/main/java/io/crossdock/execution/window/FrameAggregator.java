@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates an aggregate over frames, with each distinct frame as one group of an accumulator.
- * Unless a {@link SlidingFrame} computes the states, short frames add their rows. Long ones merge the states of a segment tree, in logarithmic time
- * and without subtraction, so that every frame has the result of a plain aggregation.
+ * Unless a {@link SlidingFrame} computes the states, short frames add their rows. Long ones merge
+ * the states of a segment tree, in logarithmic time and without subtraction, so that every frame
+ * has the result of a plain aggregation.
  */
 final class FrameAggregator implements WindowEvaluator {
   private static final int FAN_OUT_BITS = 2;
@@ -148,7 +149,8 @@ final class FrameAggregator implements WindowEvaluator {
   private void aggregateFrames(int groupCount, int count) {
     if (slidingFrame != null && isSliding) {
       startGroups(groupCount);
-      accumulator.mergeStates(ALL_GROUPS, slidingFrame.computeStates(ranges, groupCount), groupCount);
+      accumulator.mergeStates(
+          ALL_GROUPS, slidingFrame.computeStates(ranges, groupCount), groupCount);
       return;
     }
     int rangeCount = groupCount * FrameFinder.FRAME_LENGTH / 2;

@@ -1,25 +1,26 @@
 package io.crossdock.execution.window;
 
-import java.util.List;
-import java.util.Locale;
-import io.crossdock.vector.PhysicalType;
-import io.crossdock.execution.operator.ColumnLayout;
-import io.crossdock.plan.WindowCall;
-import io.crossdock.execution.aggregate.AggregateRegistry;
-import io.crossdock.vector.IntVector;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.FlatVector;
-import java.util.Arrays;
-import io.crossdock.plan.Column;
-import io.crossdock.vector.LongVector;
-import io.crossdock.plan.Expression;
-import java.util.Set;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Enums;
 import com.google.common.primitives.Ints;
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.PhysicalType;
+import io.crossdock.vector.RowBatch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import com.google.common.base.Enums;
 
 /**
  * Computes the aggregate state of each frame from that of the previous one, in amortized constant
@@ -72,7 +73,8 @@ final class SlidingFrame {
         || types.size() > 1
         || !call.arguments().stream().allMatch(Column.class::isInstance)
         || (kind != Kind.COUNT
-            && !Set.of(PhysicalType.INT, PhysicalType.LONG).contains(types.getFirst().getPhysicalType()))
+            && !Set.of(PhysicalType.INT, PhysicalType.LONG)
+                .contains(types.getFirst().getPhysicalType()))
         || ((kind == Kind.MIN || kind == Kind.MAX) && mayMoveBackwards)) {
       return null;
     }

@@ -46,7 +46,8 @@ final class WindowCalls {
                     arguments,
                     width,
                     frames,
-                    call.filter() == null ? -1 : ColumnLayout.getIndex(columns, call.filter()), SlidingFrame.createIfSupported(call, columns));
+                    call.filter() == null ? -1 : ColumnLayout.getIndex(columns, call.filter()),
+                    SlidingFrame.createIfSupported(call, columns));
           });
     }
   }

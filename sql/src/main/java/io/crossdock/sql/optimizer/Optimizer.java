@@ -16,6 +16,7 @@ import io.crossdock.sql.optimizer.rule.AliasRemover;
 import io.crossdock.sql.optimizer.rule.CatalogRowPruner;
 import io.crossdock.sql.optimizer.rule.ColumnPruner;
 import io.crossdock.sql.optimizer.rule.DistinctAggregateRewriter;
+import io.crossdock.sql.optimizer.rule.DistinctAggregateSplitter;
 import io.crossdock.sql.optimizer.rule.ExpressionSimplifier;
 import io.crossdock.sql.optimizer.rule.JoinRangeInference;
 import io.crossdock.sql.optimizer.rule.LimitPushdown;
@@ -89,6 +90,9 @@ public final class Optimizer {
     PlanNode result = CatalogRowPruner.prunePlan(pushPredicates(plan), context);
     if (settings.isEnabled(Rewrite.WINDOW_AGGREGATION)) {
       result = new WindowAggregationRewriter(estimator, idAllocator).rewritePlan(result);
+    }
+    if (settings.isEnabled(Rewrite.DISTINCT_SPLITTING)) {
+      result = new DistinctAggregateSplitter(estimator, idAllocator).rewritePlan(result);
     }
     if (settings.isEnabled(Rewrite.SHARED_SUBPLANS)) {
       result =

@@ -1,17 +1,17 @@
 package io.crossdock.execution.aggregate.accumulator;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import io.crossdock.vector.DictionaryVector;
-import io.crossdock.vector.BytesVector;
 import com.google.common.primitives.Longs;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ValueOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The minimum or maximum of values of any type. Candidates are appended to one vector, which is
@@ -55,7 +55,8 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
       for (int row = 0; row < rowCount; row++) {
         offerValue(groupIds[row], values, row);
       }
-    } else if (values instanceof DictionaryVector encoded && rankDictionary(encoded.getBase(), rowCount)) {
+    } else if (values instanceof DictionaryVector encoded
+        && rankDictionary(encoded.getBase(), rowCount)) {
       addRankedStrings(groupIds, encoded, rowCount);
     } else {
       BytesVector strings = (BytesVector) values.flatten(flatValues);
@@ -71,7 +72,9 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
 
   private void offerValue(int groupId, ColumnVector values, int row) {
     int current = candidateRows[groupId];
-    if (!values.isNull(row) && (current == 0 || Integer.signum(compareToCandidate(values, row, current)) == direction)) {
+    if (!values.isNull(row)
+        && (current == 0
+            || Integer.signum(compareToCandidate(values, row, current)) == direction)) {
       replaceCandidate(groupId, values, row);
     }
   }
@@ -80,7 +83,9 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
     int current = candidateRows[groupId];
     if (!values.isNull(row)
         && (current == 0
-            || Integer.signum(ValueOrder.compareBytes(values, row, (BytesVector) candidates, current)) == direction)) {
+            || Integer.signum(
+                    ValueOrder.compareBytes(values, row, (BytesVector) candidates, current))
+                == direction)) {
       replaceCandidate(groupId, values, row);
     }
   }
@@ -99,12 +104,14 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
     }
     dictionaryRowCount += rowCount;
     if (entryRanks.length != entries.getSize()
-        && entries.getSize() <= Math.min(RowBatch.MAX_ROW_COUNT, dictionaryRowCount / MIN_ROWS_PER_RANKED_ENTRY)) {
+        && entries.getSize()
+            <= Math.min(RowBatch.MAX_ROW_COUNT, dictionaryRowCount / MIN_ROWS_PER_RANKED_ENTRY)) {
       entryRanks = new long[entries.getSize()];
       IntStream.range(0, entries.getSize())
           .filter(index -> !entries.isNull(index))
           .boxed()
-          .sorted((left, right) -> direction * ValueOrder.compareRows(entries, left, entries, right))
+          .sorted(
+              (left, right) -> direction * ValueOrder.compareRows(entries, left, entries, right))
           .forEachOrdered(index -> entryRanks[index] = ++lastRank);
     }
     return entryRanks.length == entries.getSize();
@@ -171,7 +178,9 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
 
   @Override
   public long getRetainedBytes() {
-    return candidates.getRetainedBytes() + (long) candidateRows.length * Integer.BYTES + (long) groupRanks.length * Long.BYTES;
+    return candidates.getRetainedBytes()
+        + (long) candidateRows.length * Integer.BYTES
+        + (long) groupRanks.length * Long.BYTES;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.crossdock.execution.aggregate.sum;
 
-import io.crossdock.vector.RowBatch;
 import io.crossdock.execution.aggregate.accumulator.AbstractAccumulator;
 import io.crossdock.execution.aggregate.accumulator.NonNullRows;
 import io.crossdock.vector.ColumnVector;
@@ -10,6 +9,7 @@ import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.IntVector;
+import io.crossdock.vector.RowBatch;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -44,6 +44,7 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
 
   /** Bounds the passes over a batch, and keeps every digit that counts from underflowing. */
   private static final int MAX_BATCH_BIN_SPAN = 3;
+
   // A header is the highest bin, which is 0 only for a group without rows, and these flags.
   private static final int BIN_MASK = 0xFF;
   private static final int POSITIVE_INFINITY = 1 << 8;
@@ -78,7 +79,8 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
   @Override
   public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
     NonNullRows rows = argumentRows.load(groupIds, arguments, rowCount);
-    addValues(rows.getGroupIds(), ((DoubleVector) rows.getColumn(0)).getValues(), rows.getRowCount());
+    addValues(
+        rows.getGroupIds(), ((DoubleVector) rows.getColumn(0)).getValues(), rows.getRowCount());
   }
 
   /** Has exactly the effect of {@link #addValue} for each of the first {@code count} values. */

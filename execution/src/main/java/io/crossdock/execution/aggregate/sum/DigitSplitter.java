@@ -1,7 +1,8 @@
 package io.crossdock.execution.aggregate.sum;
 
-import java.util.Arrays;
 import io.crossdock.vector.RowBatch;
+import java.util.Arrays;
+
 /**
  * Cuts a batch of doubles into the digits of {@link BinnedSumAccumulator}, three bins at a time,
  * and sums them by group. All steps are exact floating-point operations: those that compute digits
@@ -14,7 +15,8 @@ final class DigitSplitter {
   private static final double[] ZEROS = new double[RowBatch.MAX_ROW_COUNT];
 
   /** A query can have dozens of sums, whose scratch arrays would not fit the CPU cache together. */
-  private static final ThreadLocal<DigitSplitter> INSTANCES = ThreadLocal.withInitial(DigitSplitter::new);
+  private static final ThreadLocal<DigitSplitter> INSTANCES =
+      ThreadLocal.withInitial(DigitSplitter::new);
 
   private final double[] remainders = new double[RowBatch.MAX_ROW_COUNT];
   private final double[] signs = new double[RowBatch.MAX_ROW_COUNT];

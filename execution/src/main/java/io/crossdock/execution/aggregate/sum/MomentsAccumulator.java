@@ -1,6 +1,5 @@
 package io.crossdock.execution.aggregate.sum;
 
-import org.jspecify.annotations.Nullable;
 import io.crossdock.execution.aggregate.accumulator.CompositeAccumulator;
 import io.crossdock.execution.aggregate.accumulator.CountAccumulator;
 import io.crossdock.execution.aggregate.accumulator.NonNullRows;
@@ -10,12 +9,12 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.Int128Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Variance, covariance and regression from power sums. Welford's method depends on the order of
@@ -128,7 +127,8 @@ public final class MomentsAccumulator extends CompositeAccumulator {
   }
 
   /** Like {@link #addProduct} for each row. */
-  private void addProducts(BinnedSumAccumulator sum, int[] groupIds, double[] left, double[] right, int count) {
+  private void addProducts(
+      BinnedSumAccumulator sum, int[] groupIds, double[] left, double[] right, int count) {
     double[] terms = products;
     for (int row = 0; row < count; row++) {
       terms[row] = left[row] * right[row];

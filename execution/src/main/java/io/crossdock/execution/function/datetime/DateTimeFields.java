@@ -3,7 +3,6 @@ package io.crossdock.execution.function.datetime;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.getLongs;
 import static io.crossdock.execution.function.kernel.Kernels.resetLongs;
-import static io.crossdock.vector.Decimals.getLow;
 import static io.crossdock.vector.text.Dates.MICROS_PER_DAY;
 import static io.crossdock.vector.text.Dates.MICROS_PER_HOUR;
 import static io.crossdock.vector.text.Dates.MICROS_PER_MINUTE;
@@ -91,7 +90,9 @@ public final class DateTimeFields {
     };
   }
 
-  /** Returns whether a function of a timestamp converts it to a calendar date, and reads no more. */
+  /**
+   * Returns whether a function of a timestamp converts it to a calendar date, and reads no more.
+   */
   public static boolean needsCalendar(String functionName, String unitName) {
     DateTimeUnit first = functionName.equals("date_trunc") ? DateTimeUnit.WEEK : DateTimeUnit.DAY;
     return EnumSet.range(first, DateTimeUnit.ISOYEAR).contains(DateTimeUnit.findUnit(unitName));
@@ -102,7 +103,8 @@ public final class DateTimeFields {
     DateTimeUnit unit = findConstantUnit(site.arguments());
     boolean isUtc =
         site.getType(1).equals(DataType.TIMESTAMP)
-            || (site.getType(1).equals(DataType.TIMESTAMPTZ) && site.getZone().equals(ZoneOffset.UTC));
+            || (site.getType(1).equals(DataType.TIMESTAMPTZ)
+                && site.getZone().equals(ZoneOffset.UTC));
     if ((unit != DateTimeUnit.HOUR && unit != DateTimeUnit.MINUTE)
         || !isUtc
         || !site.resultType().equals(CALENDAR_FIELD)) {

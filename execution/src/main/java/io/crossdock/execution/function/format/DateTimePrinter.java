@@ -105,7 +105,8 @@ final class DateTimePrinter {
       case "YYY", "YY", "Y" ->
           appendNumber(
               item, displayedYear % Decimals.getPowerOfTen(keyword.length()), keyword.length());
-      case "Y,YYY" -> output.appendString("%d,%03d".formatted(displayedYear / 1000, displayedYear % 1000));
+      case "Y,YYY" ->
+          output.appendString("%d,%03d".formatted(displayedYear / 1000, displayedYear % 1000));
       case "MM" -> appendNumber(item, month, 2);
       case "DD" -> appendNumber(item, day, day < 0 ? 1 : 2);
       default -> appendCalendarItem(item);
@@ -159,10 +160,14 @@ final class DateTimePrinter {
     switch (item.keyword()) {
       case "TZH" -> output.appendString(offsetHours);
       case "TZM" -> output.appendString(offsetMinutes);
-      case "OF" -> output.appendString(offset % 3600 == 0 ? offsetHours : offsetHours + ":" + offsetMinutes);
+      case "OF" ->
+          output.appendString(offset % 3600 == 0 ? offsetHours : offsetHours + ":" + offsetMinutes);
       default -> {
         if (zonedTime != null) {
-          appendName(item, abbreviateZone(zonedTime, offset % 3600 == 0 ? offsetHours : offsetHours + offsetMinutes));
+          appendName(
+              item,
+              abbreviateZone(
+                  zonedTime, offset % 3600 == 0 ? offsetHours : offsetHours + offsetMinutes));
         }
       }
     }
@@ -205,6 +210,7 @@ final class DateTimePrinter {
         item.text().equals(item.keyword())
             ? name.length()
             : Character.isUpperCase(item.text().charAt(0)) ? 1 : 0;
-    output.appendString(name.substring(0, upperCount) + name.substring(upperCount).toLowerCase(Locale.ROOT));
+    output.appendString(
+        name.substring(0, upperCount) + name.substring(upperCount).toLowerCase(Locale.ROOT));
   }
 }

@@ -38,8 +38,7 @@ final class DateTimeScanner {
     for (int i = 0; i < items.size() && position < text.length(); i++) {
       DateTimeTemplate.Item item = items.get(i);
       if (item.isLiteral()) {
-        skipLiteral(
-            item.text(), i + 1 < items.size() && items.get(i + 1).keyword().equals("TZH"));
+        skipLiteral(item.text(), i + 1 < items.size() && items.get(i + 1).keyword().equals("TZH"));
         continue;
       }
       while (position < text.length() && Character.isWhitespace(text.charAt(position))) {

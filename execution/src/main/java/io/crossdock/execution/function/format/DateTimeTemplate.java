@@ -15,7 +15,8 @@ record DateTimeTemplate(List<Item> items) {
    * @param isFillMode true with the prefix FM, which removes padding
    * @param ordinalSuffix {@code TH}, {@code th} or empty
    */
-  record Item(String text, boolean isLiteral, boolean isFillMode, String ordinalSuffix, String keyword) {
+  record Item(
+      String text, boolean isLiteral, boolean isFillMode, String ordinalSuffix, String keyword) {
     Item(String text, boolean isLiteral, boolean isFillMode, String ordinalSuffix) {
       this(text, isLiteral, isFillMode, ordinalSuffix, text.toUpperCase(Locale.ROOT));
     }
@@ -35,7 +36,8 @@ record DateTimeTemplate(List<Item> items) {
       Pattern.compile("Y+|IY*|MM|MON|MONTH|RM|D+|DAY|DY|ID|IDDD|IW|W+|Q|J|CC");
 
   boolean hasOnlyDayFields() {
-    return items.stream().allMatch(item -> item.isLiteral() || DAY_KEYWORD.matcher(item.keyword()).matches());
+    return items.stream()
+        .allMatch(item -> item.isLiteral() || DAY_KEYWORD.matcher(item.keyword()).matches());
   }
 
   static DateTimeTemplate parseTemplate(String template) {

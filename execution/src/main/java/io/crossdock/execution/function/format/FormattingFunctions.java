@@ -1,7 +1,5 @@
 package io.crossdock.execution.function.format;
 
-import io.crossdock.vector.BytesVector;
-import io.crossdock.vector.text.TextBuffer;
 import static io.crossdock.execution.function.kernel.Kernels.mapRows;
 import static io.crossdock.execution.function.kernel.Trait.FLOATING_POINT_ONLY;
 
@@ -11,8 +9,9 @@ import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.Interval;
 import io.crossdock.execution.function.kernel.KernelFactory;
 import io.crossdock.execution.function.kernel.LastValueCache;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.text.TextBuffer;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.function.BiFunction;
@@ -32,14 +31,18 @@ public final class FormattingFunctions {
             "Formats a date or time with patterns such as `YYYY-MM-DD HH24:MI:SS`, `Mon`, `Day`, `IW` and `Q`, and the modifiers `FM` and `TH`.")
         .add(
             "timestamptz, text -> text",
-            formatTimes((row, output) -> new DateTimePrinter(row.getLong(0), row.getZone(), output)))
+            formatTimes(
+                (row, output) -> new DateTimePrinter(row.getLong(0), row.getZone(), output)))
         .add(
             "timestamp, text -> text",
             formatTimes((row, output) -> new DateTimePrinter(row.getLong(0), null, output)))
         .add(
             "time, text -> text",
-            formatTimes((row, output) -> new DateTimePrinter(new Interval(0, 0, row.getLong(0)), output)))
-        .add("interval, text -> text", formatTimes((row, output) -> new DateTimePrinter(row.getInterval(0), output)));
+            formatTimes(
+                (row, output) -> new DateTimePrinter(new Interval(0, 0, row.getLong(0)), output)))
+        .add(
+            "interval, text -> text",
+            formatTimes((row, output) -> new DateTimePrinter(row.getInterval(0), output)));
     KernelFactory exact =
         mapTemplate(
             NumberTemplate::new,
@@ -105,13 +108,16 @@ public final class FormattingFunctions {
 
   /** Returns whether {@code to_char} gives all times of a day the same text. */
   public static boolean formatsOnlyTheDay(String template) {
-    return template.length() <= MAX_DAY_TEMPLATE_LENGTH && DateTimeTemplate.parseTemplate(template).hasOnlyDayFields();
+    return template.length() <= MAX_DAY_TEMPLATE_LENGTH
+        && DateTimeTemplate.parseTemplate(template).hasOnlyDayFields();
   }
 
-  private static KernelFactory formatTimes(BiFunction<Arguments, TextBuffer, DateTimePrinter> printerFactory) {
+  private static KernelFactory formatTimes(
+      BiFunction<Arguments, TextBuffer, DateTimePrinter> printerFactory) {
     return site -> {
       LastValueCache<String, DateTimeTemplate> templates =
-          new LastValueCache<>(text -> DateTimeTemplate.parseTemplate(Arguments.checkPattern(text)));
+          new LastValueCache<>(
+              text -> DateTimeTemplate.parseTemplate(Arguments.checkPattern(text)));
       boolean isConstant = site.areConstantFrom(1);
       Arguments row = new Arguments(site);
       TextBuffer output = new TextBuffer();
@@ -122,7 +128,8 @@ public final class FormattingFunctions {
             result.appendNull();
             continue;
           }
-          template = template == null || !isConstant ? templates.getValue(row.getString(1)) : template;
+          template =
+              template == null || !isConstant ? templates.getValue(row.getString(1)) : template;
           output.clear();
           printerFactory.apply(row, output).appendTemplate(template);
           ((BytesVector) result).appendBytes(output.getData(), 0, output.getSize());

@@ -2,6 +2,7 @@ package io.crossdock.execution.function.regex;
 
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+
 /** A regular expression: its matchers, and a faster test for a match if it has one. */
 record CompiledRegex(Function<String, RegexMatcher> matchers, @Nullable LazyDfa dfa) {
   LazyDfa.Outcome searchText(byte[] data, int start, int end) {

@@ -1,15 +1,16 @@
 package io.crossdock.execution.function.regex;
 
-import java.util.List;
-import java.util.HashMap;
-import java.util.Map;
+import com.google.common.primitives.Ints;
+import io.crossdock.execution.function.string.ByteSearch;
+import io.crossdock.vector.CancellationCheck;
+import io.crossdock.vector.text.Utf8;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.crossdock.vector.text.Utf8;
-import io.crossdock.vector.CancellationCheck;
-import io.crossdock.execution.function.string.ByteSearch;
 import java.util.BitSet;
-import com.google.common.primitives.Ints;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /**
  * Tests whether a {@link RegexProgram} matches a part of a UTF-8 text, with one table lookup per
  * byte. A state of the deterministic automaton is created when a text first reaches it. Not
@@ -56,7 +57,8 @@ final class LazyDfa {
 
   Outcome searchText(byte[] data, int start, int end) {
     byte[] literal = program.requiredLiteral;
-    if (literal.length > 1 && ByteSearch.findBytes(data, start, end, literal, 0, literal.length) < 0) {
+    if (literal.length > 1
+        && ByteSearch.findBytes(data, start, end, literal, 0, literal.length) < 0) {
       return Outcome.NO_MATCH;
     }
     // Only in an empty text can the start follow the end.
@@ -72,7 +74,8 @@ final class LazyDfa {
         offset = next;
       }
       if (position < end) {
-        int characterEnd = data[position] >= 0 ? position + 1 : Utf8.skipSequence(data, position, end);
+        int characterEnd =
+            data[position] >= 0 ? position + 1 : Utf8.skipSequence(data, position, end);
         offset = characterEnd < 0 ? DECLINED : findTransition(offset, data, position, characterEnd);
         position = characterEnd;
       }
@@ -98,7 +101,8 @@ final class LazyDfa {
       wideTransitions.clear();
     }
     return wideTransitions.computeIfAbsent(
-        ((long) offset << Integer.SIZE) | codePoint, key -> computeTransition(offset, key.intValue()));
+        ((long) offset << Integer.SIZE) | codePoint,
+        key -> computeTransition(offset, key.intValue()));
   }
 
   private int computeTransition(int offset, int codePoint) {

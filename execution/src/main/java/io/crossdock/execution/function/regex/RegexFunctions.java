@@ -1,7 +1,5 @@
 package io.crossdock.execution.function.regex;
 
-import io.crossdock.vector.BooleanVector;
-import io.crossdock.vector.FlatVector;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 
 import io.crossdock.execution.function.definition.FunctionTable;
@@ -9,7 +7,9 @@ import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.KernelFactory;
 import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.execution.function.kernel.LastValueCache;
+import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.memory.HeapGuard;
 import io.crossdock.vector.text.TextBuffer;
@@ -30,7 +30,8 @@ public final class RegexFunctions {
 
   @FunctionalInterface
   private interface RegexKernel {
-    void appendResult(Arguments row, CompiledRegex regex, LazyDfa.Outcome outcome, FlatVector result);
+    void appendResult(
+        Arguments row, CompiledRegex regex, LazyDfa.Outcome outcome, FlatVector result);
   }
 
   private static final Function<Arguments, String> PATTERN_ARGUMENT = row -> row.getString(1);
@@ -55,9 +56,7 @@ public final class RegexFunctions {
         row -> RegexTranslator.convertSimilarPattern(row.getString(1), row.getString(2, "\\"));
     table
         .define("similar_to", "`string SIMILAR TO pattern [ESCAPE character]`.")
-        .add(
-            "text, text, text? -> boolean",
-            testMatches(similarPattern, _ -> "", true));
+        .add("text, text, text? -> boolean", testMatches(similarPattern, _ -> "", true));
     MatchFunction firstGroup =
         (_, matcher, text) ->
             matcher.find(0) ? getGroup(matcher, text, Math.min(1, matcher.getGroupCount())) : null;
@@ -71,9 +70,7 @@ public final class RegexFunctions {
         .define(
             "regexp_like",
             "Like `~`, with options: `i` ignores case, and `n` makes `^`, `$` and `.` respect lines.")
-        .add(
-            "text, text, text? -> boolean",
-            testMatches(PATTERN_ARGUMENT, readOptions(2), true));
+        .add("text, text, text? -> boolean", testMatches(PATTERN_ARGUMENT, readOptions(2), true));
     table
         .define(
             "regexp_match", "The groups of the first match, or the whole match if there are none.")
@@ -181,20 +178,26 @@ public final class RegexFunctions {
   }
 
   private static KernelFactory mapMatches(
-      Function<Arguments, String> pattern, Function<Arguments, String> options, MatchFunction function) {
+      Function<Arguments, String> pattern,
+      Function<Arguments, String> options,
+      MatchFunction function) {
     return mapRegex(
         pattern,
         options,
         (row, regex, outcome, result) -> {
           String text = row.getString(0);
           RegexMatcher matcher =
-              outcome == LazyDfa.Outcome.NO_MATCH ? new RegexMatcher.WithoutMatch() : regex.matchers().apply(text);
+              outcome == LazyDfa.Outcome.NO_MATCH
+                  ? new RegexMatcher.WithoutMatch()
+                  : regex.matchers().apply(text);
           Kernels.appendObject(function.apply(row, matcher, text), result);
         });
   }
 
   private static KernelFactory testMatches(
-      Function<Arguments, String> pattern, Function<Arguments, String> options, boolean resultOfMatch) {
+      Function<Arguments, String> pattern,
+      Function<Arguments, String> options,
+      boolean resultOfMatch) {
     return mapRegex(
         pattern,
         options,
@@ -207,12 +210,17 @@ public final class RegexFunctions {
         });
   }
 
-  /** Returns a kernel that compiles a pattern only when it differs from that of the previous row. */
+  /**
+   * Returns a kernel that compiles a pattern only when it differs from that of the previous row.
+   */
   private static KernelFactory mapRegex(
-      Function<Arguments, String> pattern, Function<Arguments, String> options, RegexKernel kernel) {
+      Function<Arguments, String> pattern,
+      Function<Arguments, String> options,
+      RegexKernel kernel) {
     return site -> {
       LastValueCache<List<String>, CompiledRegex> patterns =
-          new LastValueCache<>(key -> RegexTranslator.compileRegex(Arguments.checkPattern(key.get(0)), key.get(1)));
+          new LastValueCache<>(
+              key -> RegexTranslator.compileRegex(Arguments.checkPattern(key.get(0)), key.get(1)));
       boolean isConstant = site.areConstantFrom(1);
       Arguments row = new Arguments(site);
       return (arguments, rowCount, result) -> {
@@ -222,7 +230,8 @@ public final class RegexFunctions {
           if (regex == null || !isConstant) {
             regex = patterns.getValue(List.of(pattern.apply(row), options.apply(row)));
           }
-          kernel.appendResult(row, regex, regex.searchText(row.getData(0), row.getStart(0), row.getEnd(0)), result);
+          kernel.appendResult(
+              row, regex, regex.searchText(row.getData(0), row.getStart(0), row.getEnd(0)), result);
         }
       };
     };

@@ -1,19 +1,22 @@
 package io.crossdock.execution.function.regex;
 
 import com.google.common.base.Suppliers;
-import java.util.Comparator;
-import java.nio.charset.StandardCharsets;
-import java.util.Collections;
-import java.util.Optional;
-import java.util.function.Supplier;
 import io.crossdock.execution.function.regex.RegexNode.Preference;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The automaton that {@link BitStateMatcher} runs on ASCII text, and {@link LazyDfa} on any. Not thread-safe. */
+/**
+ * The automaton that {@link BitStateMatcher} runs on ASCII text, and {@link LazyDfa} on any. Not
+ * thread-safe.
+ */
 final class RegexProgram {
   static final int MATCH_STATE = 0;
   private static final int MAX_STATE_COUNT = 1_000;
@@ -144,8 +147,10 @@ final class RegexProgram {
   /** Extends the last of {@code literals}, and starts a new one after each variable part. */
   private static void collectLiterals(RegexNode node, List<StringBuilder> literals) {
     switch (node) {
-      case RegexNode.Atom(Pattern atom) when isLiteral(atom) -> literals.getLast().append(atom.pattern());
-      case RegexNode.Sequence(List<RegexNode> items) -> items.forEach(item -> collectLiterals(item, literals));
+      case RegexNode.Atom(Pattern atom) when isLiteral(atom) ->
+          literals.getLast().append(atom.pattern());
+      case RegexNode.Sequence(List<RegexNode> items) ->
+          items.forEach(item -> collectLiterals(item, literals));
       case RegexNode.Group group -> collectLiterals(group.body(), literals);
       default -> literals.add(new StringBuilder());
     }

@@ -124,7 +124,10 @@ public final class RegexTranslator {
       Function<String, RegexMatcher> matchers =
           translator.compileGeneralMatcher(flags, needsPreferences);
       RegexProgram program = translator.compileProgram(flags, needsPreferences);
-      return program == null ? new CompiledRegex(matchers, null) : new CompiledRegex(BitStateMatcher.createFactory(program, matchers), new LazyDfa(program));
+      return program == null
+          ? new CompiledRegex(matchers, null)
+          : new CompiledRegex(
+              BitStateMatcher.createFactory(program, matchers), new LazyDfa(program));
     } catch (PatternSyntaxException e) {
       throw createSyntaxError(e.getDescription(), e);
     } catch (java.util.regex.PatternSyntaxException e) {

@@ -1,22 +1,25 @@
 package io.crossdock.execution.aggregate.sum;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import java.math.BigInteger;
-import io.crossdock.vector.Decimals;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.execution.aggregate.AggregateRegistry;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.FlatVector;
 import io.crossdock.execution.aggregate.accumulator.Accumulator;
 import io.crossdock.execution.testing.TestRows;
 import io.crossdock.plan.Column;
-import java.math.BigDecimal;
 import io.crossdock.vector.DataType;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.crossdock.vector.Decimals;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.RowBatch;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class DigitSplitterTest {
-  private static List<List<Object>> readStates(Accumulator accumulator, List<DataType> types, int groupCount) {
+  private static List<List<Object>> readStates(
+      Accumulator accumulator, List<DataType> types, int groupCount) {
     List<FlatVector> states = types.stream().map(FlatVector::create).toList();
     accumulator.readStates(IntStream.range(0, groupCount).toArray(), groupCount, states);
     return TestRows.readRows(new RowBatch(states, groupCount));
@@ -35,19 +38,23 @@ class DigitSplitterTest {
       int baseExponent = random.nextInt(-1100, 1030);
       int groupStep = random.nextInt(1 << random.nextInt(8));
       for (int batch = 0; batch < 3; batch++) {
-        int[] groupIds = random.ints(random.nextInt(4097), 0, 1 + random.nextInt(groupCount)).toArray();
+        int[] groupIds =
+            random.ints(random.nextInt(4097), 0, 1 + random.nextInt(groupCount)).toArray();
         int spread = 1 << random.nextInt(12);
         int batchExponent = baseExponent + random.nextInt(-60, 60);
         double[] values = new double[groupIds.length];
         for (int i = 0; i < values.length; i++) {
           int exponent = batchExponent - random.nextInt(spread) - groupIds[i] % 4 * groupStep;
-          values[i] = groupIds[i] == 5 || i % 9 == 0 ? 0 : Math.scalb(random.nextGaussian(), exponent);
+          values[i] =
+              groupIds[i] == 5 || i % 9 == 0 ? 0 : Math.scalb(random.nextGaussian(), exponent);
           expected.addValue(groupIds[i], values[i]);
         }
         actual.addValues(groupIds, values, values.length);
       }
       List<DataType> types = BinnedSumAccumulator.getStateTypes(binCount);
-      assertThat(readStates(actual, types, groupCount)).as("seed %d", seed).isEqualTo(readStates(expected, types, groupCount));
+      assertThat(readStates(actual, types, groupCount))
+          .as("seed %d", seed)
+          .isEqualTo(readStates(expected, types, groupCount));
     }
   }
 
@@ -55,10 +62,12 @@ class DigitSplitterTest {
   void keepsTheHighWordOfAValueThatEqualsItsTopBits() {
     DataType type = DataType.ofNumeric(30, 0);
     FlatVector values = FlatVector.create(type);
-    BigDecimal half = new BigDecimal(BigInteger.ONE.shiftLeft(63).add(BigInteger.ONE.shiftLeft(52)));
+    BigDecimal half =
+        new BigDecimal(BigInteger.ONE.shiftLeft(63).add(BigInteger.ONE.shiftLeft(52)));
     Decimals.appendBigDecimal(values, BigDecimal.ZERO);
     Decimals.appendBigDecimal(values, half.add(half));
-    Accumulator deviation = AggregateRegistry.createAccumulator("stddev_pop", List.of(new Column(0, "x", type)));
+    Accumulator deviation =
+        AggregateRegistry.createAccumulator("stddev_pop", List.of(new Column(0, "x", type)));
     deviation.ensureGroupCount(1);
     deviation.addRows(new int[2], List.of(values), 2);
     FlatVector result = FlatVector.create(DataType.NUMERIC);

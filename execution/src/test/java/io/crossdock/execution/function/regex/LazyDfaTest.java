@@ -1,20 +1,38 @@
 package io.crossdock.execution.function.regex;
 
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 class LazyDfaTest {
   private static final List<String> ATOMS =
-      List.of("a", "b", "ab", "k", ".", "[^a]", "[a-k]", "\\w", "\\W", "\\s", "\\d", "\\.", "[[:upper:]]", "[[:punct:]]");
-  private static final List<String> QUANTIFIERS = List.of("", "", "", "*", "+", "?", "{2}", "{1,3}", "*?");
+      List.of(
+          "a",
+          "b",
+          "ab",
+          "k",
+          ".",
+          "[^a]",
+          "[a-k]",
+          "\\w",
+          "\\W",
+          "\\s",
+          "\\d",
+          "\\.",
+          "[[:upper:]]",
+          "[[:punct:]]");
+  private static final List<String> QUANTIFIERS =
+      List.of("", "", "", "*", "+", "?", "{2}", "{1,3}", "*?");
   private static final List<String> CHARACTERS =
-      List.of("a", "a", "b", "b", "A", "k", "1", ".", " ", "\n", "é", "Ж", "\u212A", "\u2003", "😀");
+      List.of(
+          "a", "a", "b", "b", "A", "k", "1", ".", " ", "\n", "é", "Ж", "\u212A", "\u2003", "😀");
 
   private final Random random = new Random(1);
 
@@ -29,7 +47,8 @@ class LazyDfaTest {
           switch (random.nextInt(depth == 0 ? 7 : 9)) {
             case 0 -> pickText(List.of("^", "$"));
             case 7 -> "(" + generatePattern(depth - 1) + ")";
-            case 8 -> "(?:" + generatePattern(0) + "|" + generatePattern(0) + ")" + pickText(QUANTIFIERS);
+            case 8 ->
+                "(?:" + generatePattern(0) + "|" + generatePattern(0) + ")" + pickText(QUANTIFIERS);
             default -> pickText(ATOMS) + pickText(QUANTIFIERS);
           });
     }
@@ -41,7 +60,10 @@ class LazyDfaTest {
     LazyDfa.Outcome outcome = regex.searchText(bytes, 0, bytes.length);
     assertThat(outcome)
         .as("'%s' ~ '%s'", text, pattern)
-        .isNotEqualTo(regex.matchers().apply(text).find(0) ? LazyDfa.Outcome.NO_MATCH : LazyDfa.Outcome.MATCH);
+        .isNotEqualTo(
+            regex.matchers().apply(text).find(0)
+                ? LazyDfa.Outcome.NO_MATCH
+                : LazyDfa.Outcome.MATCH);
     return outcome;
   }
 
@@ -59,13 +81,18 @@ class LazyDfaTest {
         outcomes.add(checkText(regex, pattern, generateText(CHARACTERS, random.nextInt(12))));
       }
     }
-    assertThat(Collections.frequency(outcomes, LazyDfa.Outcome.UNKNOWN)).isLessThan(outcomes.size() / 4);
+    assertThat(Collections.frequency(outcomes, LazyDfa.Outcome.UNKNOWN))
+        .isLessThan(outcomes.size() / 4);
   }
 
   @Test
   void declinesTextsBeyondItsStateLimit() {
     String pattern = "a[ab]{16}$";
-    assertThat(checkText(RegexTranslator.compileRegex(pattern, ""), pattern, generateText(List.of("a", "b"), 5000)))
+    assertThat(
+            checkText(
+                RegexTranslator.compileRegex(pattern, ""),
+                pattern,
+                generateText(List.of("a", "b"), 5000)))
         .isEqualTo(LazyDfa.Outcome.UNKNOWN);
   }
 }

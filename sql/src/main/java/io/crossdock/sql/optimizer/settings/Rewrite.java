@@ -4,6 +4,7 @@ package io.crossdock.sql.optimizer.settings;
 public enum Rewrite {
   AGGREGATION_PUSHDOWN,
   BUCKET_PARTITIONING,
+  DISTINCT_SPLITTING,
   JOIN_KEY_RANGES,
   MERGE_TREE,
   PAGE_PARTITIONING,
