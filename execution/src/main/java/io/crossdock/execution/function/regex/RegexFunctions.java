@@ -34,24 +34,22 @@ public final class RegexFunctions {
         Arguments row, CompiledRegex regex, LazyDfa.Outcome outcome, FlatVector result);
   }
 
-  private static final Function<Arguments, String> PATTERN_ARGUMENT = row -> row.getString(1);
-
   private RegexFunctions() {}
 
   public static void defineFunctions(FunctionTable table) {
     String predicate = "text, text -> boolean";
     table
         .define("~", "True if the regular expression matches a part of the string.")
-        .add(predicate, testMatches(PATTERN_ARGUMENT, _ -> "", true));
+        .add(predicate, testMatches(RegexFunctions::readPattern, _ -> "", true));
     table
         .define("~*", "Like `~`, ignoring case.")
-        .add(predicate, testMatches(PATTERN_ARGUMENT, _ -> "i", true));
+        .add(predicate, testMatches(RegexFunctions::readPattern, _ -> "i", true));
     table
         .define("!~", "The negation of `~`.")
-        .add(predicate, testMatches(PATTERN_ARGUMENT, _ -> "", false));
+        .add(predicate, testMatches(RegexFunctions::readPattern, _ -> "", false));
     table
         .define("!~*", "The negation of `~*`.")
-        .add(predicate, testMatches(PATTERN_ARGUMENT, _ -> "i", false));
+        .add(predicate, testMatches(RegexFunctions::readPattern, _ -> "i", false));
     Function<Arguments, String> similarPattern =
         row -> RegexTranslator.convertSimilarPattern(row.getString(1), row.getString(2, "\\"));
     table
@@ -70,7 +68,9 @@ public final class RegexFunctions {
         .define(
             "regexp_like",
             "Like `~`, with options: `i` ignores case, and `n` makes `^`, `$` and `.` respect lines.")
-        .add("text, text, text? -> boolean", testMatches(PATTERN_ARGUMENT, readOptions(2), true));
+        .add(
+            "text, text, text? -> boolean",
+            testMatches(RegexFunctions::readPattern, readOptions(2), true));
     table
         .define(
             "regexp_match", "The groups of the first match, or the whole match if there are none.")
@@ -163,6 +163,10 @@ public final class RegexFunctions {
             mapMatches(readOptions(2), (_, matcher, text) -> splitText(matcher, text)));
   }
 
+  private static String readPattern(Arguments row) {
+    return row.getString(1);
+  }
+
   private static Function<Arguments, String> readOptions(int index) {
     return row -> {
       if (row.getString(index, "").contains("g")) {
@@ -174,7 +178,7 @@ public final class RegexFunctions {
 
   private static KernelFactory mapMatches(
       Function<Arguments, String> options, MatchFunction function) {
-    return mapMatches(PATTERN_ARGUMENT, options, function);
+    return mapMatches(RegexFunctions::readPattern, options, function);
   }
 
   private static KernelFactory mapMatches(
