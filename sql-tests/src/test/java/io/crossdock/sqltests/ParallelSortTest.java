@@ -78,7 +78,7 @@ class ParallelSortTest {
                 .formatted(source, order));
       }
       queries.add("SELECT * FROM items ORDER BY %s OFFSET 8000".formatted(order));
-      queries.add("SELECT * FROM items ORDER BY %s LIMIT 200000 OFFSET 13".formatted(order));
+      queries.add("SELECT * FROM items ORDER BY %s LIMIT 6000000 OFFSET 13".formatted(order));
     }
     return queries.stream();
   }

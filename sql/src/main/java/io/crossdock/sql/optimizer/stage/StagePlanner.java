@@ -66,6 +66,8 @@ public final class StagePlanner {
   /** A shared stage with more rows is partitioned, so that several tasks can read it. */
   private static final double MAX_GATHERED_ROW_COUNT = 10_000;
 
+  private static final int MIN_CORE_COUNT_FOR_PARTIAL_SORT = 8;
+
   private final CardinalityEstimator estimator;
   private final OptimizerSettings settings;
   private final CostModel costModel;
@@ -256,7 +258,13 @@ public final class StagePlanner {
   /** Selects the rows of a limit that is too large for a top-N by their row numbers. */
   private Fragment planSortedLimit(Limit limit, Sort sort) {
     Fragment input = planNode(sort.input());
-    if (limit.count() == 0 || !sortPartitioner.isBeneficial(input, sort.input(), sort.keys())) {
+    long lastNumber = LongMath.saturatedAdd(limit.offset(), limit.count());
+    // One task merges only the rows up to the last, with less than a third of the CPU time.
+    boolean prefersOneTask =
+        limit.count() == 0
+            || (settings.coreCount() < MIN_CORE_COUNT_FOR_PARTIAL_SORT
+                && (double) lastNumber < estimator.getRowCount(sort) / 2);
+    if (prefersOneTask || !sortPartitioner.isBeneficial(input, sort.input(), sort.keys())) {
       return applyNode(limit, sortRows(input, sort.input(), sort.keys(), false));
     }
     Column number = idAllocator.createColumn("row_number", DataType.BIGINT);
@@ -264,7 +272,6 @@ public final class StagePlanner {
         new WindowCall(number, "row_number", List.of(), null, false, LogicalNodes.DEFAULT_FRAME);
     Fragment numbered =
         planWindow(new Window(sort.input(), List.of(), sort.keys(), List.of(call)), input);
-    long lastNumber = LongMath.saturatedAdd(limit.offset(), limit.count());
     PlanNode selected =
         Plans.addFilter(
             numbered.root(),
