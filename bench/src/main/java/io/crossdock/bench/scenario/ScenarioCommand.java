@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
       AlwaysOnScenario.class,
       CheckpointCostScenario.class,
       LargeStateScenario.class,
-      ManyFilesScenario.class,
+      ManyFilesScenario.class, NexmarkScenario.class,
       SlowConsumerScenario.class,
       StreamHotKeyScenario.class,
       StreamRescaleScenario.class,
