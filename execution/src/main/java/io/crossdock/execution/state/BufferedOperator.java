@@ -1,5 +1,6 @@
 package io.crossdock.execution.state;
 
+import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.plan.Column;
@@ -53,7 +54,7 @@ abstract class BufferedOperator extends SteppedOperator {
    */
   abstract void addApplySteps(int inputIndex, WeightedRows changes, boolean endsStep);
 
-  /** Adds the steps that precede the last changes of a step. */
+  /** Adds the steps that follow the last changes of a step. */
   void addTimeSteps(long nowMicros, long watermarkMicros) {}
 
   /** Returns the input whose changes are applied first. */
@@ -78,8 +79,14 @@ abstract class BufferedOperator extends SteppedOperator {
 
   @Override
   public final CompletableFuture<StateSnapshot> finishStep(long nowMicros, long watermarkMicros) {
-    addTimeSteps(nowMicros, watermarkMicros);
     addFlushSteps(true);
+steps.addAction(() -> {
+  addTimeSteps(nowMicros, watermarkMicros);
+  for (int i = 0; i < stores.size(); i++) {
+    TimeBound bound = context.stage().getInputs().get(i).bound();
+    if (bound != null) { stores.get(i).expireRows(bound.timeIndex(), bound.getFirstRetainedMicros(watermarkMicros)); }
+  }
+});
     if (context.spec().isCopyOnWrite()) {
       stores.forEach(store -> steps.addAction(store::addCopyOnWriteSteps));
     }

@@ -1,5 +1,6 @@
 package io.crossdock.execution.state;
 
+import io.crossdock.execution.stream.BoundedFormat;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.stream.ChannelFormat;
 import io.crossdock.execution.stream.PartialAggregation;
@@ -52,9 +53,8 @@ public final class KeyedOperators {
     KeyedInput input = stage.getInputs().get(inputIndex);
     List<Column> columns = spec.plan().getColumns(input);
     AggregationPlan aggregation = stage.findAggregation();
-    return aggregation == null
-        ? new RowFormat(columns, input.keyIndexes())
-        : new PartialAggregation(spec, aggregation, columns);
+    ChannelFormat format = aggregation == null ? new RowFormat(columns, input.keyIndexes()) : new PartialAggregation(spec, aggregation, columns);
+ return input.bound() == null ? format : new BoundedFormat(format, input.bound());
   }
 
   private static KeyedFunction getFunction(StreamStage stage) {

@@ -1,5 +1,7 @@
 package io.crossdock.execution.state;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.operator.OperatorContext;
@@ -16,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
 /**
- * Compares the time of rows with a threshold that follows the clock. It stores the rows that the
+ * Compares the time of rows with a threshold that follows the clock or the watermark. It stores the rows that the
  * threshold has not passed, in the order of their times, and inserts or retracts them when it does.
  * Not thread-safe.
  */
@@ -26,7 +28,7 @@ final class KeyedTimeFilter extends BufferedOperator {
   private static final long MAX_FALLBACK_MICROS = TimeUnit.DAYS.toMicros(4);
 
   private final KeyedFunction.TimeFilter function;
-  private final Evaluator threshold;
+  private final @Nullable Evaluator threshold;
   private final RowStore store;
 
   /** The threshold has passed the times before it. It never decreases. */
@@ -41,8 +43,7 @@ final class KeyedTimeFilter extends BufferedOperator {
       long nowMicros) {
     super(context, checkpointId, nowMicros);
     this.function = function;
-    threshold =
-        new ExpressionCompiler(
+    threshold = function.threshold() == null ? null : new ExpressionCompiler(
                 List.of(KeyedFunction.TimeFilter.CLOCK), operatorContext.getEvaluationContext())
             .compile(function.threshold());
     store =
@@ -54,14 +55,14 @@ final class KeyedTimeFilter extends BufferedOperator {
     for (long micros = nowMicros - nowMicros % FALLBACK_ALIGNMENT_MICROS;
         micros > nowMicros - MAX_FALLBACK_MICROS;
         micros -= FALLBACK_ALIGNMENT_MICROS) {
-      advanceThreshold(micros - 1);
+      advanceThreshold(micros - 1, Long.MIN_VALUE);
     }
-    advanceThreshold(nowMicros);
+    advanceThreshold(nowMicros, Long.MIN_VALUE);
   }
 
   @Override
   void addTimeSteps(long nowMicros, long watermarkMicros) {
-    advanceThreshold(nowMicros);
+    advanceThreshold(nowMicros, watermarkMicros);
     store.addDrainSteps(
         endMicros,
         passed -> {
@@ -86,7 +87,8 @@ final class KeyedTimeFilter extends BufferedOperator {
     steps.addAction(changes::clear);
   }
 
-  private void advanceThreshold(long nowMicros) {
+  private void advanceThreshold(long nowMicros, long watermarkMicros) {
+if (threshold == null) { endMicros = requireNonNull(context.stage().getInputs().getFirst().bound()).getFirstAcceptedMicros(nowMicros, watermarkMicros); return; }
     ColumnVector clock =
         ConstantVector.of(DataType.TIMESTAMPTZ, new ScalarValue.LongValue(nowMicros), 1);
     ColumnVector result = threshold.evaluate(RowBatch.of(1, clock), null, 1);

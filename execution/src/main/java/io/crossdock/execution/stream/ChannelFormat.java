@@ -28,7 +28,9 @@ public interface ChannelFormat {
     return new BitSet();
   }
 
-  default @Nullable Combiner createCombiner(OperatorContext context, long maxTableBytes) {
+  default String getExpiryReason() { return "the event's windows are older than the view's retention"; }
+
+ default @Nullable Combiner createCombiner(OperatorContext context, long maxTableBytes) {
     return null;
   }
 

@@ -618,7 +618,7 @@ class StreamSemanticsTest {
     assertSqlState(
         "CREATE SINK refused_sink INTO refused_table AS SELECT count(*) FROM refused", "0A000");
     assertSqlState(
-        "CREATE MATERIALIZED VIEW refused_view WITH (retention = '1 day') AS SELECT count(*) AS n FROM refused",
+        "CREATE MATERIALIZED VIEW refused_view WITH (allowed_lateness = '1 day') AS SELECT count(*) AS n FROM refused",
         "0A000");
     assertSqlState(
         "CREATE MATERIALIZED VIEW refused_view WITH (parallelism = 0) AS SELECT count(*) AS n FROM refused",

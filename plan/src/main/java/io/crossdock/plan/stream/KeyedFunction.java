@@ -1,5 +1,6 @@
 package io.crossdock.plan.stream;
 
+import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
@@ -45,10 +46,10 @@ public sealed interface KeyedFunction {
   /**
    * Keeps the rows for which {@code time operator threshold} is true. The time is never NULL.
    *
-   * @param threshold a timestamp that grows with {@link #CLOCK}, and reads no other column
-   */
+   * @param threshold a timestamp that grows with {@link #CLOCK}, and reads no other column. If it is null, the threshold is the first time that the input accepts, so the rows before it are final
+ */
   record TimeFilter(
-      List<Column> columns, Column time, ComparisonOperator operator, Expression threshold)
+      List<Column> columns, Column time, ComparisonOperator operator, @Nullable Expression threshold)
       implements KeyedFunction {
     /** The time of the checkpoint. Its id is outside every plan's ids. */
     public static final Column CLOCK =

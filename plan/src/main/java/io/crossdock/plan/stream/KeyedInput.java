@@ -1,5 +1,6 @@
 package io.crossdock.plan.stream;
 
+import org.jspecify.annotations.Nullable;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -8,7 +9,11 @@ import java.util.stream.IntStream;
  * The union of the rows of stages with equal output types, partitioned by the hash of the columns
  * {@code keyIndexes}. The keyed function refers to the columns of the first stage.
  */
-public record KeyedInput(List<Integer> stageIds, List<Integer> keyIndexes) {
+public record KeyedInput(List<Integer> stageIds, List<Integer> keyIndexes, @Nullable TimeBound bound) {
+ public KeyedInput(List<Integer> stageIds, List<Integer> keyIndexes) { this(stageIds, keyIndexes, null); }
+
+ public KeyedInput withBound(@Nullable TimeBound newBound) { return new KeyedInput(stageIds, keyIndexes, newBound); }
+
   /** Returns the columns whose hash never fails. Valid JSON can have a number without a value. */
   public static List<Integer> listHashableIndexes(List<DataType> types) {
     return IntStream.range(0, types.size())

@@ -1,5 +1,7 @@
 package io.crossdock.sql.stream;
 
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
@@ -17,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class AggregationPlanner {
   private final StageGraph graph;
   private final IdAllocator ids;
-  private final StreamTarget target;
+  private final StreamTarget target; private final boolean expiresEvents;
 
-  AggregationPlanner(StageGraph graph, IdAllocator ids, StreamTarget target) {
+  AggregationPlanner(StageGraph graph, IdAllocator ids, StreamTarget target, boolean expiresEvents) { this.expiresEvents = expiresEvents;
     this.graph = graph;
     this.ids = ids;
     this.target = target;
@@ -84,7 +86,8 @@ final class AggregationPlanner {
         input.branches().stream()
             .map(branch -> WindowSlicer.sliceWindows(branch.transform(), aggregate))
             .toList();
-    boolean hasOneLayout =
+    // Windows that expire by themselves would refuse the retractions of their events.
+boolean hasOneLayout = !expiresEvents &&
         results.stream().map(WindowSlicer.Result::window).distinct().count() == 1;
     Flow sliced =
         hasOneLayout
@@ -100,19 +103,23 @@ final class AggregationPlanner {
             aggregate.calls(),
             StreamPlanner.replaceNode(
                 root, aggregate, new PlanNode.Values(aggregate.getOutputColumns(), List.of())));
-    // A view replaces a key by a lesser form of it, such as 0 by -0. A sink keeps the first.
-    boolean onlyAddsGroups =
-        !input.isWeighted()
-            && !maintainsTable
-            && plan.calls().isEmpty()
-            && (plan.window() == null || target.retentionMicros() == 0)
-            && (target.kind() == StreamTarget.Kind.APPEND
-                || plan.groupKeys().stream().allMatch(Column::hasExactEquality));
-    return Flow.ofFunction(
-        List.of(graph.partitionFlow(sliced, plan.groupKeys())),
-        new KeyedFunction.Aggregation(plan, input.isWeighted()),
-        root.getOutputColumns(),
-        !onlyAddsGroups);
+    boolean onlyAddsGroups = keepsFirstRows(aggregate, input) && !maintainsTable && (plan.window() == null || target.retentionMicros() == 0);
+    TimeDelays delays = input.selectFirstDelay(aggregate.groupKeys());
+    TimeBound bound = input.createBound(delays, List.of());
+    AggregationPlan.WindowKey window = plan.window();
+    if (bound != null && window != null && window.layout().slicesPerWindow() > 1 && window.startColumns().contains(input.columns().get(bound.timeIndex()))) {
+      // The input has the start of a slice, which must not add to a final window.
+      bound = new TimeBound(bound.timeIndex(), false, bound.maxDelayMicros() - window.layout().sizeMicros() + window.layout().getSliceMicros(), null);
+    }
+    for (PlanNode step : StreamPlan.listSteps(plan.output())) {
+      delays = delays.applyNode(step);
+    }
+    return Flow.ofFunction(List.of(graph.partitionFlow(sliced, plan.groupKeys()).withBound(bound)), new KeyedFunction.Aggregation(plan, input.isWeighted()), root.getOutputColumns(), !onlyAddsGroups).withDelays(delays);
+  }
+
+  /** Returns true if {@code aggregate} may return the first row of each group. A view must replace a key by a lesser form of it, such as 0 by -0. */
+  boolean keepsFirstRows(PlanNode.Aggregate aggregate, Flow input) {
+    return !input.isWeighted() && aggregate.calls().isEmpty() && (target.kind() == StreamTarget.Kind.APPEND || aggregate.groupKeys().stream().allMatch(Column::hasExactEquality));
   }
 
   private static boolean canMerge(AggregateCall call) {

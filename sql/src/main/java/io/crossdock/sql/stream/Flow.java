@@ -1,5 +1,7 @@
 package io.crossdock.sql.stream;
 
+import org.jspecify.annotations.Nullable;
+import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
@@ -17,8 +19,8 @@ import java.util.function.UnaryOperator;
  * @param columns the node's output. Each branch has them, and also {@link #WEIGHT} if {@code
  *     isWeighted}
  */
-record Flow(List<Branch> branches, List<Column> columns, boolean isWeighted) {
-  /** Its id is outside every plan's ids. */
+record Flow(List<Branch> branches, List<Column> columns, boolean isWeighted, TimeDelays delays) {
+ /** Its id is outside every plan's ids. */
   static final Column WEIGHT = new Column(Integer.MAX_VALUE - 2, "weight", DataType.BIGINT);
 
   /** A stage that has no id yet. */
@@ -26,7 +28,7 @@ record Flow(List<Branch> branches, List<Column> columns, boolean isWeighted) {
 
   static Flow ofHead(StageHead head, List<Column> columns, boolean isWeighted) {
     PlanNode leaf = new PlanNode.Values(addWeight(columns, isWeighted), List.of());
-    return new Flow(List.of(new Branch(head, leaf)), columns, isWeighted);
+    return new Flow(List.of(new Branch(head, leaf)), columns, isWeighted, TimeDelays.NONE);
   }
 
   static Flow ofFunction(
@@ -39,7 +41,15 @@ record Flow(List<Branch> branches, List<Column> columns, boolean isWeighted) {
     return addWeight(columns, isWeighted);
   }
 
-  /** Returns a leaf that stands for the rows in the plan of a keyed function. */
+  /** Returns the delay of the first of {@code candidates} that has one. An operator checks one column, and so keeps only its delay. */
+TimeDelays selectFirstDelay(List<Column> candidates) { return delays.selectColumns(delays.listTimes(candidates).stream().limit(1).toList()); }
+
+/** Returns the bound of the only column of {@code checked}, if any. The state expires if that is among {@code keys}. */
+@Nullable TimeBound createBound(TimeDelays checked, List<Column> keys) {
+  return checked.listTimes(columns).stream().findFirst().map(time -> new TimeBound(columns.indexOf(time), false, checked.getMicros(time), keys.contains(time) ? checked.getMicros(time) : null)).orElse(null);
+}
+
+/** Returns a leaf that stands for the rows in the plan of a keyed function. */
   PlanNode createLeaf() {
     return new PlanNode.Values(columns, List.of());
   }
@@ -79,10 +89,12 @@ record Flow(List<Branch> branches, List<Column> columns, boolean isWeighted) {
                       addWeight(join.outputs(), isWeighted),
                       true);
               default -> node.mapInputs(_ -> input);
-            });
+            }).withDelays(delays.applyNode(node));
   }
 
-  Flow addFilter(List<Expression> conjuncts) {
+  Flow withDelays(TimeDelays newDelays) { return new Flow(branches, columns, isWeighted, newDelays.selectColumns(columns)); }
+
+Flow addFilter(List<Expression> conjuncts) {
     return conjuncts.isEmpty() ? this : addNode(Plans.addFilter(createLeaf(), conjuncts));
   }
 
@@ -111,7 +123,7 @@ record Flow(List<Branch> branches, List<Column> columns, boolean isWeighted) {
             .map(branch -> new Branch(branch.head(), mapper.apply(branch.transform())))
             .toList(),
         newColumns,
-        hasWeight);
+        hasWeight, delays);
   }
 
   private static List<Column> addWeight(List<Column> columns, boolean isWeighted) {

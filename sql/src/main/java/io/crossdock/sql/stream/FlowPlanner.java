@@ -1,5 +1,8 @@
 package io.crossdock.sql.stream;
 
+import io.crossdock.plan.ComparisonOperator;
+import com.google.common.collect.Maps;
+import io.crossdock.plan.stream.TimeBound;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.execution.aggregate.AggregateRegistry;
@@ -31,19 +34,20 @@ final class FlowPlanner {
   private final IdAllocator ids;
   private final StreamTarget target;
   private final Function<PlanNode.TableScan, @Nullable ViewInput> views;
-  private final AggregationPlanner aggregations;
+  private final boolean expiresEvents; private final Set<Column> eventTimes = new HashSet<>(); private final AggregationPlanner aggregations;
   private final RecomputationPlanner recomputations;
 
-  FlowPlanner(
+  /** With {@code expiresEvents}, the retention is a condition on the time of each event. */
+FlowPlanner(
       StageGraph graph,
       IdAllocator ids,
       StreamTarget target,
-      Function<PlanNode.TableScan, @Nullable ViewInput> views) {
+      Function<PlanNode.TableScan, @Nullable ViewInput> views, boolean expiresEvents) { this.expiresEvents = expiresEvents;
     this.graph = graph;
     this.ids = ids;
     this.target = target;
     this.views = views;
-    aggregations = new AggregationPlanner(graph, ids, target);
+    aggregations = new AggregationPlanner(graph, ids, target, expiresEvents);
     recomputations = new RecomputationPlanner(graph);
   }
 
@@ -58,8 +62,7 @@ final class FlowPlanner {
     boolean isView = target.kind() == StreamTarget.Kind.VIEW;
     Flow flow = planNode(root, isView);
     if (flow.isWeighted() && target.kind() == StreamTarget.Kind.APPEND) {
-      throw QueryException.createUnsupported(
-          "an aggregation, outer join or other operator that revises its rows in a sink, which only appends; use a materialized view");
+      return appendFinalRows(flow);
     }
     Flow.Branch first = flow.branches().getFirst();
     boolean endsWithAggregation =
@@ -75,7 +78,17 @@ final class FlowPlanner {
         : flow;
   }
 
-  private Flow planNode(PlanNode node) {
+  /** Holds the changes of each row until the watermark shows that no more can follow. */
+  private Flow appendFinalRows(Flow flow) {
+    TimeBound bound = flow.createBound(flow.selectFirstDelay(flow.columns()), List.of());
+    if (bound == null) {
+      throw QueryException.createUnsupported("an aggregation, outer join or other operator that revises its rows in a sink, which only appends; use a materialized view, or set allowed_lateness and select the window or event time that makes a row final");
+    }
+    KeyedFunction function = new KeyedFunction.TimeFilter(flow.columns(), flow.columns().get(bound.timeIndex()), ComparisonOperator.LESS, null);
+    return Flow.ofFunction(List.of(graph.partitionByRow(flow).withBound(bound)), function, flow.columns(), false);
+  }
+
+private Flow planNode(PlanNode node) {
     return planNode(node, false);
   }
 
@@ -124,10 +137,11 @@ final class FlowPlanner {
           !view.isAppendOnly());
     }
     PlanNode leaf = PlanNode.TableScan.of(scan.scanId(), scan.source(), scan.columns());
-    return new Flow(
-        List.of(new Flow.Branch(new StageHead.SourceEvents(), leaf)),
-        leaf.getOutputColumns(),
-        false);
+    String timeName = ((ScanSource.Kafka) scan.source()).definition().eventTimeColumn();
+    List<Column> times = scan.columns().stream().filter(column -> column.source().name().equals(timeName)).map(PlanNode.ScanColumn::column).toList();
+    eventTimes.addAll(times);
+    Long latenessMicros = target.allowedLatenessMicros();
+    return new Flow(List.of(new Flow.Branch(new StageHead.SourceEvents(), leaf)), leaf.getOutputColumns(), false, latenessMicros == null ? TimeDelays.NONE : new TimeDelays(Maps.toMap(times, _ -> latenessMicros)));
   }
 
   /** The result has at least the columns that {@code uses} read. */
@@ -177,9 +191,8 @@ final class FlowPlanner {
       KeyedFunction.TimeFilter function =
           new KeyedFunction.TimeFilter(
               flow.columns(), time, condition.operator(), condition.threshold());
-      flow =
-          Flow.ofFunction(
-                  List.of(graph.partitionByRow(flow)),
+      TimeBound bound = expiresEvents && eventTimes.contains(time) && !flow.isWeighted() && !function.keepsPastRows() ? new TimeBound(flow.columns().indexOf(time), true, target.retentionMicros(), null) : null;
+flow = Flow.ofFunction(List.of(graph.partitionByRow(flow).withBound(bound)),
                   function,
                   flow.columns(),
                   flow.isWeighted() || !function.keepsPastRows())
@@ -192,13 +205,12 @@ final class FlowPlanner {
     // An accumulator refuses the arguments that must be constants and are not.
     aggregate.calls().forEach(AggregateRegistry::createAccumulator);
     Flow input = planNode(aggregate.input());
-    if (AggregationPlanner.canKeepStates(aggregate, input)
+    boolean isExpiringDistinct = aggregations.keepsFirstRows(aggregate, input) && target.retentionMicros() == 0 && !input.delays().listTimes(aggregate.groupKeys()).isEmpty();
+ if (!isExpiringDistinct && AggregationPlanner.canKeepStates(aggregate, input)
         && !recomputations.canExtend(aggregate, aggregate.groupKeys())) {
       return aggregations.planAggregation(root, aggregate, input, isViewResult);
     }
-    Flow flow =
-        recomputations.planRecomputation(
-            aggregate, aggregate.input(), input, aggregate.groupKeys());
+    Flow flow = isExpiringDistinct ? recomputations.planDistinct(input.selectColumns(aggregate.groupKeys())) : recomputations.planRecomputation(aggregate, aggregate.input(), input, aggregate.groupKeys());
     for (PlanNode step :
         StreamPlan.listSteps(StreamPlanner.replaceNode(root, aggregate, flow.createLeaf()))) {
       flow = flow.addNode(step);
@@ -225,7 +237,7 @@ final class FlowPlanner {
             .flatMap(input -> (isWeighted ? input.toWeighted() : input).branches().stream())
             .toList(),
         union.outputs(),
-        isWeighted);
+        isWeighted, inputs.stream().map(Flow::delays).reduce(TimeDelays::mergeUnion).orElseThrow());
   }
 
   /**
@@ -290,14 +302,14 @@ final class FlowPlanner {
             outputs,
             false);
     ClockConditions.checkNoClock(node);
-    List<KeyedInput> inputs =
+    JoinBounds bounds = JoinBounds.findBounds(node, left, right); List<KeyedInput> inputs =
         List.of(
-            graph.partitionFlow(left, join.keys().stream().map(JoinKey::left).toList()),
-            graph.partitionFlow(right, join.keys().stream().map(JoinKey::right).toList()));
+            graph.partitionFlow(left, join.keys().stream().map(JoinKey::left).toList()).withBound(bounds.left()),
+            graph.partitionFlow(right, join.keys().stream().map(JoinKey::right).toList()).withBound(bounds.right()));
     boolean isWeighted =
         left.isWeighted() || right.isWeighted() || emitsUnmatchedLeft || emitsUnmatchedRight;
     return addConditions(
-            Flow.ofFunction(inputs, new KeyedFunction.Join(node), outputs, isWeighted),
+            Flow.ofFunction(inputs, new KeyedFunction.Join(node), outputs, isWeighted).withDelays(bounds.outputDelays()),
             laterConjuncts)
         .selectColumns(join.outputs());
   }

@@ -1,5 +1,6 @@
 package io.crossdock.sql.stream;
 
+import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
@@ -22,7 +23,7 @@ final class RecomputationPlanner {
   private final StageGraph graph;
 
   /** A planned recomputation, whose plan is the operators above {@code input}. */
-  private record Origin(PlanNode input, List<Column> keys, KeyedInput rows) {}
+  private record Origin(PlanNode input, List<Column> keys, KeyedInput rows, TimeDelays delays) {}
 
   private final Map<PlanNode, Origin> originsByNode = new HashMap<>();
 
@@ -42,7 +43,7 @@ final class RecomputationPlanner {
   Flow planRecomputation(PlanNode root, PlanNode inputNode, Flow input, List<Column> keys) {
     Origin origin = findOrigin(inputNode, keys);
     if (origin == null) {
-      origin = new Origin(inputNode, keys, graph.partitionFlow(input, keys));
+      TimeDelays delays = input.selectFirstDelay(keys); origin = new Origin(inputNode, keys, partitionFlow(input, keys, delays), delays);
     }
     originsByNode.put(root, origin);
     PlanNode plan =
@@ -50,10 +51,17 @@ final class RecomputationPlanner {
             root,
             origin.input(),
             new PlanNode.Values(origin.input().getOutputColumns(), List.of()));
-    return createFlow(origin.rows(), plan, StoredRows.ALL);
+    return createFlow(origin.rows(), plan, StoredRows.ALL).withDelays(origin.delays());
   }
 
-  /** Plans {@code ORDER BY} with {@code LIMIT}. */
+  /** Plans {@code DISTINCT} of rows that are only appended, so that its state can expire. */
+Flow planDistinct(Flow input) {
+  TimeDelays delays = input.selectFirstDelay(input.columns());
+  PlanNode plan = new PlanNode.Aggregate(input.createLeaf(), input.columns(), List.of(), PlanNode.AggregateStep.SINGLE);
+  return createFlow(partitionFlow(input, input.columns(), delays), plan, StoredRows.FIRST_RESULT).withDelays(delays);
+}
+
+/** Plans {@code ORDER BY} with {@code LIMIT}. */
   Flow planTopN(PlanNode.TopN topN, Flow input) {
     return createFlow(
         graph.partitionFlow(input, List.of()),
@@ -121,14 +129,18 @@ final class RecomputationPlanner {
         input.isWeighted()
             ? StoredRows.ALL
             : acceptsAnyRow && mustAppend ? StoredRows.FIRST_RESULT : StoredRows.RESULT;
-    Flow flow = createFlow(graph.partitionFlow(input, window.partitionKeys()), plan, storedRows);
+    // A new row changes only the ranks of the rows that follow it.
+TimeDelays delays = input.selectFirstDelay(Plans.concatenate(window.partitionKeys(), window.sortKeys().stream().limit(1).filter(SortKey::isAscending).map(SortKey::column).toList()));
+Flow flow = createFlow(partitionFlow(input, window.partitionKeys(), delays), plan, storedRows).withDelays(delays);
     return hasConstantRank
         ? flow.addColumns(
             ranks.stream().map(rank -> new PlanNode.Assignment(rank, condition.right())).toList())
         : flow;
   }
 
-  private static boolean isFirstRank(Expression.Comparison condition) {
+  private KeyedInput partitionFlow(Flow input, List<Column> keys, TimeDelays checked) { return graph.partitionFlow(input, keys).withBound(input.createBound(checked, keys)); }
+
+private static boolean isFirstRank(Expression.Comparison condition) {
     return condition.right().equals(Expression.Literal.ofLong(condition.left().type(), 1));
   }
 

@@ -279,7 +279,7 @@ final class StagePipeline implements AutoCloseable {
       expiredInputs.andNot(retainedInputs);
       expiredInputs.stream()
           .forEach(inputRow ->
-              onError(inputRow, "the event's windows are older than the view's retention"));
+              onError(inputRow, receivers.getFirst().format().getExpiryReason()));
     }
 
     private RowBatch removeExpiredRows(
