@@ -100,6 +100,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Stream checkpoints](stream-checkpoints.md)
 - [Any query as a view](incremental-views.md)
 - [Exactly-once Kafka sinks](kafka-sinks.md)
+- [Operators and state of incremental views](incremental-operators.md)
 - [Alignment, hot keys and slow workers](stream-alignment.md)
 - [Stream state and view files](stream-state.md)
 - [View state beyond memory](stream-state-trees.md)

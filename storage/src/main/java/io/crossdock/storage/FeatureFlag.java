@@ -62,6 +62,10 @@ public enum FeatureFlag {
 
   /** A lagging stream reduces the limits of batch jobs, and then of queries. */
   LAG_THROTTLING,
+  /** The senders of a streaming top-N drop the rows that cannot be in its result. */
+  RANK_COMBINER,
+  /** A lookup of stream rows skips the state files whose Bloom filter lacks the key. */
+  STATE_KEY_FILTER,
 
   /** A new worker replays recent queries before it gets tasks. */
   WORKER_WARM_UP,

@@ -1,5 +1,6 @@
 package io.crossdock.execution.state;
 
+import io.crossdock.vector.VectorHasher;
 import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.operator.Resources;
@@ -18,11 +19,11 @@ abstract class BufferedOperator extends SteppedOperator {
   final StateContext context;
   final SharedResources shared;
   private final List<RowStore> stores = new ArrayList<>();
-  private final List<WeightedRows> buffers = new ArrayList<>();
+  private final List<WeightedRows> buffers = new ArrayList<>(); private long nextRowNumber;
 
   BufferedOperator(StateContext context, long checkpointId, long nowMicros) {
     super(context);
-    this.context = context;
+    this.context = context; nextRowNumber = VectorHasher.hashLong(checkpointId);
     // One share is for the rows that are loaded, and for the results.
     shared =
         SharedResources.create(
@@ -70,8 +71,14 @@ abstract class BufferedOperator extends SteppedOperator {
 
   @Override
   public final void addInput(int inputIndex, RowBatch changes) {
-    buffers.get(inputIndex).addChanges(changes);
-    if (buffers.get(inputIndex).isFull(shared.getMaxBufferBytes())) {
+    WeightedRows buffer = buffers.get(inputIndex);
+RowLayout layout = stores.get(inputIndex).layout;
+if (changes.getColumnCount() > layout.types().size()) { buffer.addChanges(changes); }
+else if (changes.getColumnCount() > layout.keyIndexes().size()) { buffer.addNumberedRows(changes, nextRowNumber); nextRowNumber += changes.rowCount(); }
+else {
+ // The rows of a key are identical, and become one.
+ buffer.addRows(changes, 1); }
+if (buffer.isFull(shared.getMaxBufferBytes())) {
       addFlushSteps(false);
       startMerges();
     }

@@ -1,5 +1,6 @@
 package io.crossdock.execution.state;
 
+import io.crossdock.plan.PlanNode;
 import io.crossdock.execution.stream.BoundedFormat;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.stream.ChannelFormat;
@@ -53,7 +54,7 @@ public final class KeyedOperators {
     KeyedInput input = stage.getInputs().get(inputIndex);
     List<Column> columns = spec.plan().getColumns(input);
     AggregationPlan aggregation = stage.findAggregation();
-    ChannelFormat format = aggregation == null ? new RowFormat(columns, input.keyIndexes()) : new PartialAggregation(spec, aggregation, columns);
+    PlanNode rankPlan = getFunction(stage) instanceof KeyedFunction.Recomputation function && function.storedRows() == KeyedFunction.StoredRows.RESULT ? function.plan() : null; ChannelFormat format = aggregation == null ? new RowFormat(columns, input.keyIndexes(), rankPlan) : new PartialAggregation(spec, aggregation, columns);
  return input.bound() == null ? format : new BoundedFormat(format, input.bound());
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.execution.state;
 
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
@@ -67,7 +68,7 @@ final class RowLookup {
       if (firstKey < endKey) {
         store.reader.addLoadSteps(List.of(file));
         // The filter is worth reading unless the blocks of the keys are smaller.
-        if ((long) (endKey - firstKey) * store.layout.getTargetBlockBytes()
+        if (FeatureFlag.STATE_KEY_FILTER.isEnabled() && (long) (endKey - firstKey) * store.layout.getTargetBlockBytes()
             > (long) file.getSegment().rowCount() * KeyFilter.BYTES_PER_KEY) {
           store.reader.addFilterLoadSteps(file);
         }
@@ -87,7 +88,7 @@ final class RowLookup {
 
   private void selectBlocks(StateFile file, int firstKey, int endKey) {
     KeyVector index = store.reader.getBlockIndex(file);
-    KeyFilter filter = store.shared.cache().findKeyFilter(file);
+    KeyFilter filter = FeatureFlag.STATE_KEY_FILTER.isEnabled() ? store.shared.cache().findKeyFilter(file) : null;
     int blockCount = index.getSize();
     Blocks blocks =
         new Blocks(

@@ -1,5 +1,6 @@
 package io.crossdock.execution.state;
 
+import io.crossdock.vector.RowSelector;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.LongVector;
@@ -32,22 +33,15 @@ final class ViewRowStore extends RowStore {
   void addDeletionSteps(WeightedRows changes, long[] remainingWeights) {
     int[] retractions = changes.selectSortedRows(row -> remainingWeights[row] < 0);
     long[] hashes = changes.getHashes();
-    RowLookup.BlockListener deleter =
+    WeightedRows candidates = new WeightedRows(layout); RowSelector selector = new RowSelector(layout.types()); RowLookup.BlockListener deleter =
         (file, stored, rows, count) -> {
-          long[] storedHashes = layout.getHashes(stored);
+          // An insertion has replaced the lower bits of the stored hashes.
+candidates.clear(); candidates.addRows(selector.selectRows(stored, rows, count), 1); long[] candidateHashes = candidates.getHashes();
           int[] locations = StateLayout.getLocations(stored);
-          int first =
-              changes.countRowsBefore(retractions, RowLayout.getKeyHash(storedHashes[rows[0]]));
+          
           int deletedCount = 0;
           for (int i = 0; i < count; i++) {
-            long keyHash = RowLayout.getKeyHash(storedHashes[rows[i]]);
-            while (hashes[retractions[first]] < keyHash) {
-              first++;
-            }
-            for (int next = first;
-                next < retractions.length
-                    && RowLayout.getKeyHash(hashes[retractions[next]]) == keyHash;
-                next++) {
+            for (int next = changes.countRowsBefore(retractions, candidateHashes[i]); next < retractions.length && hashes[retractions[next]] == candidateHashes[i]; next++) {
               int row = retractions[next];
               if (remainingWeights[row] < 0
                   && changes.isIdentical(row, stored, rows[i])

@@ -36,7 +36,7 @@ final class WeightedRows {
   private final RowLayout layout;
   private final int columnCount;
   private final int[] keyIndexes;
-  private final int[] otherIndexes;
+  private final int[] otherIndexes; private final int[] jsonIndexes;
   private final VectorHasher keyHasher = new VectorHasher();
   private final VectorHasher otherHasher = new VectorHasher();
   private final LongVector keyHashes = new LongVector(DataType.BIGINT);
@@ -59,7 +59,7 @@ final class WeightedRows {
             .filter(index -> !layout.keyIndexes().contains(index))
             .mapToInt(Integer::intValue)
             .toArray();
-    List<DataType> types = layout.getStoredTypes().subList(0, columnCount + 3);
+    jsonIndexes = IntStream.range(0, columnCount).filter(index -> layout.types().get(index).containsType(DataType::isJson)).toArray(); List<DataType> types = layout.getStoredTypes().subList(0, columnCount + 3);
     buffer = new RowBuffer(types);
     selector = new RowSelector(types);
   }
@@ -68,30 +68,41 @@ final class WeightedRows {
     return ConstantVector.of(DataType.BIGINT, new ScalarValue.LongValue(value), rowCount);
   }
 
-  /** Adds rows that have a weight column, or else the weight 1. */
-  void addChanges(RowBatch changes) {
-    if (changes.getColumnCount() > columnCount) {
-      addRows(changes, changes.columns().getLast());
-    } else {
-      addRows(changes, 1);
-    }
-  }
+  /** Adds the leading columns of rows whose last column is their weight. */
+ void addChanges(RowBatch changes) { addRows(changes, changes.columns().getLast()); }
 
   /** Adds the leading columns of {@code rows}. */
   void addRows(RowBatch rows, long weight) {
     addRows(rows, createConstant(weight, rows.rowCount()));
   }
 
+  /**
+   * Adds rows that are never retracted, so that their hash need not cover their values. Consecutive numbers from {@code firstNumber} replace that part, so the rows of a key stay in the order of the buffer, and are read with few cache misses.
+   */
+  void addNumberedRows(RowBatch rows, long firstNumber) {
+    otherHashes.reset(rows.rowCount());
+    long[] numbers = otherHashes.getValues();
+    for (int row = 0; row < rows.rowCount(); row++) { numbers[row] = firstNumber + row; }
+    appendRows(rows, createConstant(1, rows.rowCount()));
+  }
+
   private void addRows(RowBatch rows, ColumnVector weights) {
+    otherHashes.reset(rows.rowCount());
+    otherHasher.hashRows(rows.selectColumns(otherIndexes).columns(), rows.rowCount(), otherHashes.getValues());
+    long[] hashes = otherHashes.getValues();
+for (int index : jsonIndexes) { ColumnVector column = rows.getColumn(index);
+ for (int row = 0; row < rows.rowCount(); row++) { hashes[row] = VectorHasher.combineHash(hashes[row], RowIdentity.computeWord(column.getBase(), column.getBaseIndex(row))); } }
+appendRows(rows, weights);
+  }
+
+  private void appendRows(RowBatch rows, ColumnVector weights) {
     int rowCount = rows.rowCount();
     keyHashes.reset(rowCount);
-    otherHashes.reset(rowCount);
     long[] hashes = keyHashes.getValues();
     long[] others = otherHashes.getValues();
     keyHasher.hashRows(rows.selectColumns(keyIndexes).columns(), rowCount, hashes);
-    otherHasher.hashRows(rows.selectColumns(otherIndexes).columns(), rowCount, others);
     for (int row = 0; row < rowCount; row++) {
-      hashes[row] = (hashes[row] >>> StateKey.HASH_SHIFT) ^ (others[row] & RowLayout.ROW_HASH_MASK);
+      hashes[row] = RowLayout.getKeyHash(hashes[row] >>> StateKey.HASH_SHIFT) | (others[row] & RowLayout.ROW_HASH_MASK);
     }
     List<ColumnVector> columns = new ArrayList<>(rows.columns().subList(0, columnCount));
     columns.add(weights);
@@ -186,7 +197,7 @@ final class WeightedRows {
   }
 
   long[] getHashes() {
-    return layout.getHashes(getBatch());
+    return ((LongVector) buffer.getColumn(columnCount + 2)).getValues();
   }
 
   /** Returns a step that passes on the values and weights of {@code rows}, in batches. */
@@ -217,7 +228,8 @@ final class WeightedRows {
       }
       maxCount[0] = Math.min(2 * count, RowBatch.MAX_ROW_COUNT);
       offset[0] += count;
-      consumer.accept(batch);
+      for (int i = 0; i < readColumnCount; i++) { if (buffer.getColumn(i) instanceof BytesVector strings) { strings.prefetchValues(batchRows, 0, count); } }
+consumer.accept(batch);
       return offset[0] == rows.length;
     };
   }
@@ -229,7 +241,7 @@ final class WeightedRows {
   boolean isIdentical(int row, RowBatch other, int otherRow) {
     for (int i = 0; i < columnCount; i++) {
       ColumnVector column = other.getColumn(i);
-      if (!areIdentical(
+      if (!RowIdentity.areIdentical(
           buffer.getColumn(i), row, column.getBase(), column.getBaseIndex(otherRow))) {
         return false;
       }
@@ -290,33 +302,4 @@ final class WeightedRows {
     sortedRows = count == rows.length ? rows : Arrays.copyOf(rows, count);
   }
 
-  /** Unlike an order, it tells -0 from 0, and never parses JSON. */
-  private static boolean areIdentical(FlatVector left, int i, FlatVector right, int j) {
-    if (left.isNull(i) || right.isNull(j)) {
-      return left.isNull(i) == right.isNull(j);
-    }
-    return switch (left) {
-      case LongVector longs -> longs.getLong(i) == right.getLong(j);
-      case BytesVector bytes -> ValueOrder.compareBytes(bytes, i, (BytesVector) right, j) == 0;
-      case ArrayVector arrays -> {
-        ArrayVector others = (ArrayVector) right;
-        yield arrays.getLengths()[i] == others.getLengths()[j]
-            && IntStream.range(0, arrays.getLengths()[i])
-                .allMatch(k ->
-                    areIdentical(
-                        arrays.getElements(),
-                        arrays.getStarts()[i] + k,
-                        others.getElements(),
-                        others.getStarts()[j] + k));
-      }
-      case RowVector rows ->
-          IntStream.range(0, rows.getFields().size())
-              .allMatch(k ->
-                  areIdentical(
-                      rows.getFields().get(k), i, ((RowVector) right).getFields().get(k), j));
-      default ->
-          ValueOrder.compareRows(left, i, right, j) == 0
-              && ValueOrder.compareRepresentations(left, i, right, j) == 0;
-    };
-  }
 }

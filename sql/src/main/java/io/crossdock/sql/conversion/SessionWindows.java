@@ -56,8 +56,8 @@ final class SessionWindows {
     Column start = selectAtGap(previous, time, time);
     Column end = selectAtGap(time, next, addGap(time));
     return List.of(
-        addCall("max", start, BoundKind.UNBOUNDED_PRECEDING, BoundKind.CURRENT_ROW),
-        addCall("min", end, BoundKind.CURRENT_ROW, BoundKind.UNBOUNDED_FOLLOWING));
+        addCall("last_value", start, BoundKind.UNBOUNDED_PRECEDING, BoundKind.CURRENT_ROW),
+        addCall("first_value", end, BoundKind.CURRENT_ROW, BoundKind.UNBOUNDED_FOLLOWING));
   }
 
   /**
@@ -88,7 +88,7 @@ final class SessionWindows {
     builder.addWindowCall(
         keys,
         List.of(SortKey.ofAscending(time)),
-        new WindowCall(output, name, List.of(argument), null, false, frame));
+        new WindowCall(output, name, List.of(argument), null, true, frame));
     return output;
   }
 }

@@ -53,7 +53,7 @@ final class KafkaSinkPlanner {
             "topic",
             "format",
             "sasl_username",
-            "sasl_password",
+            "sasl_password", StreamOptions.ALLOWED_LATENESS,
             ENVELOPE,
             KEY,
             PROGRESS_TOPIC,

@@ -111,14 +111,13 @@ final class OutputCreator {
   StreamOutput createView(QualifiedName name, Statement.CreateMaterializedView statement) {
     StreamOptions.checkOptionNames(
         statement.options(),
-        Set.of(StreamOptions.RETENTION, StreamOptions.PARALLELISM, StreamOptions.UPDATE_MODE));
+        Set.of(StreamOptions.RETENTION, StreamOptions.ALLOWED_LATENESS, StreamOptions.PARALLELISM, StreamOptions.UPDATE_MODE));
     LogicalPlan logical = createPlanner().planQuery(statement.query(), List.of());
-    Duration retention = StreamOptions.getRetention(statement.options());
+    
     StreamPlan plan =
         planStream(
             logical.root(),
-            new StreamTarget(
-                StreamTarget.Kind.VIEW, TimeUnit.MICROSECONDS.convert(retention), null));
+            createTarget(StreamTarget.Kind.VIEW, statement.options()));
     int keyGroupCount = getKeyGroupCount(statement.options(), plan);
     // Every check precedes the first file.
     StreamOptions.isCopyOnWrite(statement.options());
@@ -163,8 +162,7 @@ final class OutputCreator {
     LogicalPlan query = createPlanner().planQuery(statement.query(), List.of());
     PlanNode messages = planner.encodeRows(query);
     StreamTarget target =
-        new StreamTarget(
-            planner.isUpsert() ? StreamTarget.Kind.CHANGES : StreamTarget.Kind.APPEND, 0, null);
+        createTarget(planner.isUpsert() ? StreamTarget.Kind.CHANGES : StreamTarget.Kind.APPEND, statement.options());
     StreamPlan plan = planStream(messages, target);
     // Only plain events have an order in which the last row of a key can win.
     boolean isOrdered = plan.stages().size() == 1 && plan.listViewIds().isEmpty();
@@ -220,7 +218,7 @@ final class OutputCreator {
 
   private StreamPlan planSink(Statement.CreateSink statement, Relation table) {
     StreamOptions.checkOptionNames(
-        statement.options(), Set.of(StartupOptions.MODE, StreamOptions.ALLOW_DUPLICATES));
+        statement.options(), Set.of(StartupOptions.MODE, StreamOptions.ALLOWED_LATENESS, StreamOptions.ALLOW_DUPLICATES));
     boolean allowsDuplicates = StreamOptions.allowsDuplicates(statement.options());
     if (table.kind() != Relation.Kind.TABLE || table.jobId() != null) {
       throw new QueryException(
@@ -236,11 +234,7 @@ final class OutputCreator {
                     statement.columnNames(),
                     List.of())
                 .root(),
-            new StreamTarget(StreamTarget.Kind.APPEND, 0, null));
-    if (!plan.isAppendOnly()) {
-      throw QueryException.createUnsupported(
-          "an aggregation or another query that revises its rows in a sink, which only appends; use a materialized view");
-    }
+            createTarget(StreamTarget.Kind.APPEND, statement.options()));
     if (!allowsDuplicates
         && dependencies.stream()
             .anyMatch(dependency -> dependency.relationId().equals(table.id()))) {
@@ -252,7 +246,12 @@ final class OutputCreator {
     return plan;
   }
 
-  private StreamPlan planStream(PlanNode query, StreamTarget target) {
+  private static StreamTarget createTarget(StreamTarget.Kind kind, Map<String, String> options) {
+  Duration lateness = StreamOptions.getAllowedLateness(options);
+  return new StreamTarget(kind, TimeUnit.MICROSECONDS.convert(StreamOptions.getRetention(options)), lateness.isZero() ? null : TimeUnit.MICROSECONDS.convert(lateness));
+}
+
+private StreamPlan planStream(PlanNode query, StreamTarget target) {
     // A stream's plan has no stages, so the size of the cluster does not affect it.
     Optimizer optimizer =
         new Optimizer(
