@@ -1,39 +1,29 @@
 package io.crossdock.bench.scenario;
 
-import java.util.Map;
-import java.util.stream.Stream;
-import io.crossdock.bench.stream.EventTopic;
-import io.crossdock.bench.stream.Nexmark;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.serialization.StringSerializer;
-import io.crossdock.bench.cluster.FaultOptions;
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.command.BenchmarkCommand;
-import io.crossdock.bench.command.IntervalOptions;
-import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.QueryResult;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
-import io.crossdock.bench.report.Distribution;
 import io.crossdock.bench.report.Report;
 import io.crossdock.bench.runtime.Progress;
 import io.crossdock.bench.runtime.RunClock;
 import io.crossdock.bench.runtime.Tasks;
-import io.crossdock.bench.stream.CheckpointSampler;
-import io.crossdock.bench.stream.StreamOptions;
-import io.crossdock.bench.stream.StreamReport;
-import io.crossdock.bench.stream.StreamWorkload;
+import io.crossdock.bench.stream.EventTopic;
+import io.crossdock.bench.stream.Nexmark;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+
 /** Lets one view at a time read a backlog, and compares it with its batch query. */
 @Command(name = "nexmark", description = "Measure the Nexmark queries in events per CPU-second.")
 final class NexmarkScenario extends BenchmarkCommand {
@@ -55,7 +45,8 @@ final class NexmarkScenario extends BenchmarkCommand {
   private final ScenarioReport report = new ScenarioReport();
 
   @Override
-  protected Report runBenchmark(Path outputDirectory) throws IOException, SQLException, InterruptedException {
+  protected Report runBenchmark(Path outputDirectory)
+      throws IOException, SQLException, InterruptedException {
     Map<String, String> queries = Nexmark.loadQueries();
     queries.keySet().removeIf(name -> !name.matches(queryPattern));
     try (TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, true);
@@ -64,7 +55,8 @@ final class NexmarkScenario extends BenchmarkCommand {
       client.executeSql("CREATE SCHEMA nexmark");
       try {
         for (String topic : Nexmark.COLUMNS_BY_SOURCE.keySet()) {
-          topics.add(EventTopic.create(cluster.getBootstrapServers(), topic, PARTITION_COUNT, Map.of()));
+          topics.add(
+              EventTopic.create(cluster.getBootstrapServers(), topic, PARTITION_COUNT, Map.of()));
         }
         sendEvents(cluster.getBootstrapServers());
         client.executeSql("SET search_path = nexmark");
@@ -86,10 +78,16 @@ final class NexmarkScenario extends BenchmarkCommand {
 
   private void sendEvents(String bootstrapServers) throws InterruptedException {
     Nexmark generator = new Nexmark(seed, EVENTS_PER_SECOND);
-    Map<String, Object> properties = Map.of("bootstrap.servers", bootstrapServers, "batch.size", 512 << 10, "linger.ms", 100);
-    try (KafkaProducer<String, String> producer = new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+    Map<String, Object> properties =
+        Map.of("bootstrap.servers", bootstrapServers, "batch.size", 512 << 10, "linger.ms", 100);
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
       for (long sentCount = 0; sentCount < eventCount; sentCount += EVENTS_PER_FLUSH) {
-        List<? extends Future<?>> results = Stream.generate(generator::generateEvent).limit(Math.min(EVENTS_PER_FLUSH, eventCount - sentCount)).map(event -> producer.send(new ProducerRecord<>(event.topic(), event.json()))).toList();
+        List<? extends Future<?>> results =
+            Stream.generate(generator::generateEvent)
+                .limit(Math.min(EVENTS_PER_FLUSH, eventCount - sentCount))
+                .map(event -> producer.send(new ProducerRecord<>(event.topic(), event.json())))
+                .toList();
         producer.flush();
         for (Future<?> result : results) {
           Tasks.awaitTask(result);
@@ -98,11 +96,16 @@ final class NexmarkScenario extends BenchmarkCommand {
     }
   }
 
-  private void measureView(SqlClient client, String name, String query, int round) throws SQLException, InterruptedException {
+  private void measureView(SqlClient client, String name, String query, int round)
+      throws SQLException, InterruptedException {
     RunClock clock = new RunClock();
     client.executeSql("CREATE MATERIALIZED VIEW %s AS %s".formatted(name, query));
-    String isCurrent = "SELECT coalesce(bool_and(coalesce(committed_offset = end_offset AND checkpoint_id IS NOT NULL, false)), false)::integer FROM system.source_offsets WHERE view_name = '%s'".formatted(name);
-    String job = "SELECT cpu_ms, (state = 'failed')::integer FROM system.jobs WHERE name = '%s'".formatted(name);
+    String isCurrent =
+        "SELECT coalesce(bool_and(coalesce(committed_offset = end_offset AND checkpoint_id IS NOT NULL, false)), false)::integer FROM system.source_offsets WHERE view_name = '%s'"
+            .formatted(name);
+    String job =
+        "SELECT cpu_ms, (state = 'failed')::integer FROM system.jobs WHERE name = '%s'"
+            .formatted(name);
     while (client.executeSql(isCurrent).getLong(0, 0) == 0) {
       if (client.executeSql(job).getLong(0, 1) != 0) {
         throw new SQLException("the view %s has failed".formatted(name));
@@ -113,10 +116,20 @@ final class NexmarkScenario extends BenchmarkCommand {
     Progress.printStep("%s: %,.0f events per CPU-second, %.1f s", name, rate, clock.getSeconds());
     report.addFigure("%s, round %d (events per CPU-second)".formatted(name, round), rate);
     if (round == roundCount) {
-      String digest = "SELECT count(*) || ' rows, ' || coalesce(sum(translate(left(md5(r::text), 12), 'abcdef', '123456')::bigint), 0) FROM (%s) r";
-      List<String> actual = client.mapRows(digest.formatted("TABLE " + name), row -> row.getString(1));
+      String digest =
+          "SELECT count(*) || ' rows, ' || coalesce(sum(translate(left(md5(r::text), 12), 'abcdef', '123456')::bigint), 0) FROM (%s) r";
+      List<String> actual =
+          client.mapRows(digest.formatted("TABLE " + name), row -> row.getString(1));
       List<String> expected = client.mapRows(digest.formatted(query), row -> row.getString(1));
-      report.checks().add(Check.of(name + " equals its batch query", actual.getFirst(), actual.equals(expected) ? List.of() : List.of("expected " + expected.getFirst())));
+      report
+          .checks()
+          .add(
+              Check.of(
+                  name + " equals its batch query",
+                  actual.getFirst(),
+                  actual.equals(expected)
+                      ? List.of()
+                      : List.of("expected " + expected.getFirst())));
     }
     client.executeSql("DROP MATERIALIZED VIEW " + name);
   }

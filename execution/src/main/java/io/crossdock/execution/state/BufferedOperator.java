@@ -1,11 +1,11 @@
 package io.crossdock.execution.state;
 
-import io.crossdock.vector.VectorHasher;
-import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,11 +19,13 @@ abstract class BufferedOperator extends SteppedOperator {
   final StateContext context;
   final SharedResources shared;
   private final List<RowStore> stores = new ArrayList<>();
-  private final List<WeightedRows> buffers = new ArrayList<>(); private long nextRowNumber;
+  private final List<WeightedRows> buffers = new ArrayList<>();
+  private long nextRowNumber;
 
   BufferedOperator(StateContext context, long checkpointId, long nowMicros) {
     super(context);
-    this.context = context; nextRowNumber = VectorHasher.hashLong(checkpointId);
+    this.context = context;
+    nextRowNumber = VectorHasher.hashLong(checkpointId);
     // One share is for the rows that are loaded, and for the results.
     shared =
         SharedResources.create(
@@ -72,13 +74,17 @@ abstract class BufferedOperator extends SteppedOperator {
   @Override
   public final void addInput(int inputIndex, RowBatch changes) {
     WeightedRows buffer = buffers.get(inputIndex);
-RowLayout layout = stores.get(inputIndex).layout;
-if (changes.getColumnCount() > layout.types().size()) { buffer.addChanges(changes); }
-else if (changes.getColumnCount() > layout.keyIndexes().size()) { buffer.addNumberedRows(changes, nextRowNumber); nextRowNumber += changes.rowCount(); }
-else {
- // The rows of a key are identical, and become one.
- buffer.addRows(changes, 1); }
-if (buffer.isFull(shared.getMaxBufferBytes())) {
+    RowLayout layout = stores.get(inputIndex).layout;
+    if (changes.getColumnCount() > layout.types().size()) {
+      buffer.addChanges(changes);
+    } else if (changes.getColumnCount() > layout.keyIndexes().size()) {
+      buffer.addNumberedRows(changes, nextRowNumber);
+      nextRowNumber += changes.rowCount();
+    } else {
+      // The rows of a key are identical, and become one.
+      buffer.addRows(changes, 1);
+    }
+    if (buffer.isFull(shared.getMaxBufferBytes())) {
       addFlushSteps(false);
       startMerges();
     }
@@ -87,13 +93,17 @@ if (buffer.isFull(shared.getMaxBufferBytes())) {
   @Override
   public final CompletableFuture<StateSnapshot> finishStep(long nowMicros, long watermarkMicros) {
     addFlushSteps(true);
-steps.addAction(() -> {
-  addTimeSteps(nowMicros, watermarkMicros);
-  for (int i = 0; i < stores.size(); i++) {
-    TimeBound bound = context.stage().getInputs().get(i).bound();
-    if (bound != null) { stores.get(i).expireRows(bound.timeIndex(), bound.getFirstRetainedMicros(watermarkMicros)); }
-  }
-});
+    steps.addAction(() -> {
+      addTimeSteps(nowMicros, watermarkMicros);
+      for (int i = 0; i < stores.size(); i++) {
+        TimeBound bound = context.stage().getInputs().get(i).bound();
+        if (bound != null) {
+          stores
+              .get(i)
+              .expireRows(bound.timeIndex(), bound.getFirstRetainedMicros(watermarkMicros));
+        }
+      }
+    });
     if (context.spec().isCopyOnWrite()) {
       stores.forEach(store -> steps.addAction(store::addCopyOnWriteSteps));
     }

@@ -1,12 +1,12 @@
 package io.crossdock.execution.state;
 
-import io.crossdock.plan.PlanNode;
-import io.crossdock.execution.stream.BoundedFormat;
 import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.stream.BoundedFormat;
 import io.crossdock.execution.stream.ChannelFormat;
 import io.crossdock.execution.stream.PartialAggregation;
 import io.crossdock.execution.stream.RowFormat;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.KeyedInput;
@@ -54,8 +54,16 @@ public final class KeyedOperators {
     KeyedInput input = stage.getInputs().get(inputIndex);
     List<Column> columns = spec.plan().getColumns(input);
     AggregationPlan aggregation = stage.findAggregation();
-    PlanNode rankPlan = getFunction(stage) instanceof KeyedFunction.Recomputation function && function.storedRows() == KeyedFunction.StoredRows.RESULT ? function.plan() : null; ChannelFormat format = aggregation == null ? new RowFormat(columns, input.keyIndexes(), rankPlan) : new PartialAggregation(spec, aggregation, columns);
- return input.bound() == null ? format : new BoundedFormat(format, input.bound());
+    PlanNode rankPlan =
+        getFunction(stage) instanceof KeyedFunction.Recomputation function
+                && function.storedRows() == KeyedFunction.StoredRows.RESULT
+            ? function.plan()
+            : null;
+    ChannelFormat format =
+        aggregation == null
+            ? new RowFormat(columns, input.keyIndexes(), rankPlan)
+            : new PartialAggregation(spec, aggregation, columns);
+    return input.bound() == null ? format : new BoundedFormat(format, input.bound());
   }
 
   private static KeyedFunction getFunction(StreamStage stage) {

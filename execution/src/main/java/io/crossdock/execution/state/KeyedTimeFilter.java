@@ -1,7 +1,7 @@
 package io.crossdock.execution.state;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.operator.OperatorContext;
@@ -16,11 +16,12 @@ import io.crossdock.vector.ScalarValue;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the time of rows with a threshold that follows the clock or the watermark. It stores the rows that the
- * threshold has not passed, in the order of their times, and inserts or retracts them when it does.
- * Not thread-safe.
+ * Compares the time of rows with a threshold that follows the clock or the watermark. It stores the
+ * rows that the threshold has not passed, in the order of their times, and inserts or retracts them
+ * when it does. Not thread-safe.
  */
 final class KeyedTimeFilter extends BufferedOperator {
   // A threshold in local time or in months can fall back, at a quarter hour and for a few days.
@@ -43,9 +44,12 @@ final class KeyedTimeFilter extends BufferedOperator {
       long nowMicros) {
     super(context, checkpointId, nowMicros);
     this.function = function;
-    threshold = function.threshold() == null ? null : new ExpressionCompiler(
-                List.of(KeyedFunction.TimeFilter.CLOCK), operatorContext.getEvaluationContext())
-            .compile(function.threshold());
+    threshold =
+        function.threshold() == null
+            ? null
+            : new ExpressionCompiler(
+                    List.of(KeyedFunction.TimeFilter.CLOCK), operatorContext.getEvaluationContext())
+                .compile(function.threshold());
     store =
         addStore(
             new RowStore(
@@ -88,7 +92,12 @@ final class KeyedTimeFilter extends BufferedOperator {
   }
 
   private void advanceThreshold(long nowMicros, long watermarkMicros) {
-if (threshold == null) { endMicros = requireNonNull(context.stage().getInputs().getFirst().bound()).getFirstAcceptedMicros(nowMicros, watermarkMicros); return; }
+    if (threshold == null) {
+      endMicros =
+          requireNonNull(context.stage().getInputs().getFirst().bound())
+              .getFirstAcceptedMicros(nowMicros, watermarkMicros);
+      return;
+    }
     ColumnVector clock =
         ConstantVector.of(DataType.TIMESTAMPTZ, new ScalarValue.LongValue(nowMicros), 1);
     ColumnVector result = threshold.evaluate(RowBatch.of(1, clock), null, 1);

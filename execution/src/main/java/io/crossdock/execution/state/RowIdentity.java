@@ -3,29 +3,44 @@ package io.crossdock.execution.state;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.FlatVector;
-import java.util.stream.IntStream;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ValueOrder;
 import io.crossdock.vector.VectorHasher;
-/** The equality by which a retraction finds its row. Unlike SQL's, it tells -0 from 0, and never parses JSON. */
+import java.util.stream.IntStream;
+
+/**
+ * The equality by which a retraction finds its row. Unlike SQL's, it tells -0 from 0, and never
+ * parses JSON.
+ */
 final class RowIdentity {
   private RowIdentity() {}
 
-  /** Reduces a value to the word that {@link VectorHasher#combineHash} takes. Stored state is sorted by it, so it must never change. */
+  /**
+   * Reduces a value to the word that {@link VectorHasher#combineHash} takes. Stored state is sorted
+   * by it, so it must never change.
+   */
   static long computeWord(FlatVector vector, int row) {
     if (vector.isNull(row)) {
       return 0;
     }
     return switch (vector) {
-      case BytesVector bytes -> VectorHasher.computeBytesWord(bytes.getData(), bytes.getStarts()[row], bytes.getLengths()[row]);
-      case ArrayVector arrays -> IntStream.range(0, arrays.getLengths()[row]).mapToLong(i -> computeWord(arrays.getElements(), arrays.getStarts()[row] + i)).reduce(0, VectorHasher::combineHash);
-      case RowVector rows -> rows.getFields().stream().mapToLong(field -> computeWord(field, row)).reduce(0, VectorHasher::combineHash);
+      case BytesVector bytes ->
+          VectorHasher.computeBytesWord(
+              bytes.getData(), bytes.getStarts()[row], bytes.getLengths()[row]);
+      case ArrayVector arrays ->
+          IntStream.range(0, arrays.getLengths()[row])
+              .mapToLong(i -> computeWord(arrays.getElements(), arrays.getStarts()[row] + i))
+              .reduce(0, VectorHasher::combineHash);
+      case RowVector rows ->
+          rows.getFields().stream()
+              .mapToLong(field -> computeWord(field, row))
+              .reduce(0, VectorHasher::combineHash);
       default -> VectorHasher.computeWord(vector, row);
     };
   }
 
-static boolean areIdentical(FlatVector left, int i, FlatVector right, int j) {
+  static boolean areIdentical(FlatVector left, int i, FlatVector right, int j) {
     if (left.isNull(i) || right.isNull(j)) {
       return left.isNull(i) == right.isNull(j);
     }
@@ -53,5 +68,4 @@ static boolean areIdentical(FlatVector left, int i, FlatVector right, int j) {
               && ValueOrder.compareRepresentations(left, i, right, j) == 0;
     };
   }
-
 }

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 class RowStore extends SortedStore {
   final RowLayout layout;
   private WeightedRows chunk;
-  private @Nullable StateFileWriter runWriter; private int expiryIndex; private long firstRetainedMicros = Long.MIN_VALUE;
+  private @Nullable StateFileWriter runWriter;
+  private int expiryIndex;
+  private long firstRetainedMicros = Long.MIN_VALUE;
 
   RowStore(SharedResources shared, RowLayout layout, List<StateFileManifest> manifests) {
     super(shared, layout, manifests);
@@ -79,7 +81,10 @@ class RowStore extends SortedStore {
         new StateKey(endTime, 0), () -> addChunkSteps(() -> listener.accept(chunk)));
   }
 
-  /** Makes merges omit the rows whose column {@code timeIndex} is before {@code firstMicros}. Lookups can still find them. */
+  /**
+   * Makes merges omit the rows whose column {@code timeIndex} is before {@code firstMicros}.
+   * Lookups can still find them.
+   */
   final void expireRows(int timeIndex, long firstMicros) {
     expiryIndex = timeIndex;
     firstRetainedMicros = firstMicros;
@@ -89,7 +94,8 @@ class RowStore extends SortedStore {
   final void addChunkRows(RowBatch stored, int[] rows, int count) {
     int retainedCount = 0;
     for (int i = 0; i < count; i++) {
-      if (firstRetainedMicros == Long.MIN_VALUE || stored.getColumn(expiryIndex).getLong(rows[i]) >= firstRetainedMicros) {
+      if (firstRetainedMicros == Long.MIN_VALUE
+          || stored.getColumn(expiryIndex).getLong(rows[i]) >= firstRetainedMicros) {
         rows[retainedCount++] = rows[i];
       }
     }

@@ -1,8 +1,8 @@
 package io.crossdock.execution.state;
 
-import io.crossdock.plan.stream.StateFileManifest;
 import com.google.common.collect.Comparators;
 import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StateKey;
 import io.crossdock.vector.RowBatch;
 import java.util.List;
@@ -196,11 +196,14 @@ final class RunRewriter {
     layout.computeStateKeys(stored, blockKeys);
     int firstRow = blockKeys.countKeysBefore(file.getFirstKey());
     int endRow = blockKeys.countKeysBefore(end);
-    file.addTrimmedRows(endRow - firstRow); int keyGroupCount = context.getKeyGroupCount();
+    file.addTrimmedRows(endRow - firstRow);
+    int keyGroupCount = context.getKeyGroupCount();
     int[] locations = StateLayout.getLocations(stored);
     int count = 0;
     for (int row = firstRow; row < endRow; row++) {
-      if (file.deleteRow(locations[row]) && StateFileManifest.getKeyGroup(blockKeys.getHash(row), keyGroupCount) == context.keyGroup()) {
+      if (file.deleteRow(locations[row])
+          && StateFileManifest.getKeyGroup(blockKeys.getHash(row), keyGroupCount)
+              == context.keyGroup()) {
         selectedRows[count++] = row;
       }
     }

@@ -1,10 +1,10 @@
 package io.crossdock.execution.state;
 
-import io.crossdock.vector.RowSelector;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowSelector;
 import io.crossdock.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,15 +33,21 @@ final class ViewRowStore extends RowStore {
   void addDeletionSteps(WeightedRows changes, long[] remainingWeights) {
     int[] retractions = changes.selectSortedRows(row -> remainingWeights[row] < 0);
     long[] hashes = changes.getHashes();
-    WeightedRows candidates = new WeightedRows(layout); RowSelector selector = new RowSelector(layout.types()); RowLookup.BlockListener deleter =
+    WeightedRows candidates = new WeightedRows(layout);
+    RowSelector selector = new RowSelector(layout.types());
+    RowLookup.BlockListener deleter =
         (file, stored, rows, count) -> {
           // An insertion has replaced the lower bits of the stored hashes.
-candidates.clear(); candidates.addRows(selector.selectRows(stored, rows, count), 1); long[] candidateHashes = candidates.getHashes();
+          candidates.clear();
+          candidates.addRows(selector.selectRows(stored, rows, count), 1);
+          long[] candidateHashes = candidates.getHashes();
           int[] locations = StateLayout.getLocations(stored);
-          
+
           int deletedCount = 0;
           for (int i = 0; i < count; i++) {
-            for (int next = changes.countRowsBefore(retractions, candidateHashes[i]); next < retractions.length && hashes[retractions[next]] == candidateHashes[i]; next++) {
+            for (int next = changes.countRowsBefore(retractions, candidateHashes[i]);
+                next < retractions.length && hashes[retractions[next]] == candidateHashes[i];
+                next++) {
               int row = retractions[next];
               if (remainingWeights[row] < 0
                   && changes.isIdentical(row, stored, rows[i])

@@ -6,7 +6,6 @@ import io.crossdock.execution.stream.Step;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.stream.KeyedInput;
 import io.crossdock.plan.stream.StateKey;
-import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
@@ -16,9 +15,7 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.RowSelector;
-import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
-import io.crossdock.vector.ValueOrder;
 import io.crossdock.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +33,8 @@ final class WeightedRows {
   private final RowLayout layout;
   private final int columnCount;
   private final int[] keyIndexes;
-  private final int[] otherIndexes; private final int[] jsonIndexes;
+  private final int[] otherIndexes;
+  private final int[] jsonIndexes;
   private final VectorHasher keyHasher = new VectorHasher();
   private final VectorHasher otherHasher = new VectorHasher();
   private final LongVector keyHashes = new LongVector(DataType.BIGINT);
@@ -59,7 +57,11 @@ final class WeightedRows {
             .filter(index -> !layout.keyIndexes().contains(index))
             .mapToInt(Integer::intValue)
             .toArray();
-    jsonIndexes = IntStream.range(0, columnCount).filter(index -> layout.types().get(index).containsType(DataType::isJson)).toArray(); List<DataType> types = layout.getStoredTypes().subList(0, columnCount + 3);
+    jsonIndexes =
+        IntStream.range(0, columnCount)
+            .filter(index -> layout.types().get(index).containsType(DataType::isJson))
+            .toArray();
+    List<DataType> types = layout.getStoredTypes().subList(0, columnCount + 3);
     buffer = new RowBuffer(types);
     selector = new RowSelector(types);
   }
@@ -69,7 +71,9 @@ final class WeightedRows {
   }
 
   /** Adds the leading columns of rows whose last column is their weight. */
- void addChanges(RowBatch changes) { addRows(changes, changes.columns().getLast()); }
+  void addChanges(RowBatch changes) {
+    addRows(changes, changes.columns().getLast());
+  }
 
   /** Adds the leading columns of {@code rows}. */
   void addRows(RowBatch rows, long weight) {
@@ -77,22 +81,33 @@ final class WeightedRows {
   }
 
   /**
-   * Adds rows that are never retracted, so that their hash need not cover their values. Consecutive numbers from {@code firstNumber} replace that part, so the rows of a key stay in the order of the buffer, and are read with few cache misses.
+   * Adds rows that are never retracted, so that their hash need not cover their values. Consecutive
+   * numbers from {@code firstNumber} replace that part, so the rows of a key stay in the order of
+   * the buffer, and are read with few cache misses.
    */
   void addNumberedRows(RowBatch rows, long firstNumber) {
     otherHashes.reset(rows.rowCount());
     long[] numbers = otherHashes.getValues();
-    for (int row = 0; row < rows.rowCount(); row++) { numbers[row] = firstNumber + row; }
+    for (int row = 0; row < rows.rowCount(); row++) {
+      numbers[row] = firstNumber + row;
+    }
     appendRows(rows, createConstant(1, rows.rowCount()));
   }
 
   private void addRows(RowBatch rows, ColumnVector weights) {
     otherHashes.reset(rows.rowCount());
-    otherHasher.hashRows(rows.selectColumns(otherIndexes).columns(), rows.rowCount(), otherHashes.getValues());
+    otherHasher.hashRows(
+        rows.selectColumns(otherIndexes).columns(), rows.rowCount(), otherHashes.getValues());
     long[] hashes = otherHashes.getValues();
-for (int index : jsonIndexes) { ColumnVector column = rows.getColumn(index);
- for (int row = 0; row < rows.rowCount(); row++) { hashes[row] = VectorHasher.combineHash(hashes[row], RowIdentity.computeWord(column.getBase(), column.getBaseIndex(row))); } }
-appendRows(rows, weights);
+    for (int index : jsonIndexes) {
+      ColumnVector column = rows.getColumn(index);
+      for (int row = 0; row < rows.rowCount(); row++) {
+        hashes[row] =
+            VectorHasher.combineHash(
+                hashes[row], RowIdentity.computeWord(column.getBase(), column.getBaseIndex(row)));
+      }
+    }
+    appendRows(rows, weights);
   }
 
   private void appendRows(RowBatch rows, ColumnVector weights) {
@@ -102,7 +117,9 @@ appendRows(rows, weights);
     long[] others = otherHashes.getValues();
     keyHasher.hashRows(rows.selectColumns(keyIndexes).columns(), rowCount, hashes);
     for (int row = 0; row < rowCount; row++) {
-      hashes[row] = RowLayout.getKeyHash(hashes[row] >>> StateKey.HASH_SHIFT) | (others[row] & RowLayout.ROW_HASH_MASK);
+      hashes[row] =
+          RowLayout.getKeyHash(hashes[row] >>> StateKey.HASH_SHIFT)
+              | (others[row] & RowLayout.ROW_HASH_MASK);
     }
     List<ColumnVector> columns = new ArrayList<>(rows.columns().subList(0, columnCount));
     columns.add(weights);
@@ -228,8 +245,12 @@ appendRows(rows, weights);
       }
       maxCount[0] = Math.min(2 * count, RowBatch.MAX_ROW_COUNT);
       offset[0] += count;
-      for (int i = 0; i < readColumnCount; i++) { if (buffer.getColumn(i) instanceof BytesVector strings) { strings.prefetchValues(batchRows, 0, count); } }
-consumer.accept(batch);
+      for (int i = 0; i < readColumnCount; i++) {
+        if (buffer.getColumn(i) instanceof BytesVector strings) {
+          strings.prefetchValues(batchRows, 0, count);
+        }
+      }
+      consumer.accept(batch);
       return offset[0] == rows.length;
     };
   }
@@ -301,5 +322,4 @@ consumer.accept(batch);
     }
     sortedRows = count == rows.length ? rows : Arrays.copyOf(rows, count);
   }
-
 }

@@ -1,14 +1,15 @@
 package io.crossdock.execution.stream;
 
-import java.util.BitSet;
-import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.DataType;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
-import io.crossdock.vector.RowBatch;
 import io.crossdock.plan.stream.TimeBound;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.RowBatch;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Adds the rows that violate {@code bound} to the expired rows of {@code format}. */
 public record BoundedFormat(ChannelFormat format, TimeBound bound) implements ChannelFormat {
   @Override
@@ -23,12 +24,18 @@ public record BoundedFormat(ChannelFormat format, TimeBound bound) implements Ch
 
   @Override
   public String getExpiryReason() {
-    return bound.followsClock() ? "the event is older than the view's retention" : "the event is later than allowed_lateness" + (format.canExpire() ? ", or " + format.getExpiryReason() : "");
+    return bound.followsClock()
+        ? "the event is older than the view's retention"
+        : "the event is later than allowed_lateness"
+            + (format.canExpire() ? ", or " + format.getExpiryReason() : "");
   }
 
   @Override
   public BitSet findExpiredRows(RowBatch rows, long nowMicros, long watermarkMicros) {
-    BitSet expiredRows = format.canExpire() ? format.findExpiredRows(rows, nowMicros, watermarkMicros) : new BitSet();
+    BitSet expiredRows =
+        format.canExpire()
+            ? format.findExpiredRows(rows, nowMicros, watermarkMicros)
+            : new BitSet();
     long firstMicros = bound.getFirstAcceptedMicros(nowMicros, watermarkMicros);
     ColumnVector times = rows.getColumn(bound.timeIndex());
     for (int row = 0; row < rows.rowCount(); row++) {

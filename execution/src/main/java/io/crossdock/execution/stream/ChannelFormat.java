@@ -28,9 +28,11 @@ public interface ChannelFormat {
     return new BitSet();
   }
 
-  default String getExpiryReason() { return "the event's windows are older than the view's retention"; }
+  default String getExpiryReason() {
+    return "the event's windows are older than the view's retention";
+  }
 
- default @Nullable Combiner createCombiner(OperatorContext context, long maxTableBytes) {
+  default @Nullable Combiner createCombiner(OperatorContext context, long maxTableBytes) {
     return null;
   }
 

@@ -1,19 +1,21 @@
 package io.crossdock.execution.stream;
 
 import io.crossdock.execution.operator.BatchSource;
-import java.util.List;
-import io.crossdock.execution.pipeline.OperatorChain;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.Pipeline;
+import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.execution.operator.TransformOperator;
+import io.crossdock.execution.pipeline.OperatorChain;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
-import io.crossdock.execution.operator.SourceOperator;
-import io.crossdock.plan.stream.StreamPlan;
-import io.crossdock.execution.operator.TransformOperator;
+import java.util.List;
+
 /**
- * A sender's half of a top-N. It drops the rows that are not among the first of their own batch, so that a hot key costs its keyed task a few rows per batch. Not thread-safe.
+ * A sender's half of a top-N. It drops the rows that are not among the first of their own batch, so
+ * that a hot key costs its keyed task a few rows per batch. Not thread-safe.
  */
 final class RankCombiner extends TransformOperator implements Combiner {
   /** After a batch that does not shrink enough to repay the work, this many pass unchanged. */
@@ -56,7 +58,10 @@ final class RankCombiner extends TransformOperator implements Combiner {
   /** Returns false if the plan waits or fails, which the keyed task can handle. */
   private boolean tryRunPlan(RowBatch batch) {
     result.clear();
-    try (SourceOperator rows = new Pipeline(new BatchSource(List.of(batch).iterator()), new OperatorChain(StreamOperators.createOperators(plan, context)))) {
+    try (SourceOperator rows =
+        new Pipeline(
+            new BatchSource(List.of(batch).iterator()),
+            new OperatorChain(StreamOperators.createOperators(plan, context)))) {
       while (!rows.isFinished() && rows.isReady()) {
         RowBatch output = rows.pollOutput();
         if (output != null) {

@@ -1,22 +1,22 @@
 package io.crossdock.faulttests.stream;
 
-import java.util.function.BiFunction;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import io.crossdock.testing.NestedQueryGenerator;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.crossdock.bench.query.SqlClient;
+import io.crossdock.testing.NestedQueryGenerator;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -29,14 +29,20 @@ class RandomViewTest {
   private static final int VIEW_COUNT = Integer.getInteger("viewCount", 20);
   private static final int ROUND_COUNT = 4;
   private static final int PARTITION_COUNT = 3;
-  private static final String COUNT_LAGGING_VIEWS = "SELECT count(*) FROM system.streams WHERE (SELECT bool_and(committed_offset IS NOT DISTINCT FROM end_offset AND checkpoint_id IS NOT NULL) FROM system.source_offsets WHERE view_name = name) IS NOT TRUE";
+  private static final String COUNT_LAGGING_VIEWS =
+      "SELECT count(*) FROM system.streams WHERE (SELECT bool_and(committed_offset IS NOT DISTINCT FROM end_offset AND checkpoint_id IS NOT NULL) FROM system.source_offsets WHERE view_name = name) IS NOT TRUE";
 
   /**
    * The generators of one seed.
    *
    * @param queryGenerator receives the sources and the existing views
    */
-  private record Workload(int sourceCount, String columns, BiFunction<List<String>, List<String>, String> queryGenerator, Supplier<String> optionGenerator, Supplier<String> eventGenerator) {}
+  private record Workload(
+      int sourceCount,
+      String columns,
+      BiFunction<List<String>, List<String>, String> queryGenerator,
+      Supplier<String> optionGenerator,
+      Supplier<String> eventGenerator) {}
 
   @Test
   void viewsEqualTheirBatchQueries() throws Exception {
@@ -44,7 +50,8 @@ class RandomViewTest {
       fixture.executeSql("CREATE TABLE dimension AS " + RandomViewGenerator.DIMENSION_QUERY);
       long firstSeed = Long.getLong("firstSeed", 0);
       for (long seed = firstSeed; seed < firstSeed + Long.getLong("seedCount", 2); seed++) {
-        compareViews(fixture, seed, createAggregations(seed)); compareViews(fixture, seed, createNestedQueries(seed));
+        compareViews(fixture, seed, createAggregations(seed));
+        compareViews(fixture, seed, createNestedQueries(seed));
         System.out.printf("Seed %d: %d views equal their batch queries%n", seed, 2 * VIEW_COUNT);
       }
     }
@@ -52,26 +59,49 @@ class RandomViewTest {
 
   private static Workload createAggregations(long seed) {
     RandomViewGenerator generator = new RandomViewGenerator(seed);
-    return new Workload(1, RandomViewGenerator.COLUMNS, (sources, _) -> generator.generateQuery(sources.getFirst(), "dimension"), generator::generateOptions, generator::generateEvent);
+    return new Workload(
+        1,
+        RandomViewGenerator.COLUMNS,
+        (sources, _) -> generator.generateQuery(sources.getFirst(), "dimension"),
+        generator::generateOptions,
+        generator::generateEvent);
   }
 
   private static Workload createNestedQueries(long seed) {
     Random random = new Random(seed);
     NestedQueryGenerator generator = new NestedQueryGenerator(random);
-    return new Workload(2, NestedQueryGenerator.COLUMNS,
-        (sources, views) -> views.size() % 4 == 3 ? generator.generateQuery(views, 1) : generator.generateQuery(sources, 2),
+    return new Workload(
+        2,
+        NestedQueryGenerator.COLUMNS,
+        (sources, views) ->
+            views.size() % 4 == 3
+                ? generator.generateQuery(views, 1)
+                : generator.generateQuery(sources, 2),
         new RandomViewGenerator(seed)::generateOptions,
         () -> {
-          List<Object> values = generator.generateEvent(TimeUnit.MINUTES.toMicros(random.nextInt(60)), 400);
-          return "{'ts': '%s', 'k': %s, 's': %s, 'v': %s, 'd': %s}".formatted(Instant.EPOCH.plusNanos(1000 * (long) values.get(0)), values.get(1), values.get(2) == null ? null : "'" + values.get(2) + "'", values.get(3), values.get(4));
+          List<Object> values =
+              generator.generateEvent(TimeUnit.MINUTES.toMicros(random.nextInt(60)), 400);
+          return "{'ts': '%s', 'k': %s, 's': %s, 'v': %s, 'd': %s}"
+              .formatted(
+                  Instant.EPOCH.plusNanos(1000 * (long) values.get(0)),
+                  values.get(1),
+                  values.get(2) == null ? null : "'" + values.get(2) + "'",
+                  values.get(3),
+                  values.get(4));
         });
   }
 
-  private static void compareViews(StreamFixture fixture, long seed, Workload workload) throws Exception {
+  private static void compareViews(StreamFixture fixture, long seed, Workload workload)
+      throws Exception {
     Random random = new Random(seed);
     Random rescaleRandom = new Random(~seed);
-    List<String> sources = IntStream.range(0, workload.sourceCount()).mapToObj(index -> "events_%d_%d_%d".formatted(seed, workload.sourceCount(), index)).toList();
-for (String source : sources) { fixture.createSource(source, PARTITION_COUNT, workload.columns()); }
+    List<String> sources =
+        IntStream.range(0, workload.sourceCount())
+            .mapToObj(index -> "events_%d_%d_%d".formatted(seed, workload.sourceCount(), index))
+            .toList();
+    for (String source : sources) {
+      fixture.createSource(source, PARTITION_COUNT, workload.columns());
+    }
     Map<String, String> queries = new LinkedHashMap<>();
     for (int round = 0; round < ROUND_COUNT; round++) {
       // The last views start behind the others.
@@ -86,7 +116,8 @@ for (String source : sources) { fixture.createSource(source, PARTITION_COUNT, wo
             .doesNotThrowAnyException();
       }
       for (int send = 0; send < 3; send++) {
-        fixture.sendEvents(sources.get((round + send) % sources.size()),
+        fixture.sendEvents(
+            sources.get((round + send) % sources.size()),
             random.nextInt(PARTITION_COUNT),
             Stream.generate(workload.eventGenerator())
                 .limit(1 + random.nextInt(random.nextBoolean() ? 10 : 1500))
@@ -111,8 +142,7 @@ for (String source : sources) { fixture.createSource(source, PARTITION_COUNT, wo
         // One query covers all views; a query per view would dominate a long run.
         TestCluster.waitUntil(
             "every view has committed every event",
-            () ->
-                querySortedRows(client, COUNT_LAGGING_VIEWS).equals(List.of("0")));
+            () -> querySortedRows(client, COUNT_LAGGING_VIEWS).equals(List.of("0")));
         for (Map.Entry<String, String> view : queries.entrySet()) {
           assertThat(querySortedRows(client, "SELECT * FROM " + view.getKey()))
               .as("seed %d, round %d: %s", seed, round, view.getValue())
@@ -121,7 +151,9 @@ for (String source : sources) { fixture.createSource(source, PARTITION_COUNT, wo
       }
     }
     assertThat(fixture.queryRows("SELECT reason FROM view_0_errors")).isEmpty();
-    for (String source : sources) { fixture.executeSql("DROP SOURCE %s CASCADE".formatted(source)); }
+    for (String source : sources) {
+      fixture.executeSql("DROP SOURCE %s CASCADE".formatted(source));
+    }
   }
 
   private static List<String> querySortedRows(SqlClient client, String sql) throws SQLException {

@@ -27,7 +27,8 @@ public final class StreamOptions {
   static final String BOOTSTRAP_SERVERS = "bootstrap_servers";
   static final String TOPIC = "topic";
   public static final String PARALLELISM = "parallelism";
-  public static final String RETENTION = "retention"; public static final String ALLOWED_LATENESS = "allowed_lateness";
+  public static final String RETENTION = "retention";
+  public static final String ALLOWED_LATENESS = "allowed_lateness";
   public static final String UPDATE_MODE = "update_mode";
   public static final String CHECKPOINT_INTERVAL = "checkpoint_interval";
   public static final String ALLOW_DUPLICATES = "allow_duplicates";
@@ -159,9 +160,11 @@ public final class StreamOptions {
   }
 
   /** Returns zero if an event counts however late it is. */
- public static Duration getAllowedLateness(Map<String, String> options) { return parseDuration(options, ALLOWED_LATENESS, Duration.ZERO); }
+  public static Duration getAllowedLateness(Map<String, String> options) {
+    return parseDuration(options, ALLOWED_LATENESS, Duration.ZERO);
+  }
 
-/** Returns zero if windows never expire. */
+  /** Returns zero if windows never expire. */
   public static Duration getRetention(Map<String, String> viewOptions) {
     return parseDuration(viewOptions, RETENTION, Duration.ZERO);
   }

@@ -1,12 +1,12 @@
 package io.crossdock.plan.stream;
 
-import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.DataType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a keyed stage computes from its inputs and its state. No list of columns includes a weight.
@@ -46,10 +46,15 @@ public sealed interface KeyedFunction {
   /**
    * Keeps the rows for which {@code time operator threshold} is true. The time is never NULL.
    *
-   * @param threshold a timestamp that grows with {@link #CLOCK}, and reads no other column. If it is null, the threshold is the first time that the input accepts, so the rows before it are final
- */
+   * @param threshold a timestamp that grows with {@link #CLOCK}, and reads no other column. If it
+   *     is null, the threshold is the first time that the input accepts, so the rows before it are
+   *     final
+   */
   record TimeFilter(
-      List<Column> columns, Column time, ComparisonOperator operator, @Nullable Expression threshold)
+      List<Column> columns,
+      Column time,
+      ComparisonOperator operator,
+      @Nullable Expression threshold)
       implements KeyedFunction {
     /** The time of the checkpoint. Its id is outside every plan's ids. */
     public static final Column CLOCK =

@@ -1,27 +1,28 @@
 package io.crossdock.sqltests.stream;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.io.IOException;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import io.crossdock.testing.NestedQueryGenerator;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.stream.Stream;
-import io.crossdock.sql.stream.StreamTarget;
-import org.junit.jupiter.api.io.TempDir;
-import io.crossdock.execution.testing.TestRows;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.crossdock.sqltests.stream.IncrementalViewTest.assertSameRows;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import io.crossdock.execution.testing.TestRows;
+import io.crossdock.sql.stream.StreamTarget;
 import io.crossdock.sql.stream.StreamTarget.Kind;
 import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
+import io.crossdock.testing.NestedQueryGenerator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the options that bound state, and the rows that go to the error table. */
 class BoundedOutputTest {
@@ -32,8 +33,10 @@ class BoundedOutputTest {
 
   private static final int STEP_COUNT = 50;
   private static final int EVENTS_PER_STEP = 40;
-  private static final String NEAR = " b.k = a.k AND b.ts BETWEEN a.ts - INTERVAL '2' MINUTE AND a.ts + INTERVAL '12' MINUTE";
-  private static final String TUMBLE = " TABLE(TUMBLE(TABLE x, DESCRIPTOR(ts), INTERVAL '7' MINUTE)) ";
+  private static final String NEAR =
+      " b.k = a.k AND b.ts BETWEEN a.ts - INTERVAL '2' MINUTE AND a.ts + INTERVAL '12' MINUTE";
+  private static final String TUMBLE =
+      " TABLE(TUMBLE(TABLE x, DESCRIPTOR(ts), INTERVAL '7' MINUTE)) ";
 
   private final Random random = new Random(Long.getLong("firstSeed", 0));
   private SimulatedJob job;
@@ -50,36 +53,58 @@ class BoundedOutputTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-      "SELECT a.ts, b.v FROM x a JOIN y b ON" + NEAR,
-      "SELECT a.ts, b.v FROM x a LEFT JOIN y b ON" + NEAR,
-      "SELECT * FROM x a WHERE EXISTS (SELECT FROM y b WHERE" + NEAR + ")",
-      "SELECT * FROM x a WHERE NOT EXISTS (SELECT FROM y b WHERE" + NEAR + ")",
-      "SELECT a.ts, b.v FROM (SELECT a.* FROM x a JOIN y b ON a.s = b.s AND" + NEAR + ") a LEFT JOIN y b ON" + NEAR,
-      "SELECT DISTINCT ts, k FROM x",
-      "SELECT DISTINCT ON (ts, k) ts, k FROM x",
-      "SELECT DISTINCT ON (window_end, k) window_end, k, v FROM" + TUMBLE + "ORDER BY window_end, k, v"})
+  @ValueSource(
+      strings = {
+        "SELECT a.ts, b.v FROM x a JOIN y b ON" + NEAR,
+        "SELECT a.ts, b.v FROM x a LEFT JOIN y b ON" + NEAR,
+        "SELECT * FROM x a WHERE EXISTS (SELECT FROM y b WHERE" + NEAR + ")",
+        "SELECT * FROM x a WHERE NOT EXISTS (SELECT FROM y b WHERE" + NEAR + ")",
+        "SELECT a.ts, b.v FROM (SELECT a.* FROM x a JOIN y b ON a.s = b.s AND"
+            + NEAR
+            + ") a LEFT JOIN y b ON"
+            + NEAR,
+        "SELECT DISTINCT ts, k FROM x",
+        "SELECT DISTINCT ON (ts, k) ts, k FROM x",
+        "SELECT DISTINCT ON (window_end, k) window_end, k, v FROM"
+            + TUMBLE
+            + "ORDER BY window_end, k, v"
+      })
   void expiresStateThatNoTimelyEventNeeds(String sql) throws IOException {
     assertThat(runSink(sql).countStoredRows()).isLessThan(STEP_COUNT * EVENTS_PER_STEP / 2);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-      "SELECT window_start, k, count(*) FROM" + TUMBLE + "GROUP BY 1, 2",
-      "SELECT window_start, sum(v) FROM TABLE(HOP(TABLE x, DESCRIPTOR(ts), INTERVAL '4' MINUTE, INTERVAL '10' MINUTE)) GROUP BY window_start",
-      "SELECT date_trunc('hour', a.ts), max(b.v) FROM x a LEFT JOIN y b ON" + NEAR + " GROUP BY 1",
-      "SELECT ts, k, v FROM (SELECT *, row_number() OVER (PARTITION BY k, v ORDER BY ts) AS r FROM x) a WHERE r = 1"})
+  @ValueSource(
+      strings = {
+        "SELECT window_start, k, count(*) FROM" + TUMBLE + "GROUP BY 1, 2",
+        "SELECT window_start, sum(v) FROM TABLE(HOP(TABLE x, DESCRIPTOR(ts), INTERVAL '4' MINUTE, INTERVAL '10' MINUTE)) GROUP BY window_start",
+        "SELECT date_trunc('hour', a.ts), max(b.v) FROM x a LEFT JOIN y b ON"
+            + NEAR
+            + " GROUP BY 1",
+        "SELECT ts, k, v FROM (SELECT *, row_number() OVER (PARTITION BY k, v ORDER BY ts) AS r FROM x) a WHERE r = 1"
+      })
   void appendsRowsOnceTheyAreFinal(String sql) throws IOException {
     assertThat(runSink(sql).getPlan().isAppendOnly()).isTrue();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT DISTINCT * FROM x", "SELECT k, max(ts) FROM x GROUP BY k", "SELECT ts, count(*) FROM x GROUP BY ts", "SELECT x.ts, y.v FROM x LEFT JOIN y USING (k)"})
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT * FROM x",
+        "SELECT k, max(ts) FROM x GROUP BY k",
+        "SELECT ts, count(*) FROM x GROUP BY ts",
+        "SELECT x.ts, y.v FROM x LEFT JOIN y USING (k)"
+      })
   void retractsEventsBeyondTheRetention(String sql) throws IOException {
-    SimulatedOutput view = job.createOutput("recent", sql, new StreamTarget(Kind.VIEW, 25 * MINUTE_MICROS, null));
+    SimulatedOutput view =
+        job.createOutput("recent", sql, new StreamTarget(Kind.VIEW, 25 * MINUTE_MICROS, null));
     commitEvents();
     String recent = " WHERE ts >= now() - INTERVAL '25' MINUTE)";
-    assertSameRows(view.readRows(), job.runQuery("WITH x AS (SELECT * FROM x" + recent + ", y AS (SELECT * FROM y" + recent + sql), sql);
+    assertSameRows(
+        view.readRows(),
+        job.runQuery(
+            "WITH x AS (SELECT * FROM x" + recent + ", y AS (SELECT * FROM y" + recent + sql),
+        sql);
     assertThat(view.readRows()).isNotEmpty();
     commitLateEvent();
     for (int step = 0; step < 100; step++) {
@@ -88,28 +113,47 @@ class BoundedOutputTest {
     assertThat(view.readRows()).isEmpty();
     assertThat(view.readErrors()).hasSize(1);
     // The newest runs of an idle store merge only in an erasure.
-assertThat(view.countStoredRows()).isLessThan(STEP_COUNT * EVENTS_PER_STEP / 4);
-view.restoreCheckpoint(1, false, true, new StepTime(nowMicros, nowMicros));
-commitStep(Map.of());
-assertThat(view.countStoredRows()).isZero();
+    assertThat(view.countStoredRows()).isLessThan(STEP_COUNT * EVENTS_PER_STEP / 4);
+    view.restoreCheckpoint(1, false, true, new StepTime(nowMicros, nowMicros));
+    commitStep(Map.of());
+    assertThat(view.countStoredRows()).isZero();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-      "SELECT a.k FROM x a JOIN x b ON a.k = b.k AND 8 / (a.v + b.v) > 0",
-      "SELECT k FROM (SELECT k, ntile(v::integer) OVER (PARTITION BY k) AS n FROM x) a WHERE n = 1",
-      "SELECT max(k) FROM (SELECT k FROM x GROUP BY k HAVING 8 / sum(v) > 0) a GROUP BY k % 5",
-      "SELECT k FROM (SELECT DISTINCT ON (k) * FROM x ORDER BY k, ts) a WHERE 8 / v > 0"})
+  @ValueSource(
+      strings = {
+        "SELECT a.k FROM x a JOIN x b ON a.k = b.k AND 8 / (a.v + b.v) > 0",
+        "SELECT k FROM (SELECT k, ntile(v::integer) OVER (PARTITION BY k) AS n FROM x) a WHERE n = 1",
+        "SELECT max(k) FROM (SELECT k FROM x GROUP BY k HAVING 8 / sum(v) > 0) a GROUP BY k % 5",
+        "SELECT k FROM (SELECT DISTINCT ON (k) * FROM x ORDER BY k, ts) a WHERE 8 / v > 0"
+      })
   void isolatesARowThatFails(String sql) throws IOException {
     SimulatedOutput view = job.createOutput("partial", sql, SimulatedJob.VIEW);
-    commitStep(Map.of("x", LongStream.range(0, 3).mapToObj(value -> TestRows.createRow(nowMicros, value, "", value, 0.0)).toList()));
+    commitStep(
+        Map.of(
+            "x",
+            LongStream.range(0, 3)
+                .mapToObj(value -> TestRows.createRow(nowMicros, value, "", value, 0.0))
+                .toList()));
     assertThat(view.readRows()).containsExactlyInAnyOrder(List.of(1L), List.of(2L));
     assertThat(view.readErrors()).hasSize(1);
   }
 
+  @Test
+  void retractsAnAggregateWithoutAnOrder() throws IOException {
+    SimulatedOutput view =
+        job.createOutput("lists", "SELECT k, array_agg(v) FROM x GROUP BY k", SimulatedJob.VIEW);
+    commitEvents();
+    assertSameRows(
+        view.readRows(),
+        job.runQuery("SELECT k, array_agg(v ORDER BY v) FROM x GROUP BY k"),
+        "array_agg");
+  }
+
   /** Checks that the sink ends with the rows of its query, and then rejects a late event. */
   private SimulatedOutput runSink(String sql) throws IOException {
-    SimulatedOutput sink = job.createOutput("bounded", sql, new StreamTarget(Kind.APPEND, 0, LATENESS_MICROS));
+    SimulatedOutput sink =
+        job.createOutput("bounded", sql, new StreamTarget(Kind.APPEND, 0, LATENESS_MICROS));
     commitEvents();
     assertThat(sink.readRows()).isNotEmpty();
     nowMicros += 100 * MINUTE_MICROS;
@@ -128,12 +172,19 @@ assertThat(view.countStoredRows()).isZero();
       if (step % 17 == 16) {
         job.restoreCheckpoint();
       }
-      commitStep(Maps.toMap(List.of("x", "y"), _ -> Stream.generate(() -> generator.generateEvent(nowMicros, 40)).limit(EVENTS_PER_STEP).toList()));
+      commitStep(
+          Maps.toMap(
+              List.of("x", "y"),
+              _ ->
+                  Stream.generate(() -> generator.generateEvent(nowMicros, 40))
+                      .limit(EVENTS_PER_STEP)
+                      .toList()));
     }
   }
 
   private void commitLateEvent() throws IOException {
-    commitStep(Map.of("x", List.of(TestRows.createRow(SimulatedJob.START_MICROS, 1L, "late", 1L, 0.0))));
+    commitStep(
+        Map.of("x", List.of(TestRows.createRow(SimulatedJob.START_MICROS, 1L, "late", 1L, 0.0))));
   }
 
   private void commitStep(Map<String, List<List<Object>>> events) throws IOException {

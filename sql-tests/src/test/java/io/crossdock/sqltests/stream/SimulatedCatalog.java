@@ -23,6 +23,7 @@ import io.crossdock.sql.api.SqlParser;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.rule.DistinctAggregateRewriter;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.stream.StreamPlanner;
 import io.crossdock.sql.stream.StreamTarget;
@@ -87,7 +88,13 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
     PlanNode root =
         new SqlPlanner(this, context, ids).planQuery(SqlParser.parseQuery(sql), List.of()).root();
     return new PlanRunner(new TestContext(), 0)
-        .runPlan(insertRows(createOptimizer(ids, context).optimizeLogical(root), rowsByName));
+        .runPlan(
+            insertRows(
+                Plans.selectColumns(
+                    new DistinctAggregateRewriter(ids)
+                        .rewritePlan(createOptimizer(ids, context).optimizeLogical(root)),
+                    root.getOutputColumns()),
+                rowsByName));
   }
 
   static List<ScalarValue> toScalars(List<Column> columns, List<Object> row) {

@@ -1,7 +1,5 @@
 package io.crossdock.sql.stream;
 
-import io.crossdock.plan.stream.StreamPlan;
-import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
@@ -11,6 +9,8 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.KeyedInput;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class AggregationPlanner {
   private final StageGraph graph;
   private final IdAllocator ids;
-  private final StreamTarget target; private final boolean expiresEvents;
+  private final StreamTarget target;
+  private final boolean expiresEvents;
 
-  AggregationPlanner(StageGraph graph, IdAllocator ids, StreamTarget target, boolean expiresEvents) { this.expiresEvents = expiresEvents;
+  AggregationPlanner(
+      StageGraph graph, IdAllocator ids, StreamTarget target, boolean expiresEvents) {
+    this.expiresEvents = expiresEvents;
     this.graph = graph;
     this.ids = ids;
     this.target = target;
@@ -87,8 +90,8 @@ final class AggregationPlanner {
             .map(branch -> WindowSlicer.sliceWindows(branch.transform(), aggregate))
             .toList();
     // Windows that expire by themselves would refuse the retractions of their events.
-boolean hasOneLayout = !expiresEvents &&
-        results.stream().map(WindowSlicer.Result::window).distinct().count() == 1;
+    boolean hasOneLayout =
+        !expiresEvents && results.stream().map(WindowSlicer.Result::window).distinct().count() == 1;
     Flow sliced =
         hasOneLayout
             ? input.mapBranches(
@@ -103,23 +106,47 @@ boolean hasOneLayout = !expiresEvents &&
             aggregate.calls(),
             StreamPlanner.replaceNode(
                 root, aggregate, new PlanNode.Values(aggregate.getOutputColumns(), List.of())));
-    boolean onlyAddsGroups = keepsFirstRows(aggregate, input) && !maintainsTable && (plan.window() == null || target.retentionMicros() == 0);
+    boolean onlyAddsGroups =
+        keepsFirstRows(aggregate, input)
+            && !maintainsTable
+            && (plan.window() == null || target.retentionMicros() == 0);
     TimeDelays delays = input.selectFirstDelay(aggregate.groupKeys());
     TimeBound bound = input.createBound(delays, List.of());
     AggregationPlan.WindowKey window = plan.window();
-    if (bound != null && window != null && window.layout().slicesPerWindow() > 1 && window.startColumns().contains(input.columns().get(bound.timeIndex()))) {
+    if (bound != null
+        && window != null
+        && window.layout().slicesPerWindow() > 1
+        && window.startColumns().contains(input.columns().get(bound.timeIndex()))) {
       // The input has the start of a slice, which must not add to a final window.
-      bound = new TimeBound(bound.timeIndex(), false, bound.maxDelayMicros() - window.layout().sizeMicros() + window.layout().getSliceMicros(), null);
+      bound =
+          new TimeBound(
+              bound.timeIndex(),
+              false,
+              bound.maxDelayMicros()
+                  - window.layout().sizeMicros()
+                  + window.layout().getSliceMicros(),
+              null);
     }
     for (PlanNode step : StreamPlan.listSteps(plan.output())) {
       delays = delays.applyNode(step);
     }
-    return Flow.ofFunction(List.of(graph.partitionFlow(sliced, plan.groupKeys()).withBound(bound)), new KeyedFunction.Aggregation(plan, input.isWeighted()), root.getOutputColumns(), !onlyAddsGroups).withDelays(delays);
+    return Flow.ofFunction(
+            List.of(graph.partitionFlow(sliced, plan.groupKeys()).withBound(bound)),
+            new KeyedFunction.Aggregation(plan, input.isWeighted()),
+            root.getOutputColumns(),
+            !onlyAddsGroups)
+        .withDelays(delays);
   }
 
-  /** Returns true if {@code aggregate} may return the first row of each group. A view must replace a key by a lesser form of it, such as 0 by -0. */
+  /**
+   * Returns true if {@code aggregate} may return the first row of each group. A view must replace a
+   * key by a lesser form of it, such as 0 by -0.
+   */
   boolean keepsFirstRows(PlanNode.Aggregate aggregate, Flow input) {
-    return !input.isWeighted() && aggregate.calls().isEmpty() && (target.kind() == StreamTarget.Kind.APPEND || aggregate.groupKeys().stream().allMatch(Column::hasExactEquality));
+    return !input.isWeighted()
+        && aggregate.calls().isEmpty()
+        && (target.kind() == StreamTarget.Kind.APPEND
+            || aggregate.groupKeys().stream().allMatch(Column::hasExactEquality));
   }
 
   private static boolean canMerge(AggregateCall call) {

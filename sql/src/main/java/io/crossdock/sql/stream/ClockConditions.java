@@ -1,19 +1,19 @@
 package io.crossdock.sql.stream;
 
-import io.crossdock.plan.Column;
-import io.crossdock.vector.QueryException;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.SourceDefinition;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.Casts;
 import io.crossdock.execution.function.cast.TypeCoercion;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -91,20 +91,33 @@ final class ClockConditions {
 
   /** Returns {@code node} over only the events whose time, in UTC, is within the retention. */
   static PlanNode addRetentionFilters(PlanNode node, long retentionMicros) {
-    if (!(node instanceof PlanNode.TableScan scan && scan.source() instanceof ScanSource.Kafka(SourceDefinition source))) {
+    if (!(node instanceof PlanNode.TableScan scan
+        && scan.source() instanceof ScanSource.Kafka(SourceDefinition source))) {
       return node.mapInputs(input -> addRetentionFilters(input, retentionMicros));
     }
-    Column time = scan.columns().stream().filter(column -> column.source().name().equals(source.eventTimeColumn())).findFirst()
-        .orElseThrow(() -> QueryException.createUnsupported("retention on a view that is not one aggregation by window_start or window_end, unless its sources have a WATERMARK")).column();
+    Column time =
+        scan.columns().stream()
+            .filter(column -> column.source().name().equals(source.eventTimeColumn()))
+            .findFirst()
+            .orElseThrow(() ->
+                QueryException.createUnsupported(
+                    "retention on a view that is not one aggregation by window_start or window_end, unless its sources have a WATERMARK"))
+            .column();
     Expression now = FunctionRegistry.createCall("now", List.of());
     if (!time.type().equals(now.type())) {
       now = FunctionRegistry.createCall("timezone", List.of(Expression.Literal.ofText("UTC"), now));
     }
-    Expression retention = new Expression.Literal(DataType.INTERVAL, new ScalarValue.Int128Value(0, retentionMicros));
-    return new PlanNode.Filter(scan, new Expression.Comparison(ComparisonOperator.GREATER_OR_EQUAL, time, FunctionRegistry.createCall("-", List.of(now, retention))));
+    Expression retention =
+        new Expression.Literal(DataType.INTERVAL, new ScalarValue.Int128Value(0, retentionMicros));
+    return new PlanNode.Filter(
+        scan,
+        new Expression.Comparison(
+            ComparisonOperator.GREATER_OR_EQUAL,
+            time,
+            FunctionRegistry.createCall("-", List.of(now, retention))));
   }
 
-static boolean readsClock(@Nullable Expression expression) {
+  static boolean readsClock(@Nullable Expression expression) {
     return expression != null && Expressions.containsMatch(expression, PLACEHOLDER::equals);
   }
 

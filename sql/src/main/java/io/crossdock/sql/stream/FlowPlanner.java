@@ -1,12 +1,11 @@
 package io.crossdock.sql.stream;
 
-import io.crossdock.plan.ComparisonOperator;
-import com.google.common.collect.Maps;
-import io.crossdock.plan.stream.TimeBound;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
@@ -18,6 +17,7 @@ import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.KeyedInput;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
@@ -34,21 +34,25 @@ final class FlowPlanner {
   private final IdAllocator ids;
   private final StreamTarget target;
   private final Function<PlanNode.TableScan, @Nullable ViewInput> views;
-  private final boolean expiresEvents; private final Set<Column> eventTimes = new HashSet<>(); private final AggregationPlanner aggregations;
+  private final boolean expiresEvents;
+  private final Set<Column> eventTimes = new HashSet<>();
+  private final AggregationPlanner aggregations;
   private final RecomputationPlanner recomputations;
 
   /** With {@code expiresEvents}, the retention is a condition on the time of each event. */
-FlowPlanner(
+  FlowPlanner(
       StageGraph graph,
       IdAllocator ids,
       StreamTarget target,
-      Function<PlanNode.TableScan, @Nullable ViewInput> views, boolean expiresEvents) { this.expiresEvents = expiresEvents;
+      Function<PlanNode.TableScan, @Nullable ViewInput> views,
+      boolean expiresEvents) {
+    this.expiresEvents = expiresEvents;
     this.graph = graph;
     this.ids = ids;
     this.target = target;
     this.views = views;
     aggregations = new AggregationPlanner(graph, ids, target, expiresEvents);
-    recomputations = new RecomputationPlanner(graph);
+    recomputations = new RecomputationPlanner(graph, ids);
   }
 
   /** Returns true if {@code node} reads a source, or the changes of a view. */
@@ -82,13 +86,17 @@ FlowPlanner(
   private Flow appendFinalRows(Flow flow) {
     TimeBound bound = flow.createBound(flow.selectFirstDelay(flow.columns()), List.of());
     if (bound == null) {
-      throw QueryException.createUnsupported("an aggregation, outer join or other operator that revises its rows in a sink, which only appends; use a materialized view, or set allowed_lateness and select the window or event time that makes a row final");
+      throw QueryException.createUnsupported(
+          "an aggregation, outer join or other operator that revises its rows in a sink, which only appends; use a materialized view, or set allowed_lateness and select the window or event time that makes a row final");
     }
-    KeyedFunction function = new KeyedFunction.TimeFilter(flow.columns(), flow.columns().get(bound.timeIndex()), ComparisonOperator.LESS, null);
-    return Flow.ofFunction(List.of(graph.partitionByRow(flow).withBound(bound)), function, flow.columns(), false);
+    KeyedFunction function =
+        new KeyedFunction.TimeFilter(
+            flow.columns(), flow.columns().get(bound.timeIndex()), ComparisonOperator.LESS, null);
+    return Flow.ofFunction(
+        List.of(graph.partitionByRow(flow).withBound(bound)), function, flow.columns(), false);
   }
 
-private Flow planNode(PlanNode node) {
+  private Flow planNode(PlanNode node) {
     return planNode(node, false);
   }
 
@@ -138,10 +146,20 @@ private Flow planNode(PlanNode node) {
     }
     PlanNode leaf = PlanNode.TableScan.of(scan.scanId(), scan.source(), scan.columns());
     String timeName = ((ScanSource.Kafka) scan.source()).definition().eventTimeColumn();
-    List<Column> times = scan.columns().stream().filter(column -> column.source().name().equals(timeName)).map(PlanNode.ScanColumn::column).toList();
+    List<Column> times =
+        scan.columns().stream()
+            .filter(column -> column.source().name().equals(timeName))
+            .map(PlanNode.ScanColumn::column)
+            .toList();
     eventTimes.addAll(times);
     Long latenessMicros = target.allowedLatenessMicros();
-    return new Flow(List.of(new Flow.Branch(new StageHead.SourceEvents(), leaf)), leaf.getOutputColumns(), false, latenessMicros == null ? TimeDelays.NONE : new TimeDelays(Maps.toMap(times, _ -> latenessMicros)));
+    return new Flow(
+        List.of(new Flow.Branch(new StageHead.SourceEvents(), leaf)),
+        leaf.getOutputColumns(),
+        false,
+        latenessMicros == null
+            ? TimeDelays.NONE
+            : new TimeDelays(Maps.toMap(times, _ -> latenessMicros)));
   }
 
   /** The result has at least the columns that {@code uses} read. */
@@ -191,8 +209,16 @@ private Flow planNode(PlanNode node) {
       KeyedFunction.TimeFilter function =
           new KeyedFunction.TimeFilter(
               flow.columns(), time, condition.operator(), condition.threshold());
-      TimeBound bound = expiresEvents && eventTimes.contains(time) && !flow.isWeighted() && !function.keepsPastRows() ? new TimeBound(flow.columns().indexOf(time), true, target.retentionMicros(), null) : null;
-flow = Flow.ofFunction(List.of(graph.partitionByRow(flow).withBound(bound)),
+      TimeBound bound =
+          expiresEvents
+                  && eventTimes.contains(time)
+                  && !flow.isWeighted()
+                  && !function.keepsPastRows()
+              ? new TimeBound(flow.columns().indexOf(time), true, target.retentionMicros(), null)
+              : null;
+      flow =
+          Flow.ofFunction(
+                  List.of(graph.partitionByRow(flow).withBound(bound)),
                   function,
                   flow.columns(),
                   flow.isWeighted() || !function.keepsPastRows())
@@ -205,12 +231,20 @@ flow = Flow.ofFunction(List.of(graph.partitionByRow(flow).withBound(bound)),
     // An accumulator refuses the arguments that must be constants and are not.
     aggregate.calls().forEach(AggregateRegistry::createAccumulator);
     Flow input = planNode(aggregate.input());
-    boolean isExpiringDistinct = aggregations.keepsFirstRows(aggregate, input) && target.retentionMicros() == 0 && !input.delays().listTimes(aggregate.groupKeys()).isEmpty();
- if (!isExpiringDistinct && AggregationPlanner.canKeepStates(aggregate, input)
+    boolean isExpiringDistinct =
+        aggregations.keepsFirstRows(aggregate, input)
+            && target.retentionMicros() == 0
+            && !input.delays().listTimes(aggregate.groupKeys()).isEmpty();
+    if (!isExpiringDistinct
+        && AggregationPlanner.canKeepStates(aggregate, input)
         && !recomputations.canExtend(aggregate, aggregate.groupKeys())) {
       return aggregations.planAggregation(root, aggregate, input, isViewResult);
     }
-    Flow flow = isExpiringDistinct ? recomputations.planDistinct(input.selectColumns(aggregate.groupKeys())) : recomputations.planRecomputation(aggregate, aggregate.input(), input, aggregate.groupKeys());
+    Flow flow =
+        isExpiringDistinct
+            ? recomputations.planDistinct(input.selectColumns(aggregate.groupKeys()))
+            : recomputations.planRecomputation(
+                aggregate, aggregate.input(), input, aggregate.groupKeys());
     for (PlanNode step :
         StreamPlan.listSteps(StreamPlanner.replaceNode(root, aggregate, flow.createLeaf()))) {
       flow = flow.addNode(step);
@@ -237,7 +271,8 @@ flow = Flow.ofFunction(List.of(graph.partitionByRow(flow).withBound(bound)),
             .flatMap(input -> (isWeighted ? input.toWeighted() : input).branches().stream())
             .toList(),
         union.outputs(),
-        isWeighted, inputs.stream().map(Flow::delays).reduce(TimeDelays::mergeUnion).orElseThrow());
+        isWeighted,
+        inputs.stream().map(Flow::delays).reduce(TimeDelays::mergeUnion).orElseThrow());
   }
 
   /**
@@ -302,14 +337,20 @@ flow = Flow.ofFunction(List.of(graph.partitionByRow(flow).withBound(bound)),
             outputs,
             false);
     ClockConditions.checkNoClock(node);
-    JoinBounds bounds = JoinBounds.findBounds(node, left, right); List<KeyedInput> inputs =
+    JoinBounds bounds = JoinBounds.findBounds(node, left, right);
+    List<KeyedInput> inputs =
         List.of(
-            graph.partitionFlow(left, join.keys().stream().map(JoinKey::left).toList()).withBound(bounds.left()),
-            graph.partitionFlow(right, join.keys().stream().map(JoinKey::right).toList()).withBound(bounds.right()));
+            graph
+                .partitionFlow(left, join.keys().stream().map(JoinKey::left).toList())
+                .withBound(bounds.left()),
+            graph
+                .partitionFlow(right, join.keys().stream().map(JoinKey::right).toList())
+                .withBound(bounds.right()));
     boolean isWeighted =
         left.isWeighted() || right.isWeighted() || emitsUnmatchedLeft || emitsUnmatchedRight;
     return addConditions(
-            Flow.ofFunction(inputs, new KeyedFunction.Join(node), outputs, isWeighted).withDelays(bounds.outputDelays()),
+            Flow.ofFunction(inputs, new KeyedFunction.Join(node), outputs, isWeighted)
+                .withDelays(bounds.outputDelays()),
             laterConjuncts)
         .selectColumns(join.outputs());
   }

@@ -1,15 +1,18 @@
 package io.crossdock.sql.stream;
 
 import io.crossdock.plan.Column;
-import java.util.HashMap;
 import io.crossdock.plan.JoinType;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.TimeBound;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
-/** The limits that follow from a join condition that keeps the times of both inputs close to each other. */
+/**
+ * The limits that follow from a join condition that keeps the times of both inputs close to each
+ * other.
+ */
 record JoinBounds(@Nullable TimeBound left, @Nullable TimeBound right, TimeDelays outputDelays) {
   /**
    * One input of the join.
@@ -28,7 +31,8 @@ record JoinBounds(@Nullable TimeBound left, @Nullable TimeBound right, TimeDelay
 
     TimeBound createBound(Side other, boolean recountsMatches) {
       long probeMicros = recountsMatches ? other.getChangedMicros(this) : other.getDelayMicros();
-      return new TimeBound(flow.columns().indexOf(time), false, getDelayMicros(), probeMicros + other.leadMicros);
+      return new TimeBound(
+          flow.columns().indexOf(time), false, getDelayMicros(), probeMicros + other.leadMicros);
     }
   }
 
@@ -38,7 +42,10 @@ record JoinBounds(@Nullable TimeBound left, @Nullable TimeBound right, TimeDelay
         OptionalLong leftLead = TimeDelays.findMaxDifference(join, leftTime, rightTime);
         OptionalLong rightLead = TimeDelays.findMaxDifference(join, rightTime, leftTime);
         if (leftLead.isPresent() && rightLead.isPresent()) {
-          return createBounds(join.type(), new Side(left, leftTime, leftLead.getAsLong()), new Side(right, rightTime, rightLead.getAsLong()));
+          return createBounds(
+              join.type(),
+              new Side(left, leftTime, leftLead.getAsLong()),
+              new Side(right, rightTime, rightLead.getAsLong()));
         }
       }
     }
@@ -54,6 +61,9 @@ record JoinBounds(@Nullable TimeBound left, @Nullable TimeBound right, TimeDelay
       delays.put(right.time(), right.getChangedMicros(left));
     }
     boolean recountsMatches = type != JoinType.INNER;
-    return new JoinBounds(left.createBound(right, recountsMatches), right.createBound(left, recountsMatches), new TimeDelays(delays));
+    return new JoinBounds(
+        left.createBound(right, recountsMatches),
+        right.createBound(left, recountsMatches),
+        new TimeDelays(delays));
   }
 }

@@ -1,10 +1,12 @@
 package io.crossdock.sql.stream;
 
-import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.RankBound;
 import io.crossdock.plan.SortKey;
@@ -12,6 +14,8 @@ import io.crossdock.plan.WindowCall;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.KeyedFunction.StoredRows;
 import io.crossdock.plan.stream.KeyedInput;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.rule.DistinctAggregateRewriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +25,15 @@ import org.jspecify.annotations.Nullable;
 /** Plans the operators that run again on each changed key: windows, top-N and some aggregations. */
 final class RecomputationPlanner {
   private final StageGraph graph;
+  private final IdAllocator ids;
 
   /** A planned recomputation, whose plan is the operators above {@code input}. */
   private record Origin(PlanNode input, List<Column> keys, KeyedInput rows, TimeDelays delays) {}
 
   private final Map<PlanNode, Origin> originsByNode = new HashMap<>();
 
-  RecomputationPlanner(StageGraph graph) {
+  RecomputationPlanner(StageGraph graph, IdAllocator ids) {
+    this.ids = ids;
     this.graph = graph;
   }
 
@@ -43,7 +49,8 @@ final class RecomputationPlanner {
   Flow planRecomputation(PlanNode root, PlanNode inputNode, Flow input, List<Column> keys) {
     Origin origin = findOrigin(inputNode, keys);
     if (origin == null) {
-      TimeDelays delays = input.selectFirstDelay(keys); origin = new Origin(inputNode, keys, partitionFlow(input, keys, delays), delays);
+      TimeDelays delays = input.selectFirstDelay(keys);
+      origin = new Origin(inputNode, keys, partitionFlow(input, keys, delays), delays);
     }
     originsByNode.put(root, origin);
     PlanNode plan =
@@ -51,17 +58,21 @@ final class RecomputationPlanner {
             root,
             origin.input(),
             new PlanNode.Values(origin.input().getOutputColumns(), List.of()));
-    return createFlow(origin.rows(), plan, StoredRows.ALL).withDelays(origin.delays());
+    return createFlow(origin.rows(), makeRepeatable(plan), StoredRows.ALL)
+        .withDelays(origin.delays());
   }
 
   /** Plans {@code DISTINCT} of rows that are only appended, so that its state can expire. */
-Flow planDistinct(Flow input) {
-  TimeDelays delays = input.selectFirstDelay(input.columns());
-  PlanNode plan = new PlanNode.Aggregate(input.createLeaf(), input.columns(), List.of(), PlanNode.AggregateStep.SINGLE);
-  return createFlow(partitionFlow(input, input.columns(), delays), plan, StoredRows.FIRST_RESULT).withDelays(delays);
-}
+  Flow planDistinct(Flow input) {
+    TimeDelays delays = input.selectFirstDelay(input.columns());
+    PlanNode plan =
+        new PlanNode.Aggregate(
+            input.createLeaf(), input.columns(), List.of(), PlanNode.AggregateStep.SINGLE);
+    return createFlow(partitionFlow(input, input.columns(), delays), plan, StoredRows.FIRST_RESULT)
+        .withDelays(delays);
+  }
 
-/** Plans {@code ORDER BY} with {@code LIMIT}. */
+  /** Plans {@code ORDER BY} with {@code LIMIT}. */
   Flow planTopN(PlanNode.TopN topN, Flow input) {
     return createFlow(
         graph.partitionFlow(input, List.of()),
@@ -130,17 +141,93 @@ Flow planDistinct(Flow input) {
             ? StoredRows.ALL
             : acceptsAnyRow && mustAppend ? StoredRows.FIRST_RESULT : StoredRows.RESULT;
     // A new row changes only the ranks of the rows that follow it.
-TimeDelays delays = input.selectFirstDelay(Plans.concatenate(window.partitionKeys(), window.sortKeys().stream().limit(1).filter(SortKey::isAscending).map(SortKey::column).toList()));
-Flow flow = createFlow(partitionFlow(input, window.partitionKeys(), delays), plan, storedRows).withDelays(delays);
+    TimeDelays delays =
+        input.selectFirstDelay(
+            Plans.concatenate(
+                window.partitionKeys(),
+                window.sortKeys().stream()
+                    .limit(1)
+                    .filter(SortKey::isAscending)
+                    .map(SortKey::column)
+                    .toList()));
+    Flow flow =
+        createFlow(partitionFlow(input, window.partitionKeys(), delays), plan, storedRows)
+            .withDelays(delays);
     return hasConstantRank
         ? flow.addColumns(
             ranks.stream().map(rank -> new PlanNode.Assignment(rank, condition.right())).toList())
         : flow;
   }
 
-  private KeyedInput partitionFlow(Flow input, List<Column> keys, TimeDelays checked) { return graph.partitionFlow(input, keys).withBound(input.createBound(checked, keys)); }
+  /**
+   * Returns a plan whose result does not depend on the order of its input, because a retraction
+   * repeats it.
+   */
+  private PlanNode makeRepeatable(PlanNode plan) {
+    boolean dependsOnForm =
+        plan.findNodes(PlanNode.Aggregate.class).stream()
+            .flatMap(aggregate -> aggregate.calls().stream())
+            .anyMatch(RecomputationPlanner::keepsFirstForm);
+    return orderCalls(
+        dependsOnForm
+            ? Plans.selectColumns(
+                new DistinctAggregateRewriter(ids).rewritePlan(plan), plan.getOutputColumns())
+            : plan);
+  }
 
-private static boolean isFirstRank(Expression.Comparison condition) {
+  private static PlanNode orderCalls(PlanNode plan) {
+    PlanNode node = plan.mapInputs(RecomputationPlanner::orderCalls);
+    return node instanceof PlanNode.Aggregate aggregate
+        ? new PlanNode.Aggregate(
+            aggregate.input(),
+            aggregate.groupKeys(),
+            aggregate.calls().stream().map(RecomputationPlanner::orderCall).toList(),
+            aggregate.step())
+        : node;
+  }
+
+  /**
+   * Sorts the input of a call such as {@code array_agg} by its arguments, unless it has an order.
+   */
+  private static AggregateCall orderCall(AggregateCall call) {
+    if (keepsFirstForm(call)) {
+      throw StreamPlanner.refuse(
+          "%s(DISTINCT ...) of %s beside an ordered aggregate"
+              .formatted(call.name(), call.arguments().getFirst().type()));
+    }
+    if (!call.sortKeys().isEmpty() || AggregateRegistry.resolve(call).isMergeable()) {
+      return call;
+    }
+    List<SortKey> keys =
+        call.arguments().stream()
+            .flatMap(argument -> Expressions.findColumns(argument).stream())
+            .map(SortKey::ofAscending)
+            .toList();
+    return new AggregateCall(
+        call.output(),
+        call.name(),
+        call.arguments(),
+        call.isDistinct(),
+        call.filter(),
+        keys,
+        call.stateColumns());
+  }
+
+  /**
+   * Returns true if the result depends on which of two equal values, such as 1.0 and 1.00, is
+   * first.
+   */
+  private static boolean keepsFirstForm(AggregateCall call) {
+    return call.isDistinct()
+        && !call.name().equals("count")
+        && call.arguments().stream().anyMatch(argument -> !argument.type().hasExactEquality());
+  }
+
+  private KeyedInput partitionFlow(Flow input, List<Column> keys, TimeDelays checked) {
+    return graph.partitionFlow(input, keys).withBound(input.createBound(checked, keys));
+  }
+
+  private static boolean isFirstRank(Expression.Comparison condition) {
     return condition.right().equals(Expression.Literal.ofLong(condition.left().type(), 1));
   }
 

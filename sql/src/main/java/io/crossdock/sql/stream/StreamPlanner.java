@@ -38,24 +38,45 @@ public final class StreamPlanner {
     StreamPlan plan = planStages(query, optimizer, context, ids, target, views, false);
     if (target.retentionMicros() > 0 && !expiresByWindow(plan)) {
       if (plan.listSources().isEmpty()) {
-        throw QueryException.createUnsupported("retention on a view that reads no source and is not one aggregation by window_start or window_end");
+        throw QueryException.createUnsupported(
+            "retention on a view that reads no source and is not one aggregation by window_start or window_end");
       }
-      plan = planStages(ClockConditions.addRetentionFilters(query, target.retentionMicros()), optimizer, context, ids, target, views, true);
+      plan =
+          planStages(
+              ClockConditions.addRetentionFilters(query, target.retentionMicros()),
+              optimizer,
+              context,
+              ids,
+              target,
+              views,
+              true);
     }
-    if (target.allowedLatenessMicros() != null && plan.stages().stream().flatMap(stage -> stage.getInputs().stream()).allMatch(input -> input.bound() == null || input.bound().followsClock())) {
-      throw QueryException.createUnsupported("allowed_lateness in a query that does not group, partition or join by the time of a source's WATERMARK, or whose retention retracts events");
+    if (target.allowedLatenessMicros() != null
+        && plan.stages().stream()
+            .flatMap(stage -> stage.getInputs().stream())
+            .allMatch(input -> input.bound() == null || input.bound().followsClock())) {
+      throw QueryException.createUnsupported(
+          "allowed_lateness in a query that does not group, partition or join by the time of a source's WATERMARK, or whose retention retracts events");
     }
     return plan;
   }
 
-  private static StreamPlan planStages(PlanNode query, UnaryOperator<PlanNode> optimizer, EvaluationContext context, IdAllocator ids, StreamTarget target, Function<PlanNode.TableScan, @Nullable ViewInput> views, boolean expiresEvents) {
-PlanNode checked = ClockConditions.insertPlaceholders(query);
+  private static StreamPlan planStages(
+      PlanNode query,
+      UnaryOperator<PlanNode> optimizer,
+      EvaluationContext context,
+      IdAllocator ids,
+      StreamTarget target,
+      Function<PlanNode.TableScan, @Nullable ViewInput> views,
+      boolean expiresEvents) {
+    PlanNode checked = ClockConditions.insertPlaceholders(query);
     List<PlanNode.TableScan> scans = query.findNodes(PlanNode.TableScan.class);
     boolean readsSource =
         scans.stream().anyMatch(scan -> scan.source() instanceof ScanSource.Kafka);
     StageGraph graph = new StageGraph();
     FlowPlanner planner =
-        new FlowPlanner(graph, ids, target, scan -> readsSource ? null : views.apply(scan), expiresEvents);
+        new FlowPlanner(
+            graph, ids, target, scan -> readsSource ? null : views.apply(scan), expiresEvents);
     if (!planner.isStream(query)) {
       throw QueryException.createUnsupported("a materialized view or sink that reads no source");
     }

@@ -278,8 +278,7 @@ final class StagePipeline implements AutoCloseable {
     void reportExpiredRows() {
       expiredInputs.andNot(retainedInputs);
       expiredInputs.stream()
-          .forEach(inputRow ->
-              onError(inputRow, receivers.getFirst().format().getExpiryReason()));
+          .forEach(inputRow -> onError(inputRow, receivers.getFirst().format().getExpiryReason()));
     }
 
     private RowBatch removeExpiredRows(

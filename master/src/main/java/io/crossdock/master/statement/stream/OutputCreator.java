@@ -111,13 +111,15 @@ final class OutputCreator {
   StreamOutput createView(QualifiedName name, Statement.CreateMaterializedView statement) {
     StreamOptions.checkOptionNames(
         statement.options(),
-        Set.of(StreamOptions.RETENTION, StreamOptions.ALLOWED_LATENESS, StreamOptions.PARALLELISM, StreamOptions.UPDATE_MODE));
+        Set.of(
+            StreamOptions.RETENTION,
+            StreamOptions.ALLOWED_LATENESS,
+            StreamOptions.PARALLELISM,
+            StreamOptions.UPDATE_MODE));
     LogicalPlan logical = createPlanner().planQuery(statement.query(), List.of());
-    
+
     StreamPlan plan =
-        planStream(
-            logical.root(),
-            createTarget(StreamTarget.Kind.VIEW, statement.options()));
+        planStream(logical.root(), createTarget(StreamTarget.Kind.VIEW, statement.options()));
     int keyGroupCount = getKeyGroupCount(statement.options(), plan);
     // Every check precedes the first file.
     StreamOptions.isCopyOnWrite(statement.options());
@@ -162,7 +164,9 @@ final class OutputCreator {
     LogicalPlan query = createPlanner().planQuery(statement.query(), List.of());
     PlanNode messages = planner.encodeRows(query);
     StreamTarget target =
-        createTarget(planner.isUpsert() ? StreamTarget.Kind.CHANGES : StreamTarget.Kind.APPEND, statement.options());
+        createTarget(
+            planner.isUpsert() ? StreamTarget.Kind.CHANGES : StreamTarget.Kind.APPEND,
+            statement.options());
     StreamPlan plan = planStream(messages, target);
     // Only plain events have an order in which the last row of a key can win.
     boolean isOrdered = plan.stages().size() == 1 && plan.listViewIds().isEmpty();
@@ -218,7 +222,9 @@ final class OutputCreator {
 
   private StreamPlan planSink(Statement.CreateSink statement, Relation table) {
     StreamOptions.checkOptionNames(
-        statement.options(), Set.of(StartupOptions.MODE, StreamOptions.ALLOWED_LATENESS, StreamOptions.ALLOW_DUPLICATES));
+        statement.options(),
+        Set.of(
+            StartupOptions.MODE, StreamOptions.ALLOWED_LATENESS, StreamOptions.ALLOW_DUPLICATES));
     boolean allowsDuplicates = StreamOptions.allowsDuplicates(statement.options());
     if (table.kind() != Relation.Kind.TABLE || table.jobId() != null) {
       throw new QueryException(
@@ -247,11 +253,14 @@ final class OutputCreator {
   }
 
   private static StreamTarget createTarget(StreamTarget.Kind kind, Map<String, String> options) {
-  Duration lateness = StreamOptions.getAllowedLateness(options);
-  return new StreamTarget(kind, TimeUnit.MICROSECONDS.convert(StreamOptions.getRetention(options)), lateness.isZero() ? null : TimeUnit.MICROSECONDS.convert(lateness));
-}
+    Duration lateness = StreamOptions.getAllowedLateness(options);
+    return new StreamTarget(
+        kind,
+        TimeUnit.MICROSECONDS.convert(StreamOptions.getRetention(options)),
+        lateness.isZero() ? null : TimeUnit.MICROSECONDS.convert(lateness));
+  }
 
-private StreamPlan planStream(PlanNode query, StreamTarget target) {
+  private StreamPlan planStream(PlanNode query, StreamTarget target) {
     // A stream's plan has no stages, so the size of the cluster does not affect it.
     Optimizer optimizer =
         new Optimizer(
