@@ -100,6 +100,11 @@ final class SqlCommand extends BenchmarkCommand {
       description = "Size of the freight data of the workload 'short' (default: 5).")
   private double shortScale;
 
+  @Option(
+      names = "--reuse-aggregates",
+      description = "Let a new cluster answer repeated statements from cached partial aggregates.")
+  private boolean reusesAggregates;
+
   @Option(names = "--uncached", description = "Also time a cluster without the column cache.")
   private boolean includesUncached;
 
@@ -146,6 +151,10 @@ final class SqlCommand extends BenchmarkCommand {
     }
     if (roundCount < 1) {
       throw new BenchmarkException("--rounds is %d, but must be at least 1".formatted(roundCount));
+    }
+    if (!reusesAggregates) {
+      // Otherwise the later rounds would not measure the engine.
+      clusterOptions.disableFeature("aggregate_reuse");
     }
     List<Workload> workloads = new ArrayList<>();
     for (String name : workloadNames) {

@@ -103,6 +103,8 @@ public enum FeatureFlag {
   PARTITION_CACHE,
   /** Workers keep the hash tables of table data for later joins. */
   HASH_TABLE_CACHE,
+  /** Workers keep the partial aggregates of each split for repeated queries. */
+  AGGREGATE_REUSE,
 
   /** Shuffle output and spills are compressed if they cross hosts or exceed the memory for them. */
   SHUFFLE_COMPRESSION,

@@ -8,6 +8,8 @@ import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.Pipeline;
 import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.execution.pipeline.FragmentFactory;
+import io.crossdock.execution.pipeline.PlanCompiler;
 import io.crossdock.execution.pipeline.TaskOperatorFactory;
 import io.crossdock.execution.shuffle.PartitionFilter;
 import io.crossdock.execution.shuffle.RowPartitioner;
@@ -46,7 +48,16 @@ final class StageTaskFactory implements TaskOperatorFactory {
   /** The partitions or the key range that the driver currently processes. */
   private PartitionRange partitions;
 
+  /** If not null, the factory serves one run of an aggregation's fragment on this input. */
+  private final @Nullable MorselSource fragmentMorsels;
+
   StageTaskFactory(SharedTaskState task, int driverIndex, AtomicLong inputRowCount) {
+    this(task, driverIndex, inputRowCount, null);
+  }
+
+  private StageTaskFactory(
+      SharedTaskState task, int driverIndex, AtomicLong inputRowCount, @Nullable MorselSource fragmentMorsels) {
+    this.fragmentMorsels = fragmentMorsels;
     this.inputRowCount = inputRowCount;
     this.task = task;
     this.driverIndex = driverIndex;
@@ -59,6 +70,9 @@ final class StageTaskFactory implements TaskOperatorFactory {
 
   @Override
   public SourceOperator openNode(PlanNode node, Supplier<SourceOperator> sourceFactory) {
+    if (fragmentMorsels != null) {
+      return sourceFactory.get();
+    }
     SourceOperator source =
         task.morsels.isPartitionRoot(node)
             ? repeatForPartitions(sourceFactory)
@@ -85,6 +99,9 @@ final class StageTaskFactory implements TaskOperatorFactory {
   private MorselSource openMorsels(PlanNode.TableScan scan) {
     if (scan.isReplicated()) {
       return MorselSource.ofSplits(stage.replicatedSplits().getOrDefault(scan.scanId(), List.of()));
+    }
+    if (fragmentMorsels != null) {
+      return fragmentMorsels;
     }
     MorselSource shared = task.morsels.findScanMorsels(scan.scanId(), driverIndex);
     if (shared != null) {
@@ -117,6 +134,37 @@ final class StageTaskFactory implements TaskOperatorFactory {
                 scan.getOutputTypes(),
                 createPartitioner(scan.outputs()),
                 output.shuffledPartitions()));
+  }
+
+  @Override
+  public @Nullable SourceOperator tryReuseAggregates(PlanNode.Aggregate node) {
+    // The scans of these stages return only a part of each split.
+    if (fragmentMorsels != null
+        || stage.stage().ranges() != null
+        || stage.cachedExchanges().containsKey(stage.stage().id())) {
+      return null;
+    }
+    FragmentFactory fragmentFactory =
+        new FragmentFactory() {
+          @Override
+          public SourceOperator createSource(MorselSource morsels) {
+            return new PlanCompiler(
+                    new StageTaskFactory(task, driverIndex, inputRowCount, morsels),
+                    task.stage.joinBuilds,
+                    context)
+                .createSource(node);
+          }
+
+          @Override
+          public boolean repeatsBuilds() {
+            return task.stage.joinBuilds.hasOversizedBuild();
+          }
+        };
+    return worker
+        .connectors()
+        .getParquetConnector()
+        .tryReuseAggregates(
+            node, stage.replicatedSplits(), this::openMorsels, fragmentFactory, context);
   }
 
   @Override

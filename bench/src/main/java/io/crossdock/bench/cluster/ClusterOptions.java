@@ -130,6 +130,10 @@ public final class ClusterOptions {
     return variant;
   }
 
+  public void disableFeature(String name) {
+    disabledFeatures.add(name);
+  }
+
   /** Sets an option of a new cluster's masters, unless {@code --cluster-option} overrides it. */
   public void addMasterSetting(String name, Object value) {
     additionalOptions.addFirst("--master-setting=" + name + "=" + value);

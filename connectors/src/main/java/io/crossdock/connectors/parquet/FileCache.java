@@ -2,7 +2,6 @@ package io.crossdock.connectors.parquet;
 
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.Blob;
-import io.crossdock.execution.shuffle.EncodedRows;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
@@ -204,7 +203,7 @@ final class FileCache {
     Tier tier =
         switch (value) {
           case CachedColumn _ -> columns;
-          case EncodedRows _ -> aggregates;
+          case AggregateCache.States _ -> aggregates;
           default -> metadata;
         };
     Entry entry = new Entry(key, value, valueBytes + ENTRY_OVERHEAD_BYTES, tier);

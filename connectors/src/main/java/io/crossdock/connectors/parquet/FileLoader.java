@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.apache.parquet.format.ColumnMetaData;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The asynchronous reads of one scan. Thread-safe. A cache hit returns a completed future. */
@@ -85,6 +86,10 @@ final class FileLoader {
   /** Counts a scan of {@code section}, and returns whether this worker will probably repeat it. */
   boolean recordScan(Section section) {
     return !section.blob().isRemote() || diskCache.recordScan(section, ioClass);
+  }
+
+  static @Nullable ParquetFooter findCachedFooter(FileCache cache, Blob file) {
+    return cache.findValue(new FooterKey(file), ParquetFooter.class);
   }
 
   CompletableFuture<ParquetFooter> loadFooter(Blob file) {

@@ -7,17 +7,23 @@ import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.execution.pipeline.FragmentFactory;
+import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryPool;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates a worker's Parquet scans and table writes, and owns the cache that they share.
@@ -31,6 +37,7 @@ public final class ParquetConnector {
   private final BlobCache diskCache;
   private final IoScheduler ioScheduler;
   private final FileCache cache;
+  private final AggregateCache aggregateCache;
   private final boolean isColumnCacheEnabled;
   private final long maxReadAheadBytes;
 
@@ -47,6 +54,7 @@ public final class ParquetConnector {
     this.diskCache = diskCache;
     this.ioScheduler = ioScheduler;
     this.cache = new FileCache(memoryPool, Ticker.systemTicker());
+    this.aggregateCache = new AggregateCache(cache, memoryPool.getCapacityBytes());
     this.isColumnCacheEnabled = isColumnCacheEnabled;
     this.maxReadAheadBytes =
         Math.clamp(
@@ -89,7 +97,47 @@ public final class ParquetConnector {
 
   /** Removes the deleted files at {@code locations} from the memory cache. */
   public void evictFiles(List<String> locations) {
-    cache.evictFiles(Set.copyOf(locations));
+    Set<String> locationSet = Set.copyOf(locations);
+    aggregateCache.removeVariants(locationSet);
+    cache.evictFiles(locationSet);
+  }
+
+  /**
+   * Returns the states of the partial aggregation {@code node}, partly from those of earlier jobs,
+   * or null if it should run in the ordinary way.
+   */
+  public @Nullable SourceOperator tryReuseAggregates(
+      PlanNode.Aggregate node,
+      Map<Integer, List<Split>> replicatedSplits,
+      Function<PlanNode.TableScan, MorselSource> morselFactory,
+      FragmentFactory fragmentFactory,
+      OperatorContext context) {
+    EvaluationContext evaluation = context.getEvaluationContext();
+    // Profiles and memory limits concern the plan's own operators.
+    if (!isColumnCacheEnabled
+        || !FeatureFlag.AGGREGATE_REUSE.isEnabled()
+        || evaluation.isProfiled()
+        || evaluation.operatorMemoryBytes() > 0) {
+      return null;
+    }
+    AggregateFragment fragment =
+        AggregateFragment.findFragment(node, replicatedSplits, evaluation.timeZone());
+    if (fragment == null) {
+      return null;
+    }
+    AggregateCache.Variant template =
+        aggregateCache.registerVariant(fragment, fragment.findFixedConjuncts(), context.getJobId());
+    if (!template.isRepeatedBy(context.getJobId()) || template.hasManyGroups()) {
+      return null;
+    }
+    return new AggregateReuseSource(
+        fragment,
+        template,
+        morselFactory.apply(fragment.scan()),
+        fragmentFactory,
+        aggregateCache,
+        new ConjunctProver(fragment, cache),
+        context);
   }
 
   /** Returns an operator that passes its result to {@code resultConsumer} before it finishes. */

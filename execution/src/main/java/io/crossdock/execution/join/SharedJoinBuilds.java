@@ -45,6 +45,10 @@ public final class SharedJoinBuilds implements AutoCloseable {
     return reservations.get();
   }
 
+  public synchronized boolean hasOversizedBuild() {
+    return claims.values().stream().anyMatch(Claim.Oversized.class::isInstance);
+  }
+
   synchronized Claim claimBuild(PlanNode.Join join) {
     Claim claim = claims.putIfAbsent(join, new Claim.Pending(new CompletableFuture<>()));
     return claim == null ? new Claim.Granted() : claim;

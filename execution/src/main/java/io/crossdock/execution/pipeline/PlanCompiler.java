@@ -75,6 +75,14 @@ public final class PlanCompiler {
   }
 
   private SourceOperator compileNode(PlanNode node, List<RuntimeFilter> filters) {
+    if (node instanceof PlanNode.Aggregate aggregate
+        && aggregate.step().outputsStates()
+        && filters.isEmpty()) {
+      SourceOperator states = factory.tryReuseAggregates(aggregate);
+      if (states != null) {
+        return states;
+      }
+    }
     return switch (node) {
       case PlanNode.TableScan scan -> factory.createScan(scan, filters);
       case PlanNode.ExchangeRead read -> factory.createExchangeRead(read);

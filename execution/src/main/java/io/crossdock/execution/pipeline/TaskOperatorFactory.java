@@ -29,6 +29,14 @@ public interface TaskOperatorFactory {
    */
   SourceOperator createExchangeRead(PlanNode.ExchangeRead read);
 
+  /**
+   * Returns null unless the states of the partial aggregation {@code node} can come from those of
+   * earlier jobs.
+   */
+  default @Nullable SourceOperator tryReuseAggregates(PlanNode.Aggregate node) {
+    return null;
+  }
+
   /** Returns an operator that consumes the output of {@code write.input()} and has no output. */
   Operator createTableWrite(PlanNode.TableWrite write);
 

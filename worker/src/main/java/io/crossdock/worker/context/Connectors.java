@@ -55,6 +55,10 @@ public final class Connectors {
     parquet.evictFiles(locations);
   }
 
+  public ParquetConnector getParquetConnector() {
+    return parquet;
+  }
+
   /** Divides {@code splits} into morsels of about one row group, where their source allows that. */
   public static List<ScanMorsel> listMorsels(ScanSource source, List<Split> splits) {
     boolean isDivisible =
