@@ -105,6 +105,8 @@ public enum FeatureFlag {
   HASH_TABLE_CACHE,
   /** Workers keep the partial aggregates of each split for repeated queries. */
   AGGREGATE_REUSE,
+  /** A scan below a top-N starts with the best row groups, and skips rows that cannot enter it. */
+  TOP_N_PRUNING,
 
   /** Shuffle output and spills are compressed if they cross hosts or exceed the memory for them. */
   SHUFFLE_COMPRESSION,

@@ -56,7 +56,10 @@ final class StageTaskFactory implements TaskOperatorFactory {
   }
 
   private StageTaskFactory(
-      SharedTaskState task, int driverIndex, AtomicLong inputRowCount, @Nullable MorselSource fragmentMorsels) {
+      SharedTaskState task,
+      int driverIndex,
+      AtomicLong inputRowCount,
+      @Nullable MorselSource fragmentMorsels) {
     this.fragmentMorsels = fragmentMorsels;
     this.inputRowCount = inputRowCount;
     this.task = task;

@@ -111,6 +111,7 @@ final class BlockScanner {
     selectLiveRows(plan, startRow, endRow);
     for (int i = 0; i < plan.steps.size() && rowCount > 0; i++) {
       FilterStep step = plan.steps.get(i);
+      step.updateBound();
       Match match = evaluateBlockBounds(step);
       if (match == Match.NONE) {
         return null;
@@ -126,12 +127,11 @@ final class BlockScanner {
   }
 
   private Match evaluateBlockBounds(FilterStep step) {
-    boolean hasBounds =
+    ColumnBounds bounds =
         step.columnIndexes.length == 1
-            && sources.get(step.columnIndexes[0]).getBlockBounds(block) != ColumnBounds.UNKNOWN;
-    return hasBounds
-        ? step.evaluateBounds(index -> sources.get(index).getBlockBounds(block))
-        : Match.SOME;
+            ? sources.get(step.columnIndexes[0]).getBlockBounds(block)
+            : ColumnBounds.UNKNOWN;
+    return bounds == ColumnBounds.UNKNOWN ? Match.SOME : step.evaluateBounds(_ -> bounds);
   }
 
   private void selectLiveRows(RowGroupPlan plan, int startRow, int endRow) {

@@ -34,7 +34,8 @@ final class ConjunctProver {
    * split}, or null if its footer is not cached.
    */
   @Nullable BitSet findUnprovenConjuncts(FileSplit split) {
-    Blob blob = Section.ofSplit(split).blob();
+    Section section = Section.ofSplit(split);
+    Blob blob = section.blob();
     if (file == null || !file.key.equals(blob)) {
       ParquetFooter footer = FileLoader.findCachedFooter(cache, blob);
       if (footer == null) {
@@ -44,11 +45,7 @@ final class ConjunctProver {
     }
     ScanFile current = file;
     BitSet indexes = new BitSet();
-    for (RowGroupMetadata rowGroup : current.footer.rowGroups()) {
-      if (rowGroup.startOffset() < split.startOffset()
-          || rowGroup.startOffset() >= split.endOffset()) {
-        continue;
-      }
+    for (RowGroupMetadata rowGroup : current.listRowGroups(section)) {
       for (int index = 0; index < conjuncts.size(); index++) {
         if (!indexes.get(index)
             && StatisticsFilter.evaluatePredicate(

@@ -2,7 +2,9 @@ package io.crossdock.connectors.parquet;
 
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.join.KeySummary;
 import io.crossdock.execution.join.RuntimeFilter;
+import io.crossdock.execution.operator.TopNBound;
 import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.plan.Column;
@@ -10,9 +12,10 @@ import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.ScalarValue;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +32,7 @@ final class FilterStep {
   }
 
   /** The condition itself, or for a runtime filter a weaker one. */
-  final Expression predicate;
+  private volatile Expression predicate;
 
   /** The scan columns that the step reads, in the order of its batches. */
   final int[] columnIndexes;
@@ -38,8 +41,10 @@ final class FilterStep {
   final boolean isReorderable;
 
   private final List<Column> scanColumns;
-  private final boolean isRuntimeFilter;
-  private final Supplier<RowTest> compiler;
+  private final @Nullable RuntimeFilter runtimeFilter;
+  private final List<Column> inputs;
+  private final EvaluationContext context;
+  private @Nullable ScalarValue boundValue;
   private @Nullable RowTest test;
   private long inputRowCount;
   private long outputRowCount;
@@ -47,38 +52,51 @@ final class FilterStep {
 
   private FilterStep(
       Expression predicate,
-      List<Column> inputs,
+      @Nullable RuntimeFilter runtimeFilter,
       List<Column> scanColumns,
-      boolean isRuntimeFilter,
-      Supplier<RowTest> compiler) {
+      EvaluationContext context) {
     this.predicate = predicate;
+    this.inputs =
+        runtimeFilter == null
+            ? List.copyOf(Expressions.findColumns(predicate))
+            : List.of(runtimeFilter.column());
     this.columnIndexes = inputs.stream().mapToInt(scanColumns::indexOf).toArray();
-    this.isReorderable = isRuntimeFilter || !FunctionRegistry.canFail(predicate);
+    this.isReorderable = runtimeFilter != null || !FunctionRegistry.canFail(predicate);
     this.scanColumns = scanColumns;
-    this.isRuntimeFilter = isRuntimeFilter;
-    this.compiler = compiler;
+    this.runtimeFilter = runtimeFilter;
+    this.context = context;
   }
 
   static FilterStep ofConjunct(
       Expression conjunct, List<Column> scanColumns, EvaluationContext context) {
-    List<Column> inputs = List.copyOf(Expressions.findColumns(conjunct));
-    return new FilterStep(
-        conjunct,
-        inputs,
-        scanColumns,
-        false,
-        () -> new ExpressionCompiler(inputs, context).compileFilter(conjunct)::selectRows);
+    return new FilterStep(conjunct, null, scanColumns, context);
   }
 
-  static FilterStep ofRuntimeFilter(RuntimeFilter filter, List<Column> scanColumns) {
-    return new FilterStep(
-        filter.getPruningPredicate(),
-        List.of(filter.column()),
-        scanColumns,
-        true,
-        () ->
-            (batch, output) ->
-                filter.selectRows(batch.getColumn(0), null, batch.rowCount(), output));
+  static FilterStep ofRuntimeFilter(
+      RuntimeFilter filter, List<Column> scanColumns, EvaluationContext context) {
+    return new FilterStep(filter.getPruningPredicate(), filter, scanColumns, context);
+  }
+
+  Expression getPredicate() {
+    return predicate;
+  }
+
+  @Nullable TopNBound findBound() {
+    return runtimeFilter != null && runtimeFilter.keys() instanceof TopNBound bound ? bound : null;
+  }
+
+  boolean hasBoundValue() {
+    return boundValue != null;
+  }
+
+  /** Adopts the current value of the step's top-N bound, if it has one. */
+  void updateBound() {
+    TopNBound bound = findBound();
+    if (bound != null && !Objects.equals(bound.getLastValue(), boundValue)) {
+      boundValue = bound.getLastValue();
+      predicate = bound.createPredicate(inputs.getFirst());
+      test = null;
+    }
   }
 
   /** Evaluates the step against the bounds of each scan column. Thread-safe. */
@@ -86,7 +104,7 @@ final class FilterStep {
     StatisticsFilter.Match match =
         StatisticsFilter.evaluatePredicate(
             predicate, column -> columnBounds.apply(scanColumns.indexOf(column)));
-    return isRuntimeFilter && match == StatisticsFilter.Match.ALL
+    return runtimeFilter != null && match == StatisticsFilter.Match.ALL
         ? StatisticsFilter.Match.SOME
         : match;
   }
@@ -94,7 +112,11 @@ final class FilterStep {
   /** Writes the indexes of the rows that pass to {@code output} and returns their count. */
   int selectRows(RowBatch batch, int[] output) {
     if (test == null) {
-      test = compiler.get();
+      test =
+          runtimeFilter != null && runtimeFilter.keys() instanceof KeySummary keys
+              ? (rows, selectedRows) ->
+                  keys.selectRows(rows.getColumn(0), null, rows.rowCount(), selectedRows)
+              : new ExpressionCompiler(inputs, context).compileFilter(predicate)::selectRows;
     }
     return test.selectRows(batch, output);
   }
@@ -115,7 +137,7 @@ final class FilterStep {
   }
 
   boolean isWorthRunning() {
-    return !isRuntimeFilter
+    return runtimeFilter == null
         || inputRowCount < SAMPLE_ROW_COUNT
         || outputRowCount <= inputRowCount * MAX_USEFUL_PASS_RATIO;
   }

@@ -87,6 +87,7 @@ final class RowGroupPlanner {
     List<FilterStep> remainingSteps = new ArrayList<>();
     Map<Integer, ColumnBounds> bounds = new HashMap<>();
     for (FilterStep step : steps) {
+      step.updateBound();
       Match match =
           step.evaluateBounds(
               index -> bounds.computeIfAbsent(index, _ -> file.getChunkBounds(rowGroup, index)));
@@ -159,8 +160,11 @@ final class RowGroupPlanner {
       }
       long estimatedBytes =
           plan.rowGroup.getChunk(leaf).total_uncompressed_size + 4L * plan.rowGroup.rowCount();
-      // Transcoding is wasted on a stolen split, and on a table that is read only once.
-      int requiredCount = expectsRescan || isReplicated ? minRequestCount : minRequestCount + 1;
+      // Transcoding is wasted on a stolen split, on a table that is read only once, and on the
+      // rows that a top-N skips.
+      boolean hasBound = plan.steps.stream().anyMatch(FilterStep::hasBoundValue);
+      int requiredCount =
+          (expectsRescan || isReplicated) && !hasBound ? minRequestCount : minRequestCount + 1;
       isAdmitted = cache.shouldAdmit(key, estimatedBytes, requiredCount);
       if (isAdmitted) {
         plan.admittedColumns.put(columnIndex, key);
@@ -182,7 +186,7 @@ final class RowGroupPlanner {
   private CompletableFuture<Boolean> testBloomFilters(RowGroupPlan plan) {
     CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
     for (FilterStep step : plan.steps) {
-      EqualityConstraint constraint = StatisticsFilter.findEqualityConstraint(step.predicate);
+      EqualityConstraint constraint = StatisticsFilter.findEqualityConstraint(step.getPredicate());
       LeafColumn leaf = constraint == null ? null : plan.file.findLeaf(step.columnIndexes[0]);
       if (constraint == null
           || leaf == null

@@ -16,9 +16,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Turns the splits of a scan into loaded row groups, in order, with bounded read-ahead. */
+/**
+ * Turns the splits of a scan into loaded row groups, with bounded read-ahead. They keep their order
+ * unless there is a {@link SplitOrder}.
+ */
 final class RowGroupQueue {
   private static final int MAX_OPENING_SPLIT_COUNT = 32;
+  private static final int MAX_SORTED_SPLIT_COUNT = 1024;
+  private static final int MAX_SORTED_FILE_COUNT = 64;
   private static final int MAX_QUEUED_ROW_GROUP_COUNT = 8;
 
   private record OpeningSplit(
@@ -28,6 +33,7 @@ final class RowGroupQueue {
   private final List<ScanColumn> columns;
   private final FileLoader loader;
   private final RowGroupPlanner planner;
+  private final @Nullable SplitOrder order;
   private final long maxQueuedBytes;
   private final Deque<OpeningSplit> openingSplits = new ArrayDeque<>();
   private final Deque<RowGroupPlan> plans = new ArrayDeque<>();
@@ -36,6 +42,11 @@ final class RowGroupQueue {
   /** The index of the next row group to consider in the file of the first opening split. */
   private int nextRowGroup;
 
+  /** Completes when the opening splits can be sorted; null if they need no sorting. */
+  private @Nullable CompletableFuture<Void> unsortedFiles;
+
+  private int openedFileCount;
+  private int returnedCount;
   private boolean hasTakenAllMorsels;
   private long queuedBytes;
   private long prunedRowGroupCount;
@@ -45,7 +56,9 @@ final class RowGroupQueue {
       List<ScanColumn> columns,
       FileLoader loader,
       RowGroupPlanner planner,
+      @Nullable SplitOrder order,
       long maxQueuedBytes) {
+    this.order = order;
     this.morsels = morsels;
     this.columns = columns;
     this.loader = loader;
@@ -60,8 +73,11 @@ final class RowGroupQueue {
       RowGroupPlan plan = plans.removeFirst();
       plan.readiness.join();
       queuedBytes -= plan.readBytes;
-      if (!plan.blocks.isEmpty()) {
-        startReads(1, false);
+      if (!plan.blocks.isEmpty() && (order == null || order.mayPassBound(plan))) {
+        if (!awaitsBound(plan)) {
+          startReads(1, false);
+        }
+        returnedCount++;
         return plan;
       }
       prunedRowGroupCount++;
@@ -72,33 +88,78 @@ final class RowGroupQueue {
     return null;
   }
 
+  /**
+   * Returns true for the first row group below a top-N if all its rows pass, which sets the bound.
+   */
+  private boolean awaitsBound(RowGroupPlan plan) {
+    return order != null && returnedCount == 0 && plan.steps.size() == 1;
+  }
+
   private void startReads(int scannedCount, boolean isWaiting) {
-    while (!hasTakenAllMorsels && openingSplits.size() < MAX_OPENING_SPLIT_COUNT) {
-      int heldCount = scannedCount + plans.size() + openingSplits.size();
-      ScanMorsel morsel = morsels.pollMorsel(heldCount, isWaiting);
-      if (morsel == null) {
-        hasTakenAllMorsels = heldCount == 0;
-        break;
+    if (order == null) {
+      boolean isGranted = true;
+      while (isGranted && openingSplits.size() < MAX_OPENING_SPLIT_COUNT) {
+        isGranted = openMorsel(scannedCount + plans.size() + openingSplits.size(), isWaiting);
       }
-      FileSplit split = ((Split.File) morsel.split()).file();
-      Section section = Section.ofSplit(split);
-      boolean isSameFile = lastSplit != null && lastSplit.section().blob().equals(section.blob());
-      lastSplit =
-          new OpeningSplit(
-              morsel,
-              section,
-              isSameFile && lastSplit != null ? lastSplit.file() : openFile(split, section.blob()));
-      openingSplits.add(lastSplit);
+    } else {
+      sortSplits(order, scannedCount + plans.size());
     }
     while (!openingSplits.isEmpty()
+        && unsortedFiles == null
         && openingSplits.getFirst().file().isDone()
         && plans.size() < MAX_QUEUED_ROW_GROUP_COUNT
+        && (plans.isEmpty() || !awaitsBound(plans.getLast()))
         && queuedBytes < maxQueuedBytes) {
       planNextRowGroup(openingSplits.getFirst());
     }
   }
 
+  /** Opens the driver's whole run of morsels, and sorts them once their footers are loaded. */
+  private void sortSplits(SplitOrder splitOrder, int heldCount) {
+    if (openingSplits.isEmpty()) {
+      int fileLimit = openedFileCount + MAX_SORTED_FILE_COUNT;
+      boolean isGranted = openMorsel(Math.min(1, heldCount), true);
+      while (isGranted
+          && openingSplits.size() < MAX_SORTED_SPLIT_COUNT
+          && openedFileCount < fileLimit) {
+        isGranted = openMorsel(1, true);
+      }
+      unsortedFiles =
+          CompletableFuture.allOf(
+              openingSplits.stream().map(OpeningSplit::file).toArray(CompletableFuture<?>[]::new));
+    }
+    if (unsortedFiles != null && unsortedFiles.isDone()) {
+      List<OpeningSplit> sorted =
+          splitOrder.sortSplits(
+              openingSplits,
+              split -> splitOrder.findBestValue(split.file().join(), split.section()));
+      openingSplits.clear();
+      openingSplits.addAll(sorted);
+      unsortedFiles = null;
+    }
+  }
+
+  /** Returns false if the source grants no morsel. */
+  private boolean openMorsel(int heldCount, boolean isWaiting) {
+    ScanMorsel morsel = hasTakenAllMorsels ? null : morsels.pollMorsel(heldCount, isWaiting);
+    if (morsel == null) {
+      hasTakenAllMorsels |= heldCount == 0;
+      return false;
+    }
+    FileSplit split = ((Split.File) morsel.split()).file();
+    Section section = Section.ofSplit(split);
+    boolean isSameFile = lastSplit != null && lastSplit.section().blob().equals(section.blob());
+    lastSplit =
+        new OpeningSplit(
+            morsel,
+            section,
+            isSameFile && lastSplit != null ? lastSplit.file() : openFile(split, section.blob()));
+    openingSplits.add(lastSplit);
+    return true;
+  }
+
   private CompletableFuture<ScanFile> openFile(FileSplit split, Blob key) {
+    openedFileCount++;
     DeletionVectorLocation location = split.deletionVector();
     CompletableFuture<RoaringBitmap> deletedRows =
         location == null
@@ -140,7 +201,7 @@ final class RowGroupQueue {
     if (!plans.isEmpty()) {
       future = plans.getFirst().readiness;
     } else if (!openingSplits.isEmpty()) {
-      future = openingSplits.getFirst().file();
+      future = unsortedFiles == null ? openingSplits.getFirst().file() : unsortedFiles;
     }
     return future == null || future.isDone() ? null : future;
   }

@@ -1,6 +1,7 @@
 package io.crossdock.connectors.parquet;
 
 import io.crossdock.connectors.cache.Blob;
+import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetField;
@@ -19,6 +20,7 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +105,18 @@ final class ScanFile {
   @Nullable LeafColumn findLeaf(int columnIndex) {
     ParquetField field = fields[columnIndex];
     return field == null ? null : field.leaf();
+  }
+
+  /** Returns the row groups that start in {@code section}. */
+  List<RowGroupMetadata> listRowGroups(Section section) {
+    List<RowGroupMetadata> rowGroups = new ArrayList<>();
+    for (RowGroupMetadata rowGroup : footer.rowGroups()) {
+      if (rowGroup.startOffset() >= section.startOffset()
+          && rowGroup.startOffset() < section.endOffset()) {
+        rowGroups.add(rowGroup);
+      }
+    }
+    return rowGroups;
   }
 
   /** Called on the task's thread only. */

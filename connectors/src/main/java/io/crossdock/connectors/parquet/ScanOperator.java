@@ -69,7 +69,8 @@ final class ScanOperator implements SourceOperator {
     Expressions.splitConjuncts(scan.filter())
         .forEach(conjunct ->
             steps.add(FilterStep.ofConjunct(conjunct, columns, context.getEvaluationContext())));
-    runtimeFilters.forEach(filter -> steps.add(FilterStep.ofRuntimeFilter(filter, columns)));
+    runtimeFilters.forEach(filter ->
+        steps.add(FilterStep.ofRuntimeFilter(filter, columns, context.getEvaluationContext())));
     RowGroupPlanner planner =
         new RowGroupPlanner(
             scan.columns(),
@@ -83,7 +84,13 @@ final class ScanOperator implements SourceOperator {
     this.loader = loader;
     this.cache = cache;
     this.queue =
-        new RowGroupQueue(morsels, scan.columns(), loader, planner, settings.maxReadAheadBytes());
+        new RowGroupQueue(
+            morsels,
+            scan.columns(),
+            loader,
+            planner,
+            SplitOrder.findOrder(steps),
+            settings.maxReadAheadBytes());
     this.scanner = new BlockScanner(scan.columns(), outputIndexes, steps.size());
     this.smallBatches = new RowBuffer(scan.outputs().stream().map(Column::type).toList());
     this.reservation = context.createReservation();

@@ -3,11 +3,15 @@ package io.crossdock.connectors.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.join.RuntimeFilter;
+import io.crossdock.execution.operator.TopNBound;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.PlanNode.TableScan;
+import io.crossdock.plan.SortKey;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
 import java.nio.file.Files;
@@ -139,6 +143,22 @@ class ScanPruningTest {
                       false)))
           .hasSize(ROW_COUNT);
       assertThat(fixture.getMetric("scan_read_bytes")).isZero();
+    }
+  }
+
+  @Test
+  void readsOnlyTheBestRowGroupBelowATopN() throws Exception {
+    try (ParquetFixture fixture = new ParquetFixture(false)) {
+      TableScan scan = fixture.createFileScan(file);
+      TopNBound bound = new TopNBound(new SortKey(scan.outputs().getFirst(), false, true));
+      fixture.runScan(
+          scan,
+          List.of(new RuntimeFilter(scan.outputs().getFirst(), bound)),
+          batch ->
+              bound.setLastValue(ScalarValue.readRow(batch.getColumn(0), batch.rowCount() - 1)));
+      assertThat(bound.getLastValue()).isEqualTo(new ScalarValue.LongValue(ROW_COUNT - 1));
+      assertThat(fixture.getMetric("pruned_row_groups")).isEqualTo(3);
+      assertThat(fixture.getMetric("scan_read_bytes")).isLessThan(Files.size(file) / 30);
     }
   }
 

@@ -3,6 +3,7 @@ package io.crossdock.execution.join;
 import io.crossdock.execution.hash.IdSelection;
 import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.hash.ValueRange;
+import io.crossdock.execution.operator.ValueSet;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * narrow range, and otherwise a Bloom filter with three bits in one word. Read-only once its build
  * is finished.
  */
-public final class KeySummary {
+public final class KeySummary implements ValueSet {
   private static final int MAX_LISTED_VALUE_COUNT = 64;
   private static final long MIN_BITMAP_LIMIT_BITS = 1 << 23;
   private static final int BITMAP_LIMIT_BITS_PER_ROW = 128;
@@ -100,11 +101,13 @@ public final class KeySummary {
     }
   }
 
-  long getRetainedBytes() {
+  @Override
+  public long getRetainedBytes() {
     return (long) words.length * Long.BYTES;
   }
 
-  Expression createPredicate(Column column) {
+  @Override
+  public Expression createPredicate(Column column) {
     if (listedValues.isEmpty()) {
       return Expression.Literal.ofBoolean(false);
     }
@@ -126,7 +129,13 @@ public final class KeySummary {
                 Expression.Literal.ofLong(column.type(), range.getMax()))));
   }
 
-  int selectRows(ColumnVector vector, int @Nullable [] rows, int count, int[] selectedRows) {
+  /**
+   * Writes those of the first {@code count} of {@code rows} that may match to {@code selectedRows},
+   * which can be the same array, and returns their count.
+   *
+   * @param rows row indexes of {@code vector}, or null for the rows from 0
+   */
+  public int selectRows(ColumnVector vector, int @Nullable [] rows, int count, int[] selectedRows) {
     Scratch scratch = count <= RowBatch.MAX_ROW_COUNT ? SCRATCH.get() : new Scratch(count);
     long[] values = readWords(vector, rows, count, scratch.words);
     int[] matches = scratch.matches;

@@ -13,6 +13,8 @@ import io.crossdock.execution.operator.Pipeline;
 import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SlicingSource;
 import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.execution.operator.TopNBound;
+import io.crossdock.execution.sort.TopNOperator;
 import io.crossdock.execution.window.WindowOperator;
 import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
@@ -88,6 +90,7 @@ public final class PlanCompiler {
       case PlanNode.ExchangeRead read -> factory.createExchangeRead(read);
       case PlanNode.Values values -> BatchSource.ofValues(values);
       case PlanNode.Join join -> createJoin(join, filters);
+      case PlanNode.TopN topN -> createTopN(topN);
       case PlanNode.Window window ->
           appendOperator(
               createSlicedInput(window, 0, filters),
@@ -117,6 +120,15 @@ public final class PlanCompiler {
           appendOperator(
               createSlicedInput(node, 0, filters), () -> Operators.create(node, context));
     };
+  }
+
+  private SourceOperator createTopN(PlanNode.TopN node) {
+    TopNBound bound = TopNOperator.tryCreateBound(node);
+    List<RuntimeFilter> filters =
+        bound == null ? List.of() : List.of(new RuntimeFilter(bound.getKey().column(), bound));
+    return appendOperator(
+        new SlicingSource(createSource(node.input(), filters), node.getOutputTypes()),
+        () -> new TopNOperator(node, bound, context));
   }
 
   /** Returns an input for an operator that copies it. */

@@ -2,6 +2,7 @@ package io.crossdock.execution.pipeline;
 
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.execution.operator.TopNBound;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.JoinType;
@@ -21,12 +22,27 @@ final class RuntimeFilterPushdown {
       PlanNode node, int inputIndex, List<RuntimeFilter> filters) {
     List<RuntimeFilter> pushed = new ArrayList<>();
     for (RuntimeFilter filter : filters) {
+      if (filter.keys() instanceof TopNBound && !passesBound(node, inputIndex)) {
+        continue;
+      }
       Column column = findInputColumn(node, inputIndex, filter.column());
       if (column != null && node.getInputs().get(inputIndex).getOutputColumns().contains(column)) {
         pushed.add(new RuntimeFilter(column, filter.keys()));
       }
     }
     return pushed;
+  }
+
+  /**
+   * A bound helps only an input that streams to the top-N. It can accept NULL, so it must not
+   * remove rows from the NULL-extended side of a join.
+   */
+  private static boolean passesBound(PlanNode node, int inputIndex) {
+    return switch (node) {
+      case PlanNode.Filter _, PlanNode.Project _, PlanNode.UnionAll _, PlanNode.Unnest _ -> true;
+      case PlanNode.Join join -> inputIndex == 0 && !join.type().tracksBuildMatches();
+      default -> false;
+    };
   }
 
   private static @Nullable Column findInputColumn(PlanNode node, int inputIndex, Column column) {

@@ -1,9 +1,14 @@
 package io.crossdock.execution.sort;
 
 import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.TopNBound;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
+import io.crossdock.vector.ScalarValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Returns the first rows of an order. It keeps only the rows that precede the worst of the best
@@ -13,6 +18,7 @@ public final class TopNOperator extends SortOperator {
   private static final int MAX_PRUNED_COUNT = 1 << 15;
 
   private final long count;
+  private final @Nullable TopNBound scanBound;
   private final int[] selectedRows = new int[RowBatch.MAX_ROW_COUNT];
   private long[] prefixes = new long[0];
   private RowBuffer candidates;
@@ -22,11 +28,30 @@ public final class TopNOperator extends SortOperator {
   private boolean hasBound;
 
   public TopNOperator(PlanNode.TopN node, OperatorContext context) {
+    this(node, null, context);
+  }
+
+  /** Narrows {@code scanBound} whenever it finds better rows. */
+  public TopNOperator(PlanNode.TopN node, @Nullable TopNBound scanBound, OperatorContext context) {
     super(node.getOutputColumns(), node.keys(), true, node.count(), context);
+    this.scanBound = scanBound;
     count = node.count();
     candidates = new RowBuffer(types);
     spare = new RowBuffer(types);
     isPruning = count > 0 && count <= MAX_PRUNED_COUNT;
+  }
+
+  /** Returns null if the operator of {@code node} finds no bound that a scan can use. */
+  public static @Nullable TopNBound tryCreateBound(PlanNode.TopN node) {
+    if (node.keys().isEmpty()
+        || node.count() > MAX_PRUNED_COUNT
+        || !FeatureFlag.TOP_N_PRUNING.isEnabled()) {
+      return null;
+    }
+    DataType type = node.keys().getFirst().column().type();
+    return type.isNested() || type.hasCustomStringOrder()
+        ? null
+        : new TopNBound(node.keys().getFirst());
   }
 
   @Override
@@ -83,6 +108,11 @@ public final class TopNOperator extends SortOperator {
     candidates.clear();
     candidates.appendRows(all.getBatch(), sorter.sortRows(all.getBatch(), count), 0, (int) count);
     hasBound = true;
+    if (scanBound != null) {
+      scanBound.setLastValue(
+          ScalarValue.readRow(
+              candidates.getBatch().getColumn(order.terms()[0].columnIndex()), (int) count - 1));
+    }
   }
 
   private void stopPruning() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.expression.RowFilter;
+import io.crossdock.execution.join.KeySummary;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.join.SharedJoinBuilds;
 import io.crossdock.execution.operator.BatchSource;
@@ -104,8 +105,11 @@ public final class PlanRunner implements TaskOperatorFactory {
             Arrays.setAll(rows, row -> row);
             for (int i = 0; i < predicates.size() && count > 0; i++) {
               RuntimeFilter filter = runtimeFilters.get(i);
+              if (!(filter.keys() instanceof KeySummary keys)) {
+                continue;
+              }
               count =
-                  filter.selectRows(
+                  keys.selectRows(
                       batch.getColumn(ColumnLayout.getIndex(scan.outputs(), filter.column())),
                       i == 0 ? null : rows,
                       count,
