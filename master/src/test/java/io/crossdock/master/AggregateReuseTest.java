@@ -36,6 +36,7 @@ class AggregateReuseTest {
           "SELECT date_trunc('day', created), sum(amount) FROM events WHERE $range GROUP BY 1",
           "SELECT label, hub_id, sum(amount) FROM events WHERE $range GROUP BY ROLLUP (1, 2)",
           "SELECT region, sum(amount) FROM events JOIN hubs USING (hub_id) WHERE $range AND region <> 'r1' GROUP BY 1",
+          "SELECT region, sum(amount) FROM (SELECT hub_id, amount FROM events WHERE $range UNION ALL SELECT dock_id, 1 FROM events) u JOIN hubs USING (hub_id) GROUP BY 1",
           "SELECT region, label, count(*) FROM events LEFT JOIN hubs USING (hub_id) WHERE $range GROUP BY 1, 2",
           "SELECT sum(amount) FROM events WHERE $range AND hub_id NOT IN (SELECT hub_id FROM hubs WHERE region = 'r2')");
 
@@ -222,6 +223,21 @@ class AggregateReuseTest {
       runSql(referenceSession, "SELECT sum(amount) FROM events");
     }
     assertThat(getHitCount()).isEqualTo(initialHitCount);
+  }
+
+  @Test
+  void countsOtherInputsOnce() {
+    for (String input :
+        List.of(
+            "SELECT 7",
+            "SELECT hub_id FROM hubs",
+            "SELECT max(id) FROM events",
+            "SELECT * FROM generate_series(1, 300000)")) {
+      repeatQuery(
+          "SELECT count(*), sum(id) FROM (SELECT id FROM events UNION ALL %s) u".formatted(input));
+    }
+    repeatQuery("SELECT region, count(*) FROM events FULL JOIN hubs USING (hub_id) GROUP BY 1");
+    repeatQuery("SELECT count(*) FROM (SELECT id FROM events LIMIT 100000) t");
   }
 
   @Test

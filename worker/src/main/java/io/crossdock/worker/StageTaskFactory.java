@@ -48,8 +48,11 @@ final class StageTaskFactory implements TaskOperatorFactory {
   /** The partitions or the key range that the driver currently processes. */
   private PartitionRange partitions;
 
-  /** If not null, the factory serves one run of an aggregation's fragment on this input. */
-  private final @Nullable MorselSource fragmentMorsels;
+  /**
+   * If not null, the factory serves one run of an aggregation's fragment on these inputs, by scan
+   * id.
+   */
+  private final @Nullable Map<Integer, MorselSource> fragmentMorsels;
 
   StageTaskFactory(SharedTaskState task, int driverIndex, AtomicLong inputRowCount) {
     this(task, driverIndex, inputRowCount, null);
@@ -59,7 +62,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
       SharedTaskState task,
       int driverIndex,
       AtomicLong inputRowCount,
-      @Nullable MorselSource fragmentMorsels) {
+      @Nullable Map<Integer, MorselSource> fragmentMorsels) {
     this.fragmentMorsels = fragmentMorsels;
     this.inputRowCount = inputRowCount;
     this.task = task;
@@ -104,7 +107,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
       return MorselSource.ofSplits(stage.replicatedSplits().getOrDefault(scan.scanId(), List.of()));
     }
     if (fragmentMorsels != null) {
-      return fragmentMorsels;
+      return fragmentMorsels.getOrDefault(scan.scanId(), MorselSource.ofSplits(List.of()));
     }
     MorselSource shared = task.morsels.findScanMorsels(scan.scanId(), driverIndex);
     if (shared != null) {
@@ -150,9 +153,9 @@ final class StageTaskFactory implements TaskOperatorFactory {
     FragmentFactory fragmentFactory =
         new FragmentFactory() {
           @Override
-          public SourceOperator createSource(MorselSource morsels) {
+          public SourceOperator createSource(int scanId, MorselSource morsels) {
             return new PlanCompiler(
-                    new StageTaskFactory(task, driverIndex, inputRowCount, morsels),
+                    new StageTaskFactory(task, driverIndex, inputRowCount, Map.of(scanId, morsels)),
                     task.stage.joinBuilds,
                     context)
                 .createSource(node);

@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A partial aggregation whose input is a repeatable function of each row of one scan, so that its
@@ -30,39 +29,53 @@ record AggregateFragment(
     List<List<Split>> buildSplits,
     HashCode digest,
     List<Expression> conjuncts) {
-  private record FragmentIdentity(PlanNode plan, List<List<Split>> buildSplits, String timeZone) {}
+  private record FragmentIdentity(
+      PlanNode plan, int scanId, List<List<Split>> buildSplits, String timeZone) {}
 
   private record FilterIdentity(String fragmentDigest, List<Expression> conjuncts) {}
 
-  /** Returns null unless {@code node} is such an aggregation. */
-  static @Nullable AggregateFragment findFragment(
+  /**
+   * Returns one fragment for each divided scan, of which a union has several, or none unless {@code
+   * node} is such an aggregation.
+   */
+  static List<AggregateFragment> findFragments(
       PlanNode.Aggregate node, Map<Integer, List<Split>> replicatedSplits, String timeZone) {
-    List<TableScan> scans = node.findNodes(TableScan.class);
-    PlanNode leaf = node;
-    while (!leaf.getInputs().isEmpty()) {
-      if (leaf instanceof PlanNode.Join join
-          && (!join.isBroadcast() || join.type().tracksBuildMatches())) {
-        return null;
-      }
-      leaf = leaf.getInputs().getFirst();
-    }
-    if (!(leaf instanceof TableScan scan)
-        || scan.isReplicated()
-        || !scans.stream().skip(1).allMatch(TableScan::isReplicated)
+    if (!isDivisible(node)
         || !node.findNodes(PlanNode.class).stream().allMatch(AggregateFragment::isRepeatable)) {
-      return null;
+      return List.of();
     }
+    List<TableScan> scans = node.findNodes(TableScan.class);
     List<List<Split>> buildSplits =
         scans.stream()
-            .skip(1)
+            .filter(TableScan::isReplicated)
             .map(build -> replicatedSplits.getOrDefault(build.scanId(), List.of()))
             .toList();
-    return new AggregateFragment(
-        node,
-        scan,
-        buildSplits,
-        computeDigest(new FragmentIdentity(normalizeScans(node), buildSplits, timeZone)),
-        Expressions.splitConjuncts(scan.filter()));
+    PlanNode plan = normalizeScans(node);
+    return scans.stream()
+        .filter(scan -> !scan.isReplicated())
+        .map(scan ->
+            new AggregateFragment(
+                node,
+                scan,
+                buildSplits,
+                computeDigest(new FragmentIdentity(plan, scan.scanId(), buildSplits, timeZone)),
+                Expressions.splitConjuncts(scan.filter())))
+        .toList();
+  }
+
+  /** Returns true if each row of {@code node} comes from a divided scan and from whole builds. */
+  private static boolean isDivisible(PlanNode node) {
+    return switch (node) {
+      case TableScan scan -> !scan.isReplicated();
+      case PlanNode.Join join ->
+          join.isBroadcast()
+              && !join.type().tracksBuildMatches()
+              && isDivisible(join.left())
+              && join.right().findNodes(TableScan.class).stream().allMatch(TableScan::isReplicated);
+      default ->
+          !node.getInputs().isEmpty()
+              && node.getInputs().stream().allMatch(AggregateFragment::isDivisible);
+    };
   }
 
   private static boolean isRepeatable(PlanNode node) {
@@ -79,7 +92,7 @@ record AggregateFragment(
       case PlanNode.Expand expand ->
           areRepeatable(expand.projections().stream().flatMap(List::stream));
       case PlanNode.Unnest unnest -> areRepeatable(unnest.arrays().stream());
-      case PlanNode.Values _, PlanNode.TimeWindow _ -> true;
+      case PlanNode.Values _, PlanNode.UnionAll _, PlanNode.TimeWindow _ -> true;
       default -> false;
     };
   }
@@ -88,7 +101,7 @@ record AggregateFragment(
     return expressions.allMatch(SessionDependence::isRepeatable);
   }
 
-  /** Removes the table versions, for which the splits stand, and the filter of the divided scan. */
+  /** Removes the table versions, for which the splits stand, and the filters of divided scans. */
   private static PlanNode normalizeScans(PlanNode node) {
     return node instanceof TableScan scan
         ? new TableScan(

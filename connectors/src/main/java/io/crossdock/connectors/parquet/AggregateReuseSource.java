@@ -98,7 +98,7 @@ final class AggregateReuseSource extends SequentialSource {
       return null;
     }
     if (!ordinaryMorsels.isEmpty()) {
-      return factory.createSource(this::pollOrdinaryMorsel);
+      return factory.createSource(fragment.scan().scanId(), this::pollOrdinaryMorsel);
     }
     PlanNode.Aggregate node = fragment.node();
     return new Pipeline(
@@ -167,7 +167,8 @@ final class AggregateReuseSource extends SequentialSource {
     }
     Queue<ScanMorsel> input = new ArrayDeque<>(List.of(missing.morsel()));
     return new Pipeline(
-        new SlicingSource(factory.createSource((_, _) -> input.poll()), types),
+        new SlicingSource(
+            factory.createSource(fragment.scan().scanId(), (_, _) -> input.poll()), types),
         new StateRecorder(missing));
   }
 

@@ -6,6 +6,7 @@ import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.pipeline.FragmentFactory;
 import io.crossdock.plan.EvaluationContext;
@@ -18,11 +19,13 @@ import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryPool;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,24 +123,25 @@ public final class ParquetConnector {
         || evaluation.operatorMemoryBytes() > 0) {
       return null;
     }
-    AggregateFragment fragment =
-        AggregateFragment.findFragment(node, replicatedSplits, evaluation.timeZone());
-    if (fragment == null) {
-      return null;
+    List<Supplier<SourceOperator>> sources = new ArrayList<>();
+    boolean isWorthwhile = false;
+    for (AggregateFragment fragment :
+        AggregateFragment.findFragments(node, replicatedSplits, evaluation.timeZone())) {
+      AggregateCache.Variant template =
+          aggregateCache.registerVariant(
+              fragment, fragment.findFixedConjuncts(), context.getJobId());
+      isWorthwhile |= template.isRepeatedBy(context.getJobId()) && !template.hasManyGroups();
+      sources.add(() ->
+          new AggregateReuseSource(
+              fragment,
+              template,
+              morselFactory.apply(fragment.scan()),
+              fragmentFactory,
+              aggregateCache,
+              new ConjunctProver(fragment, cache),
+              context));
     }
-    AggregateCache.Variant template =
-        aggregateCache.registerVariant(fragment, fragment.findFixedConjuncts(), context.getJobId());
-    if (!template.isRepeatedBy(context.getJobId()) || template.hasManyGroups()) {
-      return null;
-    }
-    return new AggregateReuseSource(
-        fragment,
-        template,
-        morselFactory.apply(fragment.scan()),
-        fragmentFactory,
-        aggregateCache,
-        new ConjunctProver(fragment, cache),
-        context);
+    return isWorthwhile ? SequentialSource.concatenate(sources) : null;
   }
 
   /** Returns an operator that passes its result to {@code resultConsumer} before it finishes. */
