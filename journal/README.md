@@ -27,6 +27,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Linearizable reads without a lease](linearizable-reads.md)
 - [Binding staged changes to objects](transaction-bindings.md)
 - [One cluster per warehouse](warehouse-ownership.md)
+- [One cluster version](cluster-version.md)
 - [The PostgreSQL frontend](postgres-frontend.md)
 - [One kernel per function, also for stored plans](stored-function-calls.md)
 - [Views that hide rows](view-barriers.md)

@@ -13,7 +13,9 @@ import io.crossdock.master.session.MasterSessionFactory;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.system.ClusterTables;
+import io.crossdock.master.system.NodeVersions;
 import io.crossdock.master.system.SystemCatalog;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -38,6 +40,7 @@ import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.TransportConfig;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandQueue;
@@ -185,6 +188,7 @@ public final class MasterServer implements AutoCloseable {
     DurableJobManager durableJobs = new DurableJobManager(services, scheduler, admission);
     sessionFactory = new MasterSessionFactory(services, this::waitForLeader);
 
+    new NodeVersions(context, masters).addTo(systemCatalog);
     new ClusterTables(config, log, masters, workers).addTo(systemCatalog);
     systemCatalog.addTable(
         new SystemTable<>("jobs", JobSummary.class, true, services.jobs()::listJobs));
@@ -258,7 +262,13 @@ public final class MasterServer implements AutoCloseable {
     supervisor.start(
         "master-supervisor",
         SUPERVISION_INTERVAL,
-        () -> log.findFailure().ifPresent(failure::complete));
+        () -> {
+          log.findFailure().ifPresent(failure::complete);
+          // A worker can register between the check of a finalization and its commit.
+          workers
+              .getLiveWorkers()
+              .forEach(worker -> checkWorkerVersion(worker.name(), worker.connection()));
+        });
     initializer.start(
         "catalog-initializer",
         SUPERVISION_INTERVAL,
@@ -273,6 +283,16 @@ public final class MasterServer implements AutoCloseable {
   }
 
   private boolean tryClaimWarehouse(WarehouseOwnership warehouse, MasterGroup masters) {
+    MetadataSnapshot snapshot = log.readSnapshot();
+    int version = ClusterVersion.getVersion(snapshot);
+    if (!snapshot.list(Role.KEYSPACE).isEmpty()
+        && !VersionRange.SUPPORTED.containsVersion(version)) {
+      failure.complete(
+          new IllegalStateException(
+              "the cluster has version %d, but this master supports %s. Finalize the upgrade to an intermediate release first"
+                  .formatted(version, VersionRange.SUPPORTED)));
+      return false;
+    }
     try {
       warehouse.claimWarehouse(masters::hasRegisteredPeer);
       return true;
@@ -288,6 +308,7 @@ public final class MasterServer implements AutoCloseable {
   private void initializeCatalog() {
     log.update(transaction -> {
       if (transaction.list(Role.KEYSPACE).isEmpty()) {
+        ClusterVersion.raiseVersion(transaction);
         transaction.put(
             Role.KEYSPACE,
             config.adminUser(),
@@ -337,12 +358,30 @@ public final class MasterServer implements AutoCloseable {
   }
 
   private void registerWorker(WorkerMessage.Register register, Connection connection) {
+    if (!checkWorkerVersion(register.worker().name(), connection)) {
+      return;
+    }
     Runnable registration = () -> workers.handleRegister(register, connection);
     if (config.tlsContext() == null) {
       registration.run();
     } else {
       WorkerVerifier.verifyWorker(transport, register.worker(), connection, registration);
     }
+  }
+
+  /** Closes {@code connection} and returns false if the worker lacks the cluster's version. */
+  private boolean checkWorkerVersion(String workerName, Connection connection) {
+    int version = ClusterVersion.getVersion(log.getLocalSnapshot());
+    if (connection.getWireVersion() >= version) {
+      return true;
+    }
+    LOGGER.warn(
+        "Refusing worker {}: it supports at most version {}, but the cluster has version {}",
+        workerName,
+        connection.getWireVersion(),
+        version);
+    connection.close();
+    return false;
   }
 
   private void forwardToScheduler(WorkerMessage message, MessageContext context) {

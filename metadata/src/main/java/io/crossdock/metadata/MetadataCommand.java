@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The only kind of log entry: writes that apply atomically if every condition holds. The state
  * machine interprets no value, so a new feature needs a keyspace and no new command.
  *
+ * @param formatVersion the {@link ClusterVersion} that the transaction read
  * @param commandId identifies the command across retransmissions
  * @param baseIndex log index of the snapshot that the transaction read
  * @param partCount if positive, the conditions and writes are those of the command that this many
@@ -19,7 +20,6 @@ public record MetadataCommand(
     List<Condition> conditions,
     List<Write> writes,
     int partCount) {
-  public static final int FORMAT_VERSION = 1;
 
   /**
    * Holds if the last write to {@code key} has log index {@code version}; 0 means absent. A null

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.crossdock.metadata.MetadataCommand.Outcome;
 import io.crossdock.rpc.RecordCodec;
+import io.crossdock.rpc.VersionRange;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -22,7 +23,6 @@ public final class MetadataStore {
   /** A command must reach the log within this many entries of the snapshot that it read. */
   static final int DEDUPLICATION_WINDOW = 20_000;
 
-  private static final int IMAGE_FORMAT_VERSION = 1;
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataStore.class);
 
   /** The serializable form of the whole state. */
@@ -57,7 +57,7 @@ public final class MetadataStore {
 
   /** Applies the entry at {@code logIndex}. A repeated command has no further effect. */
   public synchronized Outcome applyCommand(long logIndex, MetadataCommand command) {
-    checkFormatVersion("log entry", command.formatVersion(), MetadataCommand.FORMAT_VERSION);
+    checkFormatVersion("log entry", command.formatVersion());
     if (commitIndexes.containsKey(command.commandId())) {
       return Outcome.COMMITTED;
     }
@@ -94,7 +94,7 @@ public final class MetadataStore {
   /** The image shares its values with the store. */
   public synchronized Image createImage() {
     return new Image(
-        IMAGE_FORMAT_VERSION,
+        ClusterVersion.getVersion(snapshot),
         snapshot.getIndex(),
         snapshot.exportKeyspaces(),
         new LinkedHashMap<>(commitIndexes));
@@ -102,7 +102,7 @@ public final class MetadataStore {
 
   public synchronized void importImage(byte[] bytes) {
     Image image = RecordCodec.decode(bytes, Image.class);
-    checkFormatVersion("snapshot", image.formatVersion(), IMAGE_FORMAT_VERSION);
+    checkFormatVersion("snapshot", image.formatVersion());
     commitIndexes.clear();
     image.commitIndexes().entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
@@ -124,12 +124,13 @@ public final class MetadataStore {
     }
   }
 
-  private static void checkFormatVersion(String subject, int version, int supportedVersion) {
+  /** The releases without a {@link ClusterVersion} wrote version 1. */
+  private static void checkFormatVersion(String subject, int version) {
     checkState(
-        version == supportedVersion,
-        "metadata %s has format version %s, but this master supports version %s",
+        version >= 1 && version <= VersionRange.SUPPORTED.maxVersion(),
+        "metadata %s has format version %s, but this master supports %s. Run the release that wrote it",
         subject,
         version,
-        supportedVersion);
+        VersionRange.SUPPORTED);
   }
 }

@@ -169,7 +169,7 @@ public final class MetadataTransaction implements MetadataView {
     });
     quota.checkLimit();
     return new MetadataCommand(
-        MetadataCommand.FORMAT_VERSION,
+        ClusterVersion.getVersion(snapshot),
         commandId,
         snapshot.getIndex(),
         List.copyOf(conditions),

@@ -14,11 +14,8 @@ import org.jspecify.annotations.Nullable;
  * worker connects to every master, and registers again on a new connection whenever one closes.
  */
 public sealed interface WorkerMessage {
-  /** Raised for any change but the addition of a record component that a receiver may ignore. */
-  int PROTOCOL_VERSION = 4;
-
   /** The first message of a connection. A master closes the connection to refuse it. */
-  record Register(int protocolVersion, WorkerInfo worker) implements WorkerMessage {}
+  record Register(WorkerInfo worker) implements WorkerMessage {}
 
   /**
    * Sent every 500 ms.

@@ -15,6 +15,11 @@ public interface Connection extends AutoCloseable {
   /** Returns the address on which the remote node listens. */
   NodeAddress getRemoteAddress();
 
+  /** Returns the highest version that both nodes support, or 0 before the handshake. */
+  default int getWireVersion() {
+    return VersionRange.SUPPORTED.maxVersion();
+  }
+
   void send(Lane lane, Object message, ByteBuffer... payload);
 
   /** Sends a request. The future completes on an event loop, or fails with {@link RpcException}. */

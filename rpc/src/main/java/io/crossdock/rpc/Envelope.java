@@ -8,7 +8,8 @@ import java.util.Arrays;
 /**
  * The part of a message that precedes its payload.
  *
- * @param typeName the class name of the record; empty in a reply, whose type the requester knows
+ * @param typeName the {@link TypeTag} of the record; empty in a reply, whose type the requester
+ *     knows
  * @param body the encoded record, or the UTF-8 text of a failure
  */
 record Envelope(Kind kind, long requestId, String typeName, byte[] body) {

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Maps the class name of each registered record to its handler. Only registered classes are
+ * Maps the {@link TypeTag} of each registered record to its handler. Only registered classes are
  * decoded.
  */
 final class HandlerRegistry {
@@ -14,7 +14,7 @@ final class HandlerRegistry {
     for (Class<?> concreteType : RecordCodec.findConcreteTypes(messageType)) {
       Registration<M> registration =
           new Registration<>(concreteType.asSubclass(messageType), handler);
-      if (registrations.putIfAbsent(concreteType.getName(), registration) != null) {
+      if (registrations.putIfAbsent(RecordCodec.getTypeTag(concreteType), registration) != null) {
         throw new IllegalStateException(
             "message type %s already has a handler".formatted(concreteType.getName()));
       }

@@ -9,28 +9,44 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Mutual authentication with the node secret, which never crosses the network. Each side sends a
- * greeting (wire version, nonce, listening address) and then an HMAC of its role and both
+ * greeting (version range, nonce, listening address) and then an HMAC of its role and both
  * greetings. The role in the HMAC prevents a proof from being reflected to its sender.
  */
 final class Handshake {
   private static final int MAGIC = 0x58444f4b;
-  private static final int WIRE_VERSION = 3;
+  private static final Logger LOGGER = LoggerFactory.getLogger(Handshake.class);
   private static final int NONCE_BYTES = 32;
   private static final int PROOF_BYTES = 32;
   private static final int ADDRESS_BYTES = 264;
   private static final int GREETING_BYTES = 8 + NONCE_BYTES + ADDRESS_BYTES;
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  /** A refused node reconnects several times per second, so one refusal per minute is logged. */
+  private static final AtomicLong LAST_REFUSAL_MINUTE = new AtomicLong(Long.MIN_VALUE);
+
+  /** The handshake has already logged the cause. */
+  static final class VersionMismatchException extends IOException {
+    private VersionMismatchException(String message) {
+      super(message);
+    }
+  }
+
   private final String nodeSecret;
   private final boolean isInitiator;
   private final byte[] localGreeting;
   private byte @Nullable [] remoteGreeting;
+  private volatile int wireVersion;
 
   Handshake(String nodeSecret, NodeAddress localAddress, boolean isInitiator) {
     this.nodeSecret = nodeSecret;
@@ -40,7 +56,7 @@ final class Handshake {
     this.localGreeting =
         ByteBuffer.allocate(GREETING_BYTES)
             .putInt(MAGIC)
-            .putInt(WIRE_VERSION)
+            .putInt(VersionRange.SUPPORTED.encodeRange())
             .put(nonce)
             .put(localAddress.toString().getBytes(StandardCharsets.UTF_8))
             .array();
@@ -61,10 +77,12 @@ final class Handshake {
         return null;
       }
       int magic = input.getInt(input.readerIndex());
-      int version = input.getInt(input.readerIndex() + 4);
-      if (magic != MAGIC || version != WIRE_VERSION) {
-        throw new IOException("the peer is not a Crossdock node with wire version " + WIRE_VERSION);
+      if (magic != MAGIC) {
+        throw new IOException("the peer is not a Crossdock node");
       }
+      wireVersion =
+          negotiateVersion(
+              channel, VersionRange.decodeRange(input.getInt(input.readerIndex() + 4)));
       remoteGreeting = new byte[GREETING_BYTES];
       input.readBytes(remoteGreeting);
       channel.writeAndFlush(
@@ -80,6 +98,26 @@ final class Handshake {
     }
     return NodeAddress.parse(
         new String(remoteGreeting, 8 + NONCE_BYTES, ADDRESS_BYTES, StandardCharsets.UTF_8).trim());
+  }
+
+  int getWireVersion() {
+    return wireVersion;
+  }
+
+  private static int negotiateVersion(Channel channel, VersionRange peerVersions)
+      throws IOException {
+    OptionalInt version = VersionRange.SUPPORTED.findCommonVersion(peerVersions);
+    if (version.isPresent()) {
+      return version.getAsInt();
+    }
+    String cause =
+        "the peer supports cluster %s, but this node supports %s. Stop the nodes of the earlier release and upgrade them"
+            .formatted(peerVersions, VersionRange.SUPPORTED);
+    long minute = TimeUnit.NANOSECONDS.toMinutes(System.nanoTime());
+    if (LAST_REFUSAL_MINUTE.getAndSet(minute) != minute) {
+      LOGGER.warn("Refusing {}: {}", channel.remoteAddress(), cause);
+    }
+    throw new VersionMismatchException(cause);
   }
 
   private byte[] computeProof(

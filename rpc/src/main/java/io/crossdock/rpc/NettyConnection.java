@@ -81,6 +81,11 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   }
 
   @Override
+  public int getWireVersion() {
+    return handshake.getWireVersion();
+  }
+
+  @Override
   public void send(Lane lane, Object message, ByteBuffer... payload) {
     EncodedMessage encoded = EncodedMessage.of(message);
     enqueue(
@@ -88,7 +93,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
         new Envelope(
             encoded.isCompressed() ? Kind.COMPRESSED_ONE_WAY : Kind.ONE_WAY,
             0,
-            encoded.message().getClass().getName(),
+            RecordCodec.getTypeTag(encoded.message().getClass()),
             encoded.bytes()),
         payload);
   }
@@ -97,7 +102,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   public <R> CompletableFuture<Response<R>> request(
       Lane lane, Object message, Class<R> responseType, Duration timeout, ByteBuffer... payload) {
     long requestId = nextRequestId.incrementAndGet();
-    String typeName = message.getClass().getName();
+    String typeName = RecordCodec.getTypeTag(message.getClass());
     Envelope envelope =
         new Envelope(Kind.REQUEST, requestId, typeName, RecordCodec.encode(message));
     CompletableFuture<Response<Envelope>> reply = new CompletableFuture<>();
@@ -258,7 +263,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    if (!(cause instanceof IOException
+        || cause.getCause() instanceof Handshake.VersionMismatchException)) {
       LOG.warn("Closing the connection to {}", context.channel().remoteAddress(), cause);
     }
     close(cause.toString());

@@ -30,9 +30,10 @@ import tools.jackson.dataformat.smile.SmileWriteFeature;
 
 /**
  * Serializes unannotated records as Smile. Only record components are properties. A value of a
- * sealed interface carries the simple name of its record, so the names within one hierarchy must be
- * unique. Unknown properties are ignored and missing ones are null or zero, so components can be
- * added to a stored record. A component of type {@code Object} does not keep its class.
+ * sealed interface carries the last part of its record's {@link TypeTag}, so the names within one
+ * hierarchy must be unique. Unknown properties are ignored and missing ones are null or zero, so
+ * components can be added to a stored record. A component of type {@code Object} does not keep its
+ * class.
  */
 public final class RecordCodec {
   /**
@@ -60,7 +61,29 @@ public final class RecordCodec {
               DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .build();
 
+  private static final ClassValue<String> TYPE_TAGS =
+      new ClassValue<>() {
+        @Override
+        protected String computeValue(Class<?> type) {
+          TypeTag tag = type.getAnnotation(TypeTag.class);
+          return tag == null
+              ? type.getName().substring(type.getName().lastIndexOf('.') + 1)
+              : tag.value();
+        }
+      };
+
   private RecordCodec() {}
+
+  /** Returns the {@link TypeTag}, which selects the handler of a message. */
+  static String getTypeTag(Class<?> type) {
+    return TYPE_TAGS.get(type);
+  }
+
+  /** Returns the name of {@code type} within a sealed hierarchy. */
+  public static String getSimpleTag(Class<?> type) {
+    String tag = getTypeTag(type);
+    return tag.substring(tag.lastIndexOf('$') + 1);
+  }
 
   public static byte[] encode(Object value) {
     return MAPPER.writeValueAsBytes(value);
@@ -151,9 +174,14 @@ public final class RecordCodec {
         MapperConfig<?> config, Annotated annotated) {
       if (annotated instanceof AnnotatedClass && isPolymorphic(annotated.getRawType())) {
         return JsonTypeInfo.Value.construct(
-            JsonTypeInfo.Id.SIMPLE_NAME, JsonTypeInfo.As.PROPERTY, "@", null, false, true);
+            JsonTypeInfo.Id.NAME, JsonTypeInfo.As.PROPERTY, "@", null, false, true);
       }
       return null;
+    }
+
+    @Override
+    public String findTypeName(MapperConfig<?> config, AnnotatedClass annotated) {
+      return getSimpleTag(annotated.getRawType());
     }
 
     @Override
@@ -162,7 +190,7 @@ public final class RecordCodec {
         return null;
       }
       return findConcreteTypes(annotated.getRawType()).stream()
-          .map(type -> new NamedType(type, type.getSimpleName()))
+          .map(type -> new NamedType(type, getSimpleTag(type)))
           .toList();
     }
 

@@ -50,6 +50,20 @@ class RecordCodecTest {
 
   record Primitives(byte[] bytes, long[] longs, double number) {}
 
+  sealed interface RenamedNode {}
+
+  @TypeTag("RecordCodecTest$Empty")
+  record RenamedEmpty() implements RenamedNode {}
+
+  @Test
+  void keepsTheTagOfARenamedRecord() {
+    assertThat(RecordCodec.decode(RecordCodec.encode(new Empty()), RenamedNode.class))
+        .isEqualTo(new RenamedEmpty());
+    assertThat(RecordCodec.encode(new RenamedEmpty())).isEqualTo(RecordCodec.encode(new Empty()));
+    assertThat(RecordCodec.getTypeTag(RenamedEmpty.class))
+        .isEqualTo(RecordCodec.getTypeTag(Empty.class));
+  }
+
   @Test
   void roundTripsSealedHierarchy() {
     Node node =

@@ -272,6 +272,8 @@ public sealed interface Statement {
 
   record AlterSecret(String name, Credential value) implements Statement {}
 
+  record FinalizeUpgrade() implements Statement {}
+
   /** USAGE and CREATE apply to schemas, and the others to relations. */
   enum Privilege {
     SELECT,

@@ -1,7 +1,6 @@
 package io.crossdock.worker;
 
 import io.crossdock.protocol.WorkerInfo;
-import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Register;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
@@ -50,7 +49,7 @@ final class MasterLink implements AutoCloseable {
         return;
       }
       opened = transport.getConnection(address);
-      opened.send(Lane.CONTROL, new Register(WorkerMessage.PROTOCOL_VERSION, worker));
+      opened.send(Lane.CONTROL, new Register(worker));
       connection = opened;
       isAccepted = false;
     }

@@ -113,6 +113,13 @@ public final class MasterCommand implements Callable<Integer> {
           "How long files are kept for an engine that has loaded a table from the REST catalog.")
   private int readerLeaseSeconds = 900;
 
+  @Option(
+      names = "--drain-timeout-seconds",
+      paramLabel = "N",
+      description =
+          "How long statements and transactions may continue after SIGTERM (default: 60).")
+  private int drainTimeoutSeconds = 60;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Logger logger = LoggerFactory.getLogger(MasterCommand.class);
@@ -125,6 +132,7 @@ public final class MasterCommand implements Callable<Integer> {
     checkMinimum("--max-connections", maxConnectionCount, 1);
     checkMinimum("--max-queued-jobs", maxQueuedJobs, 0);
     checkMinimum("--iceberg-reader-lease-seconds", readerLeaseSeconds, 0);
+    checkMinimum("--drain-timeout-seconds", drainTimeoutSeconds, 0);
     node.checkListenHost(localAddress.host());
     SSLContext tlsContext = node.tls.createContext();
     node.checkListenHost(listenHost);
@@ -144,8 +152,6 @@ public final class MasterCommand implements Callable<Integer> {
                 startupMode,
                 new AdmissionLimits(maxRunningQueries, maxRunningBatchJobs, maxQueuedJobs),
                 tlsContext));
-    Supplier<MasterHealth> healthSupplier =
-        () -> new MasterHealth(master.isReady(), master.getLiveWorkerCount());
     PostgresServer postgresServer =
         PostgresServer.start(
             new InetSocketAddress(listenHost, sqlPort),
@@ -153,6 +159,10 @@ public final class MasterCommand implements Callable<Integer> {
             master.getSessionFactory(),
             master::waitForLeader,
             maxConnectionCount);
+    Supplier<MasterHealth> healthSupplier =
+        () ->
+            new MasterHealth(
+                master.isReady() && !postgresServer.isDraining(), master.getLiveWorkerCount());
     ExternalCatalog externalCatalog =
         master.getSessionFactory().openExternalCatalog(Duration.ofSeconds(readerLeaseSeconds));
     WebServer webServer =
@@ -166,6 +176,9 @@ public final class MasterCommand implements Callable<Integer> {
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> {
+              if (!master.getFailureFuture().isDone()) {
+                postgresServer.drainSessions(Duration.ofSeconds(drainTimeoutSeconds));
+              }
               webServer.close();
               externalCatalog.close();
               postgresServer.close();

@@ -30,6 +30,7 @@ final class ClientConnection {
   private final Socket socket;
   private final @Nullable SSLContext tlsContext;
   private final int connectionId;
+  private final SessionDrain drain = new SessionDrain();
   private final int cancelKey = RANDOM.nextInt();
   private final long loginDeadlineNanos = System.nanoTime() + LOGIN_TIMEOUT.toNanos();
   private volatile @Nullable Session session;
@@ -78,7 +79,7 @@ final class ClientConnection {
     try {
       writer.beginMessage('R').putInt(0).endMessage();
       writer.beginMessage('K').putInt(connectionId).putInt(cancelKey).endMessage();
-      QueryProcessor openedProcessor = new QueryProcessor(openedSession, reader, writer);
+      QueryProcessor openedProcessor = new QueryProcessor(openedSession, reader, writer, drain);
       processor = openedProcessor;
       openedProcessor.processMessages();
     } finally {
@@ -158,6 +159,32 @@ final class ClientConnection {
     if (session == null ? System.nanoTime() - loginDeadlineNanos > 0 : reader.isClientLost()) {
       disconnectClient();
     }
+  }
+
+  boolean hasSession() {
+    return session != null;
+  }
+
+  /**
+   * Ends the session with 57P01 once it is idle, or at once if {@code isForced}. Does not block.
+   */
+  void drainSession(boolean isForced) {
+    if (drain.requestEnd(isForced)) {
+      // The write blocks if the client does not read.
+      Thread.startVirtualThread(this::sendShutdownError);
+    } else if (isForced) {
+      cancelStatement(cancelKey);
+    }
+  }
+
+  private void sendShutdownError() {
+    try {
+      writer.writeError("FATAL", SessionDrain.createShutdownError());
+      writer.flush();
+    } catch (IOException exception) {
+      LOGGER.debug("Connection {} ended: {}", connectionId, exception.toString());
+    }
+    disconnectClient();
   }
 
   void disconnectClient() {

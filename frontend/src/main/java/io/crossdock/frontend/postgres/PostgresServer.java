@@ -36,6 +36,10 @@ public final class PostgresServer implements AutoCloseable {
 
   private static final int SUPERVISION_INTERVAL_MILLIS = 1_000;
 
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(2);
+
+  private volatile boolean isDraining;
   private final ServerSocket serverSocket;
   private final @Nullable SSLContext tlsContext;
   private final SessionFactory sessionFactory;
@@ -140,7 +144,9 @@ public final class PostgresServer implements AutoCloseable {
       throw new QueryException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the startup message has no user name");
     }
-    if (!readiness.getAsBoolean()) {
+    if (isDraining) {
+      throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "this master is shutting down");
+    } else if (!readiness.getAsBoolean()) {
       throw new QueryException(
           SqlState.CANNOT_CONNECT_NOW, "this master is starting up or has no quorum");
     }
@@ -167,6 +173,29 @@ public final class PostgresServer implements AutoCloseable {
     ClientConnection connection = connectionsById.get(connectionId);
     if (connection != null) {
       connection.cancelStatement(cancelKey);
+    }
+  }
+
+  public boolean isDraining() {
+    return isDraining;
+  }
+
+  /**
+   * Refuses logins, and blocks until each session has ended with 57P01: after its statement or
+   * transaction, or after {@code timeout}.
+   */
+  public void drainSessions(Duration timeout) {
+    isDraining = true;
+    endSessions(false, timeout);
+    endSessions(true, CANCELLATION_TIMEOUT);
+  }
+
+  private void endSessions(boolean isForced, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (connectionsById.values().stream().anyMatch(ClientConnection::hasSession)
+        && System.nanoTime() - deadlineNanos < 0) {
+      connectionsById.values().forEach(connection -> connection.drainSession(isForced));
+      LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());
     }
   }
 

@@ -30,6 +30,7 @@ final class QueryProcessor {
   private static final int MAX_PORTAL_COUNT = 1_000;
 
   private final Session session;
+  private final SessionDrain drain;
   private final MessageReader reader;
   private final MessageWriter writer;
   private final Map<String, ClientStatement> statements = new HashMap<>();
@@ -39,8 +40,9 @@ final class QueryProcessor {
   private long arrivedBytesAtParse;
   private volatile boolean isIdle;
 
-  QueryProcessor(Session session, MessageReader reader, MessageWriter writer) {
+  QueryProcessor(Session session, MessageReader reader, MessageWriter writer, SessionDrain drain) {
     this.session = session;
+    this.drain = drain;
     this.reader = reader;
     this.writer = writer;
     session.setCopyChannel(new CopyProtocol(reader, writer));
@@ -51,8 +53,12 @@ final class QueryProcessor {
     try {
       writeReadyForQuery();
       while (true) {
+        drain.beginRead(!isIdle || session.getTransactionStatus() != TransactionStatus.IDLE);
         Message message =
             reader.readMessage(MessageReader.MAX_MESSAGE_BYTES, session.getIdleTimeout());
+        if (!drain.endRead()) {
+          return;
+        }
         isIdle = false;
         session.setPipelined(reader.getConsumedByteCount() <= arrivedBytesAtParse);
         char type = message.getType();
@@ -99,6 +105,10 @@ final class QueryProcessor {
       }
     } catch (RuntimeException | StackOverflowError failure) {
       session.failTransaction();
+      if (drain.isForced()
+          && QueryException.from(failure).getSqlState() == SqlState.QUERY_CANCELED) {
+        throw SessionDrain.createShutdownError();
+      }
       writeNotices();
       writer.writeError("ERROR", convertFailure(failure));
       writer.flush();

@@ -30,6 +30,7 @@ import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.statement.stream.StagedStatement;
 import io.crossdock.master.system.CatalogMemory;
+import io.crossdock.master.system.NodeVersions;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relations;
@@ -560,6 +561,13 @@ public final class StatementExecutor {
               grant.isRevoke() ? "REVOKE" : "GRANT",
               scope,
               view -> RoleStatements.grantPrivileges(grant, view));
+      case Statement.FinalizeUpgrade _ ->
+          stageChange(
+              "ALTER CLUSTER",
+              scope,
+              view ->
+                  new NodeVersions(view.services().context(), view.services().masters())
+                      .finalizeUpgrade(view.transaction()));
       case Statement.CreateSecret create ->
           stageChange("CREATE SECRET", scope, view -> SecretStatements.createSecret(create, view));
       case Statement.AlterSecret alter ->

@@ -82,7 +82,13 @@ final class MetadataStateMachine extends BaseStateMachine {
     MetadataCommand command =
         RecordCodec.decode(
             entry.getStateMachineLogEntry().getLogData().toByteArray(), MetadataCommand.class);
-    MetadataCommand.Outcome outcome = store.applyCommand(entry.getIndex(), command);
+    MetadataCommand.Outcome outcome;
+    try {
+      outcome = store.applyCommand(entry.getIndex(), command);
+    } catch (IllegalStateException e) {
+      failureListener.accept(e);
+      throw e;
+    }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return buildReply(outcome);
   }

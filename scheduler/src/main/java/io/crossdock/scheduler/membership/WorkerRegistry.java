@@ -3,7 +3,6 @@ package io.crossdock.scheduler.membership;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.WorkerInfo;
-import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.Register;
 import io.crossdock.rpc.Connection;
@@ -108,15 +107,6 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   /** Accepts a worker, or closes its connection. */
   public synchronized void handleRegister(Register message, Connection connection) {
     WorkerInfo info = message.worker();
-    if (message.protocolVersion() != WorkerMessage.PROTOCOL_VERSION) {
-      LOGGER.warn(
-          "Refusing {} with protocol version {}: expected version {}",
-          info,
-          message.protocolVersion(),
-          WorkerMessage.PROTOCOL_VERSION);
-      connection.close();
-      return;
-    }
     Registration current = latestByName.get(info.name());
     if (current != null
         && isLive(current)

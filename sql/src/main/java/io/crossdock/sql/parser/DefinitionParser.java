@@ -154,6 +154,9 @@ final class DefinitionParser {
   }
 
   Statement parseAlter() throws ParseException {
+    if (cursor.acceptTokens("cluster", "finalize", "upgrade")) {
+      return new Statement.FinalizeUpgrade();
+    }
     ObjectKind kind = parseObjectKind("ALTER");
     cursor.refuseTokens("if", "exists");
     QualifiedName name = parseObjectName(kind);

@@ -1,0 +1,53 @@
+package io.crossdock.faulttests.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.testing.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+@Timeout(300)
+class MasterDrainTest {
+  @Test
+  void finishesStatementsAndTransactionsAfterSigterm() throws Exception {
+    try (TestCluster cluster = TestCluster.start("master-drain", "--workers=1");
+        Connection idle = cluster.openConnection();
+        Connection running = cluster.openConnection();
+        Connection inTransaction = cluster.openConnection()) {
+      cluster.executeSql(
+          "CREATE TABLE parcels AS SELECT i AS id FROM generate_series(1, 100000) t(i)");
+      inTransaction.setAutoCommit(false);
+      executeSql(inTransaction, "INSERT INTO parcels VALUES (0)");
+      CopyIn copy =
+          running.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY parcels FROM STDIN");
+
+      cluster.signalNode("master-1", "TERM");
+
+      TestCluster.waitUntil("the idle session has ended", () -> !idle.isValid(10));
+      cluster.executeSql("CREATE SCHEMA on_another_master");
+      copy.writeToCopy(new byte[] {'7', '\n'}, 0, 2);
+      executeSql(inTransaction, "INSERT INTO parcels SELECT -id FROM parcels WHERE id > 0");
+      assertThat(copy.endCopy()).isOne();
+      inTransaction.commit();
+      assertThatThrownBy(() -> executeSql(inTransaction, "SELECT 1"))
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("57P01"));
+      TestCluster.waitUntil(
+          "master-1 has exited", () -> cluster.getCommands().getNode("master-1").pid() == null);
+      assertThat(cluster.queryRows("SELECT count(*), sum(id) FROM parcels"))
+          .containsExactly("200002|7");
+    }
+  }
+
+  private static boolean executeSql(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.execute(sql);
+    }
+  }
+}

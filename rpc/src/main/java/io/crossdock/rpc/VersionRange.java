@@ -1,0 +1,47 @@
+package io.crossdock.rpc;
+
+import java.util.OptionalInt;
+
+/**
+ * The cluster versions whose messages and stored formats a build supports. Both bounds are
+ * inclusive. docs/upgrades.md says when to raise them.
+ */
+public record VersionRange(int minVersion, int maxVersion) {
+  /** The first version that is negotiated and logged. */
+  public static final int FIRST_NEGOTIATED_VERSION = 4;
+
+  /** Only tests set the properties, to run this build as a later release. */
+  public static final VersionRange SUPPORTED =
+      new VersionRange(
+          Integer.getInteger("crossdock.test.minVersion", 4),
+          Integer.getInteger("crossdock.test.maxVersion", 4));
+
+  /** Decodes the field of a greeting. Releases before version 4 send one number. */
+  static VersionRange decodeRange(int field) {
+    int maxVersion = field & 0xFFFF;
+    return new VersionRange(field == maxVersion ? maxVersion : field >>> 16, maxVersion);
+  }
+
+  int encodeRange() {
+    return (minVersion << 16) | maxVersion;
+  }
+
+  public boolean containsVersion(int version) {
+    return minVersion <= version && version <= maxVersion;
+  }
+
+  /** Returns the highest version of both ranges. */
+  OptionalInt findCommonVersion(VersionRange other) {
+    int version = Math.min(maxVersion, other.maxVersion);
+    return containsVersion(version) && other.containsVersion(version)
+        ? OptionalInt.of(version)
+        : OptionalInt.empty();
+  }
+
+  @Override
+  public String toString() {
+    return minVersion == maxVersion
+        ? "version " + minVersion
+        : "versions %d to %d".formatted(minVersion, maxVersion);
+  }
+}
