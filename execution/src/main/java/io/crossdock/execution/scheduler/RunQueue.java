@@ -42,15 +42,6 @@ final class RunQueue<T> {
 
   private static final long[] MAX_DEBT_NANOS = {5_000_000, 5_000_000, 1_500_000_000};
 
-  /**
-   * Per thread. From this CPU time on, the queries of one level run in arrival order, and each
-   * level is {@link #LEVEL_FACTOR} times as long. Two of equal size would otherwise both finish
-   * last.
-   */
-  private static final long FIRST_LEVEL_NANOS = 600_000_000;
-
-  private static final int LEVEL_FACTOR = 8;
-
   /** By class. Streams need none, because they take turns. */
   private static final double[] OLDEST_JOB_SHARES = {0, 0.25, 0.5};
 
@@ -240,18 +231,7 @@ final class RunQueue<T> {
     job.rankNanos =
         job.workloadClass == WorkloadClass.STREAM || !FeatureFlag.LEAST_ATTAINED_SERVICE.isEnabled()
             ? classCpuNanos[job.workloadClass.ordinal()]
-            : computeRankNanos(job);
+            : job.cpuNanos;
     jobsByClass.get(job.workloadClass.ordinal()).add(job);
-  }
-
-  private long computeRankNanos(Job job) {
-    long levelNanos = FIRST_LEVEL_NANOS * threadCount;
-    if (job.cpuNanos < levelNanos || job.workloadClass != WorkloadClass.INTERACTIVE) {
-      return job.cpuNanos;
-    }
-    while (levelNanos <= job.cpuNanos / LEVEL_FACTOR) {
-      levelNanos *= LEVEL_FACTOR;
-    }
-    return levelNanos + job.sequenceNumber;
   }
 }

@@ -113,16 +113,6 @@ class RunQueueTest {
   }
 
   @Test
-  void longQueriesOfOneLevelRunInArrivalOrder() {
-    RunQueue.Job first = addJob(WorkloadClass.INTERACTIVE);
-    RunQueue.Job second = addJob(WorkloadClass.INTERACTIVE);
-    runQuanta(10_000);
-    assertThat(second.cpuNanos / QUANTUM_NANOS).isEqualTo(1200);
-    runQuanta(10_000);
-    assertThat(second.cpuNanos).isGreaterThan(first.cpuNanos / 2);
-  }
-
-  @Test
   void newQueryPrecedesABusyStream() {
     addJob(WorkloadClass.STREAM);
     runQuanta(1000);
