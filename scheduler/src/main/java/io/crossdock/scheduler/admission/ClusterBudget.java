@@ -15,8 +15,11 @@ import java.util.function.ToLongFunction;
  * @param usedDiskBytes the part of it that they have filled, by the workers' last heartbeats
  */
 public record ClusterBudget(
-    long memoryBytes, long uncachedBytes, long diskBytes, long usedDiskBytes) {
+    long coreCount, long memoryBytes, long uncachedBytes, long diskBytes, long usedDiskBytes) {
   private static final int MEMORY_DIVISOR = 2;
+
+  /** A core holds the state of one morsel of a query at a time, not that of its whole share. */
+  private static final long MAX_MEMORY_BYTES_PER_CORE = 192 << 20;
 
   /** About a second of a worker's network bandwidth, which keeps the blob store busy. */
   private static final long UNCACHED_BYTES_PER_CORE = 32 << 20;
@@ -47,15 +50,14 @@ public record ClusterBudget(
             usage.getOrDefault(IoClass.QUERY, 0L) + usage.getOrDefault(IoClass.BATCH, 0L);
       }
     }
-    return new ClusterBudget(
-        memoryBytes / MEMORY_DIVISOR,
+    return new ClusterBudget(coreCount, memoryBytes / MEMORY_DIVISOR,
         coreCount * UNCACHED_BYTES_PER_CORE,
         (long) (diskBytes * USABLE_DISK_FRACTION),
         usedDiskBytes);
   }
 
   boolean fitsMemoryAndBandwidth(JobDemand demand, List<JobDemand> running) {
-    return fitsLimit(demand, running, JobDemand::memoryBytes, memoryBytes)
+    return fitsLimit(demand, running, job -> Math.min(job.memoryBytes(), coreCount * MAX_MEMORY_BYTES_PER_CORE), memoryBytes)
         && fitsLimit(demand, running, JobDemand::uncachedBytes, uncachedBytes);
   }
 
@@ -113,7 +115,7 @@ public record ClusterBudget(
 
   /** Returns whether {@code demand} will fit on disk when the running queries have ended. */
   boolean fitsDiskAfterQueries(JobDemand demand, List<JobDemand> running) {
-    return new ClusterBudget(memoryBytes, uncachedBytes, diskBytes, 0)
+    return new ClusterBudget(coreCount, memoryBytes, uncachedBytes, diskBytes, 0)
         .fitsDisk(demand, running.stream().filter(JobDemand::isBatch).toList());
   }
 }

@@ -65,7 +65,7 @@ public final class DemandQueue {
   private final LongSupplier clock;
   private final Set<Permit> running = new HashSet<>();
   private final Set<Permit> queued = new LinkedHashSet<>();
-  private ClusterBudget budget = new ClusterBudget(0, 0, 0, 0);
+  private ClusterBudget budget = new ClusterBudget(0, 0, 0, 0, 0);
   private List<JobDemand> peerDemands = List.of();
 
   /** Admits every job until the first {@link #updateClusterState}. */

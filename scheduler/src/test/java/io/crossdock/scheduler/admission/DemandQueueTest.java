@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DemandQueueTest {
-  private static final ClusterBudget BUDGET = new ClusterBudget(1000, 1000, 1000, 0);
+  private static final ClusterBudget BUDGET = new ClusterBudget(1, 1000, 1000, 1000, 0);
 
   private long nowNanos;
   private final DemandQueue queue = new DemandQueue(() -> nowNanos);
@@ -74,7 +74,7 @@ class DemandQueueTest {
     assertThat(permit.getQueueReason()).contains("disk space");
 
     List<JobDemand> underestimated = List.of(createQuery(0, 0, 50));
-    queue.updateClusterState(new ClusterBudget(1000, 1000, 1000, 700), underestimated);
+    queue.updateClusterState(new ClusterBudget(1, 1000, 1000, 1000, 700), underestimated);
     assertThat(permit.getAdmission()).isNotDone();
 
     queue.updateClusterState(BUDGET, underestimated);

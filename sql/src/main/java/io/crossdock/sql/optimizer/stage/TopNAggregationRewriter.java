@@ -78,8 +78,8 @@ public final class TopNAggregationRewriter {
   /** The factor by which a seed's bound exceeds the least of the largest bounds. */
   private static final double SEED_MARGIN = 1.25;
 
-  /** The estimated part of the rows that is in the seeds. */
-  private static final double SEED_ROW_FRACTION = 0.1;
+  /** The estimated part of the rows that the second or third scan aggregates. */
+  private static final double SELECTED_ROW_FRACTION = 0.05;
 
   private static final WindowCall.Frame WHOLE_PARTITION =
       new WindowCall.Frame(
@@ -181,12 +181,12 @@ public final class TopNAggregationRewriter {
   private PlanNode rewriteTopN(TopN topN) {
     StoredRows bounds = storeRows(computeBounds(copyPlan(topN)));
     StoredRows seeds = storeRows(selectSeeds(readRows(bounds), topN.count()));
-    StoredRows seedGroups = storeRows(aggregateBuckets(topN, readRows(seeds), SEED_ROW_FRACTION));
+    StoredRows seedGroups = storeRows(aggregateBuckets(topN, readRows(seeds)));
     PlanNode candidates = selectCandidates(topN, readRows(bounds), readRows(seedGroups));
     PlanNode otherBuckets = joinOnBucket(JoinType.ANTI, candidates, readRows(seeds));
     UnionAll union =
         new UnionAll(
-            List.of(readRows(seedGroups), aggregateBuckets(topN, otherBuckets, 1)),
+            List.of(readRows(seedGroups), aggregateBuckets(topN, otherBuckets)),
             topN.getOutputColumns());
     return new TopN(union, topN.keys(), topN.count());
   }
@@ -337,7 +337,7 @@ public final class TopNAggregationRewriter {
   }
 
   /** Returns a copy of {@code original} that reads only the rows of {@code buckets}. */
-  private PlanNode aggregateBuckets(TopN original, PlanNode buckets, double rowFraction) {
+  private PlanNode aggregateBuckets(TopN original, PlanNode buckets) {
     TopN topN = copyPlan(original);
     Aggregate aggregate = getAggregate(topN);
     Column bucket = idAllocator.createColumn("bucket", DataType.INTEGER);
@@ -352,7 +352,7 @@ public final class TopNAggregationRewriter {
             aggregate.input().getOutputColumns(),
             true);
     Estimate input = estimator.getEstimate(aggregate.input());
-    estimator.putEstimate(selected, input.withRowCount(rowFraction * input.rowCount()));
+    estimator.putEstimate(selected, input.withRowCount(SELECTED_ROW_FRACTION * input.rowCount()));
     return new TopN(aggregate.mapInputs(_ -> selected), topN.keys(), topN.count());
   }
 
