@@ -1,5 +1,6 @@
 package io.crossdock.cli.cluster;
 
+import com.google.common.collect.Range;
 import io.crossdock.cli.cluster.ClusterDirectory.Secret;
 import java.io.IOException;
 import java.net.URI;
@@ -21,6 +22,14 @@ final class EngineNodes {
 
   /** In a heap up to this size G1 marks continuously, and a full collection is short anyway. */
   private static final long MAX_PARALLEL_GC_HEAP_BYTES = 768L << 20;
+
+  private static final Range<Long> MEDIUM_HEAP_BYTES = Range.closed(3L << 30, 8L << 30);
+
+  /**
+   * The caches keep the heap above G1's default threshold, so each array of half a region would start
+   * a marking cycle; see journal/dense-run.md.
+   */
+  private static final List<String> MEDIUM_HEAP_OPTIONS = List.of("-XX:G1HeapRegionSize=8m", "-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=80");
 
   /**
    * Most of a master's code runs a few times per query. These options compile it early and without
@@ -119,6 +128,9 @@ final class EngineNodes {
         spec.workerMemoryBytes() <= MAX_PARALLEL_GC_HEAP_BYTES
             ? "-XX:+UseParallelGC"
             : "-XX:+UseG1GC");
+    if (MEDIUM_HEAP_BYTES.contains(spec.workerMemoryBytes())) {
+      jvmOptions.addAll(MEDIUM_HEAP_OPTIONS);
+    }
     jvmOptions.add("-XX:+AlwaysPreTouch");
     jvmOptions.add("-XX:ActiveProcessorCount=" + spec.workerCores());
     if (System.getProperty("os.name").equals("Linux")) {
