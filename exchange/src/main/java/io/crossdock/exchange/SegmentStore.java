@@ -14,6 +14,7 @@ import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.encoding.BlockCompression;
 import io.crossdock.vector.memory.MemoryPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -216,14 +217,19 @@ public final class SegmentStore implements AutoCloseable {
         addSegment(id, options, null),
         types,
         partitionCount,
-        () -> allowsCompression && (hasRemotePeers || exceedsMemory()));
+        () -> allowsCompression ? selectCompression() : BlockCompression.NONE);
   }
 
-  /** A byte that passes through the disk costs more than compressing it. */
-  private boolean exceedsMemory() {
+  /** A string that passes through the disk costs more than compressing it. */
+  private BlockCompression selectCompression() {
+    if (hasRemotePeers) {
+      return BlockCompression.ALL;
+    }
     SegmentDisk disk = resources.disk();
     return disk.getUsedBytes(IoClass.QUERY) + disk.getUsedBytes(IoClass.BATCH)
-        > resources.memory().getCacheLimitBytes() / 2;
+            > resources.memory().getCacheLimitBytes() / 2
+        ? BlockCompression.STRINGS
+        : BlockCompression.NONE;
   }
 
   private synchronized StoredSegment addSegment(

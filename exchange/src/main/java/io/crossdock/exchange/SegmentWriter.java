@@ -3,13 +3,14 @@ package io.crossdock.exchange;
 import io.crossdock.storage.DirectWriter;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.encoding.BlockCompression;
 import io.crossdock.vector.encoding.BlockEncoder;
 import io.crossdock.vector.encoding.ByteSink;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +39,9 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   private final ByteSink chunk = new ByteSink();
   private final long[] partitionBytes;
   private final long[] partitionRowCounts;
-  private final BooleanSupplier needsCompression;
+  private final Supplier<BlockCompression> compressionPolicy;
   private List<DataType> types;
-  private boolean isCompressed;
+  private BlockCompression compression;
   private BlockEncoder encoder;
   private boolean isSealed;
 
@@ -49,8 +50,8 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
       StoredSegment segment,
       List<DataType> types,
       int partitionCount,
-      BooleanSupplier needsCompression) {
-    this(store, segment, types, partitionCount, needsCompression, new Layout());
+      Supplier<BlockCompression> compressionPolicy) {
+    this(store, segment, types, partitionCount, compressionPolicy, new Layout());
   }
 
   private SegmentWriter(
@@ -58,15 +59,15 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
       StoredSegment segment,
       List<DataType> types,
       int partitionCount,
-      BooleanSupplier needsCompression,
+      Supplier<BlockCompression> compressionPolicy,
       Layout layout) {
     this.layout = layout;
     this.types = types;
     this.store = store;
     this.segment = segment;
-    this.needsCompression = needsCompression;
-    isCompressed = needsCompression.getAsBoolean();
-    encoder = new BlockEncoder(types, isCompressed);
+    this.compressionPolicy = compressionPolicy;
+    compression = compressionPolicy.get();
+    encoder = new BlockEncoder(types, compression);
     partitionBytes = new long[partitionCount];
     partitionRowCounts = new long[partitionCount];
   }
@@ -77,7 +78,7 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
    */
   public SegmentWriter createSibling() {
     SegmentWriter sibling =
-        new SegmentWriter(store, segment, types, partitionBytes.length, needsCompression, layout);
+        new SegmentWriter(store, segment, types, partitionBytes.length, compressionPolicy, layout);
     synchronized (layout) {
       layout.siblings.add(sibling);
     }
@@ -87,7 +88,7 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   /** Sets the column types of later rows, for a segment whose partitions differ in them. */
   public void setTypes(List<DataType> types) {
     this.types = types;
-    encoder = new BlockEncoder(types, isCompressed);
+    encoder = new BlockEncoder(types, compression);
   }
 
   public long getPartitionBytes(int partition) {
@@ -131,8 +132,9 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
     if (chunk.getSize() >= CHUNK_BYTES) {
       padChunk(0);
       storeChunk();
-      if (!isCompressed && needsCompression.getAsBoolean()) {
-        isCompressed = true;
+      BlockCompression requested = compressionPolicy.get();
+      if (requested.compareTo(compression) > 0) {
+        compression = requested;
         setTypes(types);
       }
     }

@@ -10,6 +10,7 @@ import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.TransportConfig;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.LocalFiles;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
@@ -236,20 +237,36 @@ class SegmentStoreTest {
   }
 
   @Test
-  void compressesTheRestOfASegmentThatExceedsMemory() throws IOException {
+  void compressesTheRemainingStringsOfASegmentThatExceedsMemory() throws IOException {
     TestNode node = startNode();
-    long[] expected = new Random(1).longs(3_000_000, 0, 100).map(value -> value << 40).toArray();
-    LongVector values = new LongVector(DataType.BIGINT);
-    Arrays.stream(expected).forEach(values::appendLong);
-    SegmentWriter writer = node.store.createWriter(new SegmentId("job", "a"), TYPES, 1, AWAITED);
-    writer.appendBatch(0, RowBatch.of(expected.length, values));
+    int rowCount = 600_000;
+    BytesVector values = new BytesVector(DataType.TEXT);
+    IntStream.range(0, rowCount)
+        .forEach(row -> values.appendString("consignee with number " + (10_000_000 + row)));
+    List<DataType> types = List.of(DataType.TEXT);
+    SegmentWriter writer = node.store.createWriter(new SegmentId("job", "a"), types, 1, AWAITED);
+    writer.appendBatch(0, RowBatch.of(rowCount, values));
+    SegmentRef segment = writer.seal().completion().join();
+    assertThat(node.store.getDiskUsedBytes()).isBetween(7L * rowCount, 15L * rowCount);
 
-    assertThat(readAll(node, writer.seal().completion().join())).isEqualTo(expected);
-    assertThat(node.store.getDiskUsedBytes()).isBetween(2L * expected.length, 3L * expected.length);
+    SegmentReader reader =
+        node.store
+            .getClient()
+            .openReader(
+                List.of(segment), types, new ReadOptions(0, 1, IoClass.QUERY, true, 256 * 1024));
+    int readCount = 0;
+    while (!reader.isFinished()) {
+      Optional.ofNullable(reader.getBlockingFuture()).ifPresent(CompletableFuture::join);
+      RowBatch batch = reader.pollBatch();
+      for (int row = 0; batch != null && row < batch.rowCount(); row++) {
+        assertThat(batch.getColumn(0).getString(row)).isEqualTo(values.getString(readCount++));
+      }
+    }
+    assertThat(readCount).isEqualTo(rowCount);
   }
 
   @Test
-  void compressesASmallSegmentOnlyWithPeerOnAnotherHost() throws IOException {
+  void compressesIntegersOnlyWithPeerOnAnotherHost() throws IOException {
     TestNode writer = startNode();
     TestNode sameHostPeer = startNode();
     TestNode remotePeer = new TestNode(directory.resolve("remote"), 1L << 30, "localhost");

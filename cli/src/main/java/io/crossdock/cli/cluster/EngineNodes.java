@@ -26,10 +26,14 @@ final class EngineNodes {
   private static final Range<Long> MEDIUM_HEAP_BYTES = Range.closed(3L << 30, 8L << 30);
 
   /**
-   * The caches keep the heap above G1's default threshold, so each array of half a region would start
-   * a marking cycle; see journal/dense-run.md.
+   * The caches keep the heap above G1's default threshold, so each array of half a region would
+   * start a marking cycle; see journal/dense-run.md.
    */
-  private static final List<String> MEDIUM_HEAP_OPTIONS = List.of("-XX:G1HeapRegionSize=8m", "-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=80");
+  private static final List<String> MEDIUM_HEAP_OPTIONS =
+      List.of(
+          "-XX:G1HeapRegionSize=8m",
+          "-XX:-G1UseAdaptiveIHOP",
+          "-XX:InitiatingHeapOccupancyPercent=80");
 
   /**
    * Most of a master's code runs a few times per query. These options compile it early and without

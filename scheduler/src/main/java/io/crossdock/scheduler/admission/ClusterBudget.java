@@ -50,14 +50,20 @@ public record ClusterBudget(
             usage.getOrDefault(IoClass.QUERY, 0L) + usage.getOrDefault(IoClass.BATCH, 0L);
       }
     }
-    return new ClusterBudget(coreCount, memoryBytes / MEMORY_DIVISOR,
+    return new ClusterBudget(
+        coreCount,
+        memoryBytes / MEMORY_DIVISOR,
         coreCount * UNCACHED_BYTES_PER_CORE,
         (long) (diskBytes * USABLE_DISK_FRACTION),
         usedDiskBytes);
   }
 
   boolean fitsMemoryAndBandwidth(JobDemand demand, List<JobDemand> running) {
-    return fitsLimit(demand, running, job -> Math.min(job.memoryBytes(), coreCount * MAX_MEMORY_BYTES_PER_CORE), memoryBytes)
+    return fitsLimit(
+            demand,
+            running,
+            job -> Math.min(job.memoryBytes(), coreCount * MAX_MEMORY_BYTES_PER_CORE),
+            memoryBytes)
         && fitsLimit(demand, running, JobDemand::uncachedBytes, uncachedBytes);
   }
 

@@ -32,6 +32,7 @@ final class BlockCompressor implements SectionListener {
   /** Bounds the buffers that a writer and a reader hold in addition to the block. */
   private static final int MAX_BLOCK_BYTES = 4 << 20;
 
+  private final boolean compressesIntegers;
   private final ByteSink sections = new ByteSink();
   private long[] values = new long[0];
 
@@ -44,6 +45,10 @@ final class BlockCompressor implements SectionListener {
   private final List<PlainSection> plainSections = new ArrayList<>();
 
   private record PlainSection(int sourcePosition, int targetPosition, int length) {}
+
+  BlockCompressor(boolean compressesIntegers) {
+    this.compressesIntegers = compressesIntegers;
+  }
 
   /** Starts a block at the end of {@code sink}. */
   void startBlock(ByteSink sink) {
@@ -79,7 +84,8 @@ final class BlockCompressor implements SectionListener {
   public void addIntegers(byte[] bytes, int start, int count) {
     int bitWidth = Byte.SIZE * PackedIntegers.getWidth(bytes, start);
     int end = PackedIntegers.getEnd(bytes, start, count);
-    if (count >= MIN_VALUE_COUNT
+    if (compressesIntegers
+        && count >= MIN_VALUE_COUNT
         && bitWidth > 0
         && bitWidth <= BitPacking.MAX_BIT_WIDTH
         && startSection(start, end)) {

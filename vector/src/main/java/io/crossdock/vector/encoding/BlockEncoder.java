@@ -18,12 +18,15 @@ public final class BlockEncoder {
   private int uncompressedBytes;
 
   public BlockEncoder(List<DataType> types) {
-    this(types, false);
+    this(types, BlockCompression.NONE);
   }
 
-  /** {@code isCompressed} spends CPU time on smaller blocks; see {@link BlockCompressor}. */
-  public BlockEncoder(List<DataType> types, boolean isCompressed) {
-    compressor = isCompressed ? new BlockCompressor() : null;
+  /** {@code compression} spends CPU time on smaller blocks; see {@link BlockCompressor}. */
+  public BlockEncoder(List<DataType> types, BlockCompression compression) {
+    compressor =
+        compression == BlockCompression.NONE
+            ? null
+            : new BlockCompressor(compression == BlockCompression.ALL);
     encoders = types.stream().map(type -> new ColumnEncoder(type, compressor)).toList();
   }
 

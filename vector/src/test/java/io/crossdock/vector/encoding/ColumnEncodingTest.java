@@ -117,7 +117,8 @@ class ColumnEncodingTest {
     FlatVector input = FlatVector.create(type);
     IntStream.range(0, 2_001).forEach(row -> generator.apply(row).appendTo(input));
     List<DataType> types = List.of(type);
-    return roundTripCompressed(input, new BlockEncoder(types, true), new BlockDecoder(types))
+    return roundTripCompressed(
+            input, new BlockEncoder(types, BlockCompression.ALL), new BlockDecoder(types))
         * 8.0
         / input.getSize();
   }
@@ -135,7 +136,7 @@ class ColumnEncodingTest {
   void compressedBlocksRoundTripEveryTypeWidthAndNullFraction() {
     Random random = new Random(2);
     for (DataType type : TYPES) {
-      BlockEncoder encoder = new BlockEncoder(List.of(type), true);
+      BlockEncoder encoder = new BlockEncoder(List.of(type), BlockCompression.ALL);
       BlockDecoder decoder = new BlockDecoder(List.of(type));
       for (int bitCount = 0; bitCount <= 64; bitCount++) {
         for (double nullFraction : new double[] {0, 0.3}) {
