@@ -1,5 +1,7 @@
 package io.crossdock.bench;
 
+import io.crossdock.bench.report.Distribution;
+import io.crossdock.bench.stream.DashboardLoad;
 import io.crossdock.bench.cluster.CpuAssignment;
 import io.crossdock.bench.cluster.FaultOptions;
 import io.crossdock.bench.cluster.TargetCluster;
@@ -45,12 +47,14 @@ import picocli.CommandLine.Option;
     description =
         "Run analysts' SQL, streaming views and the nightly join together, kill a worker, and verify every result.")
 final class MixedCommand extends BenchmarkCommand {
+  private static final int DASHBOARD_CONNECTION_COUNT = 40;
   private static final int DUCKDB_CONCURRENCY = 4;
   private static final double PROGRESS_INTERVAL_SECONDS = 10;
 
   /** What happened while the cluster was under load. */
   private record LoadRun(
       List<Execution> queries,
+      List<Execution> dashboardQueries,
       List<Execution> batchStatements,
       double faultSeconds,
       UsageMonitor.Usage usage,
@@ -72,6 +76,12 @@ final class MixedCommand extends BenchmarkCommand {
       paramLabel = "F",
       description = "Fraction of the queries that read the views and the history table.")
   private double liveQueryFraction;
+
+  @Option(
+      names = "--dashboard-rate",
+      paramLabel = "F",
+      description = "Dashboard queries per second, over up to 30 days that end now (default: 0). Needs --history-sink.")
+  private double dashboardQueriesPerSecond;
 
   @Option(
       names = "--idle-queries",
@@ -111,9 +121,22 @@ final class MixedCommand extends BenchmarkCommand {
     if (comparesDuckDb && dataOptions.getHistoryParts().partCount() > 1) {
       throw new BenchmarkException("--duckdb needs --history-parts 1");
     }
+    if (!(dashboardQueriesPerSecond >= 0 && Double.isFinite(dashboardQueriesPerSecond))) {
+      throw new BenchmarkException("--dashboard-rate is %s, but must be finite and not negative".formatted(dashboardQueriesPerSecond));
+    }
+    if (dashboardQueriesPerSecond > 0 && (!streamOptions.hasHistorySink || dataOptions.getHistoryParts().partCount() > 1)) {
+      throw new BenchmarkException("--dashboard-rate needs --history-sink true and --history-parts 1");
+    }
     FreightWorkload workload = new FreightWorkload(dataOptions, seed);
     List<Arrival> arrivals =
         workload.drawArrivals(analysts.queriesPerSecond, interval.getEndSeconds());
+    DashboardLoad dashboards = new DashboardLoad(seed, dashboardQueriesPerSecond, interval.getEndSeconds());
+    if (dashboardQueriesPerSecond > 0) {
+      Progress.printStep("Computing the dashboards' totals with DuckDB");
+      try (DuckDb oracle = workload.openOracle(outputDirectory)) {
+        dashboards.computeHistoryTotals(oracle);
+      }
+    }
     List<Execution> setupStatements;
     List<Execution> idleStatements;
     LoadRun run;
@@ -126,11 +149,11 @@ final class MixedCommand extends BenchmarkCommand {
         workload.loadMissingTables(cluster, client);
       }
       setupStatements = workload.warmUpCluster(client, analysts.jitRoundCount);
-      run = runLoad(cluster, workload, arrivals);
+      run = runLoad(cluster, workload, arrivals, dashboards);
       idleStatements = runOnIdleCluster(client, workload, run.queries());
     }
     List<Execution> statements =
-        Stream.of(run.queries(), run.batchStatements(), setupStatements, idleStatements)
+        Stream.of(run.queries(), run.dashboardQueries(), run.batchStatements(), setupStatements, idleStatements)
             .flatMap(List::stream)
             .toList();
     writeStatementLog(outputDirectory, statements);
@@ -157,6 +180,7 @@ final class MixedCommand extends BenchmarkCommand {
             idleStatements,
             duckDbQueries,
             run.faultSeconds()),
+Distribution.ofLatencies(interval.selectMeasured(run.dashboardQueries()).stream()),
         batch,
         run.streams(),
         run.usage(),
@@ -164,7 +188,7 @@ final class MixedCommand extends BenchmarkCommand {
   }
 
   private LoadRun runLoad(
-      TargetCluster cluster, FreightWorkload workload, List<Arrival> staticArrivals)
+      TargetCluster cluster, FreightWorkload workload, List<Arrival> staticArrivals, DashboardLoad dashboards)
       throws SQLException, InterruptedException {
     try (StreamWorkload streams =
             new StreamWorkload(
@@ -176,6 +200,7 @@ final class MixedCommand extends BenchmarkCommand {
                     : null);
         OpenLoopDriver driver =
             new OpenLoopDriver(cluster::createClient, analysts.connectionCount, Integer.MAX_VALUE);
+        OpenLoopDriver dashboardDriver = new OpenLoopDriver(cluster::createClient, dashboardQueriesPerSecond > 0 ? DASHBOARD_CONNECTION_COUNT : 0, Integer.MAX_VALUE);
         SqlClient batchClient = cluster.createClient()) {
       Progress.printStep(
           "Running the load: %.0f s of warm-up, then %.0f s measured",
@@ -188,6 +213,7 @@ final class MixedCommand extends BenchmarkCommand {
       List<Arrival> arrivals = insertLiveQueries(staticArrivals, streams);
       Future<List<Execution>> queries =
           Tasks.startTask("arrivals", () -> driver.runArrivals(arrivals, clock, endSeconds));
+      Future<List<Execution>> refreshes = Tasks.startTask("dashboards", () -> dashboardDriver.runArrivals(dashboards.getArrivals(), clock, endSeconds));
       Future<List<Execution>> batch =
           Tasks.startTask(
               "batch",
@@ -215,12 +241,15 @@ final class MixedCommand extends BenchmarkCommand {
             streams.getVisibleEventCount());
       }
       List<Execution> executions = Tasks.awaitTask(queries);
+      List<Execution> dashboardQueries = Tasks.awaitTask(refreshes);
       List<Execution> batchStatements = Tasks.awaitTask(batch);
       double faultSeconds = Tasks.awaitTask(fault);
       streams.awaitCompletion();
       CpuAssignment.pinThisProcess(cluster.getCpus().allCpus());
+      streams.addDashboardChecks(dashboards, dashboardQueries);
       return new LoadRun(
           executions,
+ dashboardQueries,
           batchStatements,
           faultSeconds,
           Tasks.awaitTask(usage),

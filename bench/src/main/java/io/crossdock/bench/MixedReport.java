@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 /** The report of {@code bench mixed}. Times are in seconds. */
 public record MixedReport(
     Latencies latency,
+    Distribution dashboards,
     BatchTimes batch,
     StreamReport streams,
     UsageMonitor.Usage usage,
@@ -166,6 +167,10 @@ public record MixedReport(
   @Override
   public void appendText(ReportText text) {
     latency.appendText(text);
+    if (dashboards.count() > 0) {
+      text.addDistributionHeader("Dashboard latency (s)");
+      text.addDistribution("all queries", dashboards);
+    }
     batch.appendText(text);
     streams.appendText(text);
     text.addUsage(usage);

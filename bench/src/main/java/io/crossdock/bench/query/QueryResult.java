@@ -51,9 +51,14 @@ public record QueryResult(List<List<String>> rows) {
     };
   }
 
+  /** Returns a value that is not NULL. */
+  public String getText(int rowIndex, int columnIndex) {
+    return rows.get(rowIndex).get(columnIndex).substring(1);
+  }
+
   /** Returns a value that is an integer. */
   public long getLong(int rowIndex, int columnIndex) {
-    return new BigDecimal(rows.get(rowIndex).get(columnIndex).substring(1)).longValueExact();
+    return new BigDecimal(getText(rowIndex, columnIndex)).longValueExact();
   }
 
   /** Compares row by row, and describes the first difference from {@code expected}. */

@@ -43,7 +43,7 @@ public final class StreamOptions {
       arity = "1",
       paramLabel = "true|false",
       description = "Also append the events to a table.")
-  boolean hasHistorySink;
+  public boolean hasHistorySink;
 
   @Option(
       names = "--partitions",

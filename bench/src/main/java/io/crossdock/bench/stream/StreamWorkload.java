@@ -1,5 +1,6 @@
 package io.crossdock.bench.stream;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
@@ -55,6 +56,8 @@ public final class StreamWorkload implements AutoCloseable {
   private final CheckpointMonitor monitor;
   private final Map<Query, LiveQuery> liveQueries = new HashMap<>();
 
+  private final List<Observation> dashboardObservations = new ArrayList<>();
+  private Consumer<ShipmentEvent> historyListener = _ -> {};
   private @Nullable Run run;
   private volatile boolean isSamplingFinished;
   private volatile boolean isPollingFinished;
@@ -228,6 +231,12 @@ public final class StreamWorkload implements AutoCloseable {
     return query;
   }
 
+  /** Makes {@link #verifyViews} also check the {@code executions} of {@code dashboards}. */
+  public void addDashboardChecks(DashboardLoad dashboards, List<Execution> executions) {
+    historyListener = dashboards::addEvent;
+    executions.forEach(execution -> dashboards.convertExecution(execution).ifPresent(dashboardObservations::add));
+  }
+
   public long getVisibleEventCount() {
     return monitor.getVisibleEventCount();
   }
@@ -262,6 +271,7 @@ public final class StreamWorkload implements AutoCloseable {
     Production production = Tasks.awaitTask(currentRun.production());
     Tasks.awaitTask(currentRun.digests());
     List<Observation> observations = new ArrayList<>(currentRun.probes().getObservations());
+    observations.addAll(dashboardObservations);
     isPollingFinished = true;
     Tasks.awaitTask(currentRun.polling());
     executions.forEach(execution -> convertExecution(execution).ifPresent(observations::add));
@@ -328,6 +338,9 @@ public final class StreamWorkload implements AutoCloseable {
       ViewModel view, Production production, List<Observation> observations) throws SQLException {
     ViewVerifier verifier =
         new ViewVerifier(view, production.settings(), monitor.listCheckpoints(view));
+    if (view.equals(ViewModel.HISTORY)) {
+      verifier.addEventListener(historyListener);
+    }
     verifier.checkObservations(
         observations.stream().filter(observation -> observation.view().equals(view)).toList());
     try (SqlClient client = cluster.createClient()) {

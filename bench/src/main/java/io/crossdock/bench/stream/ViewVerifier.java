@@ -1,5 +1,6 @@
 package io.crossdock.bench.stream;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.bench.query.Execution;
@@ -31,6 +32,7 @@ final class ViewVerifier {
   private final List<Deque<ShipmentEvent>> pendingEvents;
 
   private final List<String> failures = new ArrayList<>();
+  private Consumer<ShipmentEvent> eventConsumer;
   private long checkedStateCount;
   private long uncheckedStateCount;
   private long finalGroupCount;
@@ -52,11 +54,17 @@ final class ViewVerifier {
     this.checkpoints = checkpoints;
     this.generator = new EventGenerator(settings);
     this.state = new ViewState(view);
+    this.eventConsumer = state::addEvent;
     this.appliedOffsets = new long[settings.partitionCount()];
     this.pendingEvents =
         Stream.<Deque<ShipmentEvent>>generate(ArrayDeque::new)
             .limit(appliedOffsets.length)
             .toList();
+  }
+
+  /** Passes each event to {@code listener} when it enters the view's state. */
+  void addEventListener(Consumer<ShipmentEvent> listener) {
+    eventConsumer = eventConsumer.andThen(listener);
   }
 
   /** Checks that each observation equals the view's query over the prefix of some checkpoint. */
@@ -127,7 +135,7 @@ final class ViewVerifier {
       for (;
           appliedOffsets[partition] < offsets[partition] && !events.isEmpty();
           appliedOffsets[partition]++) {
-        state.addEvent(events.removeFirst());
+        eventConsumer.accept(events.removeFirst());
       }
     }
     long missingCount = Arrays.stream(offsets).sum() - Arrays.stream(appliedOffsets).sum();
@@ -135,7 +143,7 @@ final class ViewVerifier {
       ShipmentEvent event = generator.generateEvent();
       int partition = ShipmentEvent.selectPartition(event.encodeKey(), offsets.length);
       if (appliedOffsets[partition] < offsets[partition]) {
-        state.addEvent(event);
+        eventConsumer.accept(event);
         appliedOffsets[partition]++;
         missingCount--;
       } else {
