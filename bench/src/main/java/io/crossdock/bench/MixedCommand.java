@@ -1,7 +1,5 @@
 package io.crossdock.bench;
 
-import io.crossdock.bench.report.Distribution;
-import io.crossdock.bench.stream.DashboardLoad;
 import io.crossdock.bench.cluster.CpuAssignment;
 import io.crossdock.bench.cluster.FaultOptions;
 import io.crossdock.bench.cluster.TargetCluster;
@@ -18,11 +16,13 @@ import io.crossdock.bench.query.OpenLoopDriver;
 import io.crossdock.bench.query.OpenLoopDriver.Arrival;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
+import io.crossdock.bench.report.Distribution;
 import io.crossdock.bench.report.Report;
 import io.crossdock.bench.runtime.BenchmarkException;
 import io.crossdock.bench.runtime.Progress;
 import io.crossdock.bench.runtime.RunClock;
 import io.crossdock.bench.runtime.Tasks;
+import io.crossdock.bench.stream.DashboardLoad;
 import io.crossdock.bench.stream.RemoteProducer;
 import io.crossdock.bench.stream.StreamOptions;
 import io.crossdock.bench.stream.StreamReport;
@@ -80,7 +80,8 @@ final class MixedCommand extends BenchmarkCommand {
   @Option(
       names = "--dashboard-rate",
       paramLabel = "F",
-      description = "Dashboard queries per second, over up to 30 days that end now (default: 0). Needs --history-sink.")
+      description =
+          "Dashboard queries per second, over up to 30 days that end now (default: 0). Needs --history-sink.")
   private double dashboardQueriesPerSecond;
 
   @Option(
@@ -122,15 +123,20 @@ final class MixedCommand extends BenchmarkCommand {
       throw new BenchmarkException("--duckdb needs --history-parts 1");
     }
     if (!(dashboardQueriesPerSecond >= 0 && Double.isFinite(dashboardQueriesPerSecond))) {
-      throw new BenchmarkException("--dashboard-rate is %s, but must be finite and not negative".formatted(dashboardQueriesPerSecond));
+      throw new BenchmarkException(
+          "--dashboard-rate is %s, but must be finite and not negative"
+              .formatted(dashboardQueriesPerSecond));
     }
-    if (dashboardQueriesPerSecond > 0 && (!streamOptions.hasHistorySink || dataOptions.getHistoryParts().partCount() > 1)) {
-      throw new BenchmarkException("--dashboard-rate needs --history-sink true and --history-parts 1");
+    if (dashboardQueriesPerSecond > 0
+        && (!streamOptions.hasHistorySink || dataOptions.getHistoryParts().partCount() > 1)) {
+      throw new BenchmarkException(
+          "--dashboard-rate needs --history-sink true and --history-parts 1");
     }
     FreightWorkload workload = new FreightWorkload(dataOptions, seed);
     List<Arrival> arrivals =
         workload.drawArrivals(analysts.queriesPerSecond, interval.getEndSeconds());
-    DashboardLoad dashboards = new DashboardLoad(seed, dashboardQueriesPerSecond, interval.getEndSeconds());
+    DashboardLoad dashboards =
+        new DashboardLoad(seed, dashboardQueriesPerSecond, interval.getEndSeconds());
     if (dashboardQueriesPerSecond > 0) {
       Progress.printStep("Computing the dashboards' totals with DuckDB");
       try (DuckDb oracle = workload.openOracle(outputDirectory)) {
@@ -153,7 +159,12 @@ final class MixedCommand extends BenchmarkCommand {
       idleStatements = runOnIdleCluster(client, workload, run.queries());
     }
     List<Execution> statements =
-        Stream.of(run.queries(), run.dashboardQueries(), run.batchStatements(), setupStatements, idleStatements)
+        Stream.of(
+                run.queries(),
+                run.dashboardQueries(),
+                run.batchStatements(),
+                setupStatements,
+                idleStatements)
             .flatMap(List::stream)
             .toList();
     writeStatementLog(outputDirectory, statements);
@@ -180,7 +191,7 @@ final class MixedCommand extends BenchmarkCommand {
             idleStatements,
             duckDbQueries,
             run.faultSeconds()),
-Distribution.ofLatencies(interval.selectMeasured(run.dashboardQueries()).stream()),
+        Distribution.ofLatencies(interval.selectMeasured(run.dashboardQueries()).stream()),
         batch,
         run.streams(),
         run.usage(),
@@ -188,7 +199,10 @@ Distribution.ofLatencies(interval.selectMeasured(run.dashboardQueries()).stream(
   }
 
   private LoadRun runLoad(
-      TargetCluster cluster, FreightWorkload workload, List<Arrival> staticArrivals, DashboardLoad dashboards)
+      TargetCluster cluster,
+      FreightWorkload workload,
+      List<Arrival> staticArrivals,
+      DashboardLoad dashboards)
       throws SQLException, InterruptedException {
     try (StreamWorkload streams =
             new StreamWorkload(
@@ -200,7 +214,11 @@ Distribution.ofLatencies(interval.selectMeasured(run.dashboardQueries()).stream(
                     : null);
         OpenLoopDriver driver =
             new OpenLoopDriver(cluster::createClient, analysts.connectionCount, Integer.MAX_VALUE);
-        OpenLoopDriver dashboardDriver = new OpenLoopDriver(cluster::createClient, dashboardQueriesPerSecond > 0 ? DASHBOARD_CONNECTION_COUNT : 0, Integer.MAX_VALUE);
+        OpenLoopDriver dashboardDriver =
+            new OpenLoopDriver(
+                cluster::createClient,
+                dashboardQueriesPerSecond > 0 ? DASHBOARD_CONNECTION_COUNT : 0,
+                Integer.MAX_VALUE);
         SqlClient batchClient = cluster.createClient()) {
       Progress.printStep(
           "Running the load: %.0f s of warm-up, then %.0f s measured",
@@ -213,7 +231,10 @@ Distribution.ofLatencies(interval.selectMeasured(run.dashboardQueries()).stream(
       List<Arrival> arrivals = insertLiveQueries(staticArrivals, streams);
       Future<List<Execution>> queries =
           Tasks.startTask("arrivals", () -> driver.runArrivals(arrivals, clock, endSeconds));
-      Future<List<Execution>> refreshes = Tasks.startTask("dashboards", () -> dashboardDriver.runArrivals(dashboards.getArrivals(), clock, endSeconds));
+      Future<List<Execution>> refreshes =
+          Tasks.startTask(
+              "dashboards",
+              () -> dashboardDriver.runArrivals(dashboards.getArrivals(), clock, endSeconds));
       Future<List<Execution>> batch =
           Tasks.startTask(
               "batch",
@@ -249,7 +270,7 @@ Distribution.ofLatencies(interval.selectMeasured(run.dashboardQueries()).stream(
       streams.addDashboardChecks(dashboards, dashboardQueries);
       return new LoadRun(
           executions,
- dashboardQueries,
+          dashboardQueries,
           batchStatements,
           faultSeconds,
           Tasks.awaitTask(usage),

@@ -33,7 +33,8 @@ public final class DashboardLoad {
 
   private static final List<Integer> RANGE_HOURS = List.of(1, 24, 7 * 24, 30 * 24);
   private static final int ROW_LIMIT = 1000;
-  private static final LocalDateTime HISTORY_END = FreightModel.FIRST_DAY.plusDays(FreightModel.DAY_COUNT).atStartOfDay();
+  private static final LocalDateTime HISTORY_END =
+      FreightModel.FIRST_DAY.plusDays(FreightModel.DAY_COUNT).atStartOfDay();
 
   private record Totals(long eventCount, long valueSum) {
     Totals addTotals(Totals other) {
@@ -43,7 +44,10 @@ public final class DashboardLoad {
 
   private record TileRange(DashboardTile tile, int hourCount) {
     String formatStart(long second) {
-      return "TIMESTAMP '%s'".formatted(QueryRenderer.TIMESTAMP_FORMAT.format(HISTORY_END.minusHours(hourCount).plusSeconds(second)));
+      return "TIMESTAMP '%s'"
+          .formatted(
+              QueryRenderer.TIMESTAMP_FORMAT.format(
+                  HISTORY_END.minusHours(hourCount).plusSeconds(second)));
     }
 
     String formatHistory(long second) {
@@ -61,13 +65,15 @@ public final class DashboardLoad {
   private final Map<Query, Refresh> refreshes = new HashMap<>();
   private final Map<TileRange, List<HistoryGroup>> historyGroups = new HashMap<>();
   private final Map<DashboardTile, Map<String, String>> labelsByKey = new HashMap<>();
-  private final IdentityHashMap<DashboardTile, Map<Object, Totals>> streamTotals = new IdentityHashMap<>();
+  private final IdentityHashMap<DashboardTile, Map<Object, Totals>> streamTotals =
+      new IdentityHashMap<>();
 
   /** Draws Poisson arrivals before {@code endSeconds}; none if {@code queriesPerSecond} is 0. */
   public DashboardLoad(long seed, double queriesPerSecond, double endSeconds) {
     endSecond = (long) endSeconds;
     Random random = new Random(seed);
-    for (double seconds : OpenLoopDriver.drawArrivalTimes(random.nextLong(), queriesPerSecond, endSeconds)) {
+    for (double seconds :
+        OpenLoopDriver.drawArrivalTimes(random.nextLong(), queriesPerSecond, endSeconds)) {
       DashboardTile tile = DashboardTile.TILES.get(random.nextInt(DashboardTile.TILES.size()));
       TileRange range = new TileRange(tile, RANGE_HOURS.get(random.nextInt(RANGE_HOURS.size())));
       // The last column identifies the checkpoint that the query has read.
@@ -75,10 +81,13 @@ public final class DashboardLoad {
           "SELECT %s, (SELECT count(*) FROM stream_history) %s GROUP BY %s ORDER BY 2 DESC, 1 LIMIT %d"
               .formatted(
                   tile.formatColumns(),
-                  tile.formatInput(range.formatHistory((long) seconds) + " UNION ALL SELECT * FROM stream_history"),
+                  tile.formatInput(
+                      range.formatHistory((long) seconds)
+                          + " UNION ALL SELECT * FROM stream_history"),
                   tile.labelSql(),
                   ROW_LIMIT);
-      Query query = new Query("dashboard_%s_%dh".formatted(tile.name(), range.hourCount()), QUERY_CLASS, sql);
+      Query query =
+          new Query("dashboard_%s_%dh".formatted(tile.name(), range.hourCount()), QUERY_CLASS, sql);
       arrivals.add(new Arrival(seconds, query));
       refreshes.put(query, new Refresh(range, (long) seconds));
       streamTotals.putIfAbsent(tile, new HashMap<>());
@@ -96,10 +105,18 @@ public final class DashboardLoad {
       QueryResult result =
           oracle.getExpectedResult(
               "SELECT %s, least(%d, date_sub('second', %s, event_time)) %s GROUP BY 1, 4"
-                  .formatted(tile.formatColumns(), endSecond, range.formatStart(0), tile.formatInput(range.formatHistory(0))));
+                  .formatted(
+                      tile.formatColumns(),
+                      endSecond,
+                      range.formatStart(0),
+                      tile.formatInput(range.formatHistory(0))));
       List<HistoryGroup> groups = new ArrayList<>();
       for (int row = 0; row < result.rows().size(); row++) {
-        groups.add(new HistoryGroup(result.getText(row, 0), new Totals(result.getLong(row, 1), result.getLong(row, 2)), result.getLong(row, 3)));
+        groups.add(
+            new HistoryGroup(
+                result.getText(row, 0),
+                new Totals(result.getLong(row, 1), result.getLong(row, 2)),
+                result.getLong(row, 3)));
       }
       historyGroups.put(range, groups);
       if (tile.dimension() != null && !labelsByKey.containsKey(tile)) {
@@ -108,8 +125,12 @@ public final class DashboardLoad {
     }
   }
 
-  private static Map<String, String> readLabels(DuckDb oracle, DashboardTile.Dimension dimension, String labelSql) throws SQLException, IOException {
-    QueryResult result = oracle.getExpectedResult("SELECT %s, %s FROM %s".formatted(dimension.keyColumn(), labelSql, dimension.table()));
+  private static Map<String, String> readLabels(
+      DuckDb oracle, DashboardTile.Dimension dimension, String labelSql)
+      throws SQLException, IOException {
+    QueryResult result =
+        oracle.getExpectedResult(
+            "SELECT %s, %s FROM %s".formatted(dimension.keyColumn(), labelSql, dimension.table()));
     Map<String, String> labels = new HashMap<>();
     for (int row = 0; row < result.rows().size(); row++) {
       labels.put(result.getText(row, 0), result.getText(row, 1));
@@ -121,7 +142,10 @@ public final class DashboardLoad {
   void addEvent(ShipmentEvent event) {
     streamTotals.forEach((tile, totalsByKey) -> {
       if (tile.condition().test(event)) {
-        totalsByKey.merge(tile.eventKey().apply(event), new Totals(1, tile.eventValue().applyAsLong(event)), Totals::addTotals);
+        totalsByKey.merge(
+            tile.eventKey().apply(event),
+            new Totals(1, tile.eventValue().applyAsLong(event)),
+            Totals::addTotals);
       }
     });
   }
@@ -133,8 +157,14 @@ public final class DashboardLoad {
     if (refresh == null || result == null) {
       return Optional.empty();
     }
-    OptionalLong eventCount = result.rows().isEmpty() ? OptionalLong.empty() : OptionalLong.of(result.getLong(0, 3));
-    return Optional.of(new Observation(ViewModel.HISTORY, execution, eventCount, _ -> computeExpectedResult(refresh, eventCount.orElse(0))));
+    OptionalLong eventCount =
+        result.rows().isEmpty() ? OptionalLong.empty() : OptionalLong.of(result.getLong(0, 3));
+    return Optional.of(
+        new Observation(
+            ViewModel.HISTORY,
+            execution,
+            eventCount,
+            _ -> computeExpectedResult(refresh, eventCount.orElse(0))));
   }
 
   private QueryResult computeExpectedResult(Refresh refresh, long streamEventCount) {
@@ -145,15 +175,24 @@ public final class DashboardLoad {
       }
     }
     Map<String, String> labels = labelsByKey.getOrDefault(refresh.range().tile(), Map.of());
-    requireNonNull(streamTotals.get(refresh.range().tile())).forEach((key, totals) -> {
-      String keyText = DashboardTile.formatKey(key);
-      totalsByLabel.merge(labels.getOrDefault(keyText, keyText), totals, Totals::addTotals);
-    });
+    requireNonNull(streamTotals.get(refresh.range().tile()))
+        .forEach((key, totals) -> {
+          String keyText = DashboardTile.formatKey(key);
+          totalsByLabel.merge(labels.getOrDefault(keyText, keyText), totals, Totals::addTotals);
+        });
     return QueryResult.of(
         totalsByLabel.entrySet().stream()
-            .sorted(Comparator.<Map.Entry<String, Totals>>comparingLong(entry -> -entry.getValue().eventCount()).thenComparing(Map.Entry::getKey))
+            .sorted(
+                Comparator.<Map.Entry<String, Totals>>comparingLong(
+                        entry -> -entry.getValue().eventCount())
+                    .thenComparing(Map.Entry::getKey))
             .limit(ROW_LIMIT)
-            .map(entry -> List.<Object>of(entry.getKey(), entry.getValue().eventCount(), entry.getValue().valueSum(), streamEventCount))
+            .map(entry ->
+                List.<Object>of(
+                    entry.getKey(),
+                    entry.getValue().eventCount(),
+                    entry.getValue().valueSum(),
+                    streamEventCount))
             .toList());
   }
 }

@@ -34,17 +34,62 @@ record DashboardTile(
       List.of(
           ofCharges("types", "event_type", null, DashboardTile::getType),
           ofCharges("hubs", "hub_id", null, ShipmentEvent::hubId),
-          ofCharges("hours", "date_trunc('hour', event_time)", null, event -> Instant.ofEpochMilli(event.eventMillis()).truncatedTo(ChronoUnit.HOURS)),
-          ofCharges("segments", "segment", new Dimension("customers", "customer_id"), ShipmentEvent::customerId),
-          new DashboardTile("exceptions", "name", new Dimension("carriers", "carrier_id"), ShipmentEvent::carrierId,
-              "event_type = 'exception'", event -> getType(event).equals("exception"), "delay_seconds", ShipmentEvent::delaySeconds, 1),
-          new DashboardTile("delays", "region", new Dimension("hubs", "hub_id"), ShipmentEvent::hubId,
-              "delay_seconds > 1800", event -> event.delaySeconds() > 1800, "weight_kg", ShipmentEvent::weightHundredths, 100),
-          new DashboardTile("deliveries", "transport_mode", new Dimension("routes", "route_id"), ShipmentEvent::routeId,
-              "event_type = 'delivered'", event -> getType(event).equals("delivered"), "weight_kg", ShipmentEvent::weightHundredths, 100));
+          ofCharges(
+              "hours",
+              "date_trunc('hour', event_time)",
+              null,
+              event -> Instant.ofEpochMilli(event.eventMillis()).truncatedTo(ChronoUnit.HOURS)),
+          ofCharges(
+              "segments",
+              "segment",
+              new Dimension("customers", "customer_id"),
+              ShipmentEvent::customerId),
+          new DashboardTile(
+              "exceptions",
+              "name",
+              new Dimension("carriers", "carrier_id"),
+              ShipmentEvent::carrierId,
+              "event_type = 'exception'",
+              event -> getType(event).equals("exception"),
+              "delay_seconds",
+              ShipmentEvent::delaySeconds,
+              1),
+          new DashboardTile(
+              "delays",
+              "region",
+              new Dimension("hubs", "hub_id"),
+              ShipmentEvent::hubId,
+              "delay_seconds > 1800",
+              event -> event.delaySeconds() > 1800,
+              "weight_kg",
+              ShipmentEvent::weightHundredths,
+              100),
+          new DashboardTile(
+              "deliveries",
+              "transport_mode",
+              new Dimension("routes", "route_id"),
+              ShipmentEvent::routeId,
+              "event_type = 'delivered'",
+              event -> getType(event).equals("delivered"),
+              "weight_kg",
+              ShipmentEvent::weightHundredths,
+              100));
 
-  private static DashboardTile ofCharges(String name, String labelSql, @Nullable Dimension dimension, Function<ShipmentEvent, Object> eventKey) {
-    return new DashboardTile(name, labelSql, dimension, eventKey, "true", _ -> true, "charge", ShipmentEvent::chargeCents, 100);
+  private static DashboardTile ofCharges(
+      String name,
+      String labelSql,
+      @Nullable Dimension dimension,
+      Function<ShipmentEvent, Object> eventKey) {
+    return new DashboardTile(
+        name,
+        labelSql,
+        dimension,
+        eventKey,
+        "true",
+        _ -> true,
+        "charge",
+        ShipmentEvent::chargeCents,
+        100);
   }
 
   private static String getType(ShipmentEvent event) {
@@ -53,17 +98,23 @@ record DashboardTile(
 
   /** Returns a result of {@link #eventKey} as SQL casts it to text. */
   static String formatKey(Object key) {
-    return key instanceof Instant time ? QueryRenderer.TIMESTAMP_FORMAT.format(time.atOffset(ZoneOffset.UTC)) : key.toString();
+    return key instanceof Instant time
+        ? QueryRenderer.TIMESTAMP_FORMAT.format(time.atOffset(ZoneOffset.UTC))
+        : key.toString();
   }
 
   /** Returns the FROM and WHERE clauses over {@code events}, which is a query. */
   String formatInput(String events) {
-    String join = dimension == null ? "" : " JOIN %s USING (%s)".formatted(dimension.table(), dimension.keyColumn());
+    String join =
+        dimension == null
+            ? ""
+            : " JOIN %s USING (%s)".formatted(dimension.table(), dimension.keyColumn());
     return "FROM (%s) AS events%s WHERE %s".formatted(events, join, conditionSql);
   }
 
   /** Returns the select list: the label as text, the count and the scaled sum. */
   String formatColumns() {
-    return "CAST(%s AS VARCHAR), count(*), CAST(sum(%s) * %d AS BIGINT)".formatted(labelSql, valueColumn, valueScale);
+    return "CAST(%s AS VARCHAR), count(*), CAST(sum(%s) * %d AS BIGINT)"
+        .formatted(labelSql, valueColumn, valueScale);
   }
 }

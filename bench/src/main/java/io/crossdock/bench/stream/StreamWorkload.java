@@ -1,6 +1,5 @@
 package io.crossdock.bench.stream;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Joiner;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The streaming part of a benchmark. Call create, startEvents, awaitCompletion and verifyViews. */
@@ -234,7 +234,8 @@ public final class StreamWorkload implements AutoCloseable {
   /** Makes {@link #verifyViews} also check the {@code executions} of {@code dashboards}. */
   public void addDashboardChecks(DashboardLoad dashboards, List<Execution> executions) {
     historyListener = dashboards::addEvent;
-    executions.forEach(execution -> dashboards.convertExecution(execution).ifPresent(dashboardObservations::add));
+    executions.forEach(
+        execution -> dashboards.convertExecution(execution).ifPresent(dashboardObservations::add));
   }
 
   public long getVisibleEventCount() {

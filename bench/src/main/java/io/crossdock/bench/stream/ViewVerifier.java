@@ -1,6 +1,5 @@
 package io.crossdock.bench.stream;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.bench.query.Execution;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

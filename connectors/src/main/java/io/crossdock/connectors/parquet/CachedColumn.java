@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.parquet.read.PageRun;
 import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
@@ -26,9 +25,6 @@ record CachedColumn(List<Block> blocks, long sizeBytes) {
 
   /** Any other values, in the exchange encoding. */
   record ExchangeBlock(byte[] bytes) implements Block {}
-
-  /** The whole chunk as the file stores it. */
-  record StoredPages(PageRun pages) implements Block {}
 
   ColumnBounds getBlockBounds(int blockIndex) {
     return blocks.get(blockIndex) instanceof PackedBlock packed

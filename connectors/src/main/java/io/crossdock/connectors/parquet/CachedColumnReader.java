@@ -68,7 +68,6 @@ final class CachedColumnReader implements ColumnReader {
         yield sparseRows.expandValues(
             readBlock(values, sparseRows.getValueIndexes(), selectedCount).getBase(), count);
       }
-      case CachedColumn.StoredPages _ -> throw new IllegalStateException("stored pages need a FieldReader");
       case ExchangeBlock(byte[] bytes) -> {
         valueDecoder.decodeRows(bytes, 0, selection, count, flatOutput);
         yield flatOutput;

@@ -1,8 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.parquet.format.LittleEndian;
-import io.crossdock.parquet.read.PageRun;
-import java.util.Arrays;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.LeafColumn;
@@ -50,12 +47,6 @@ final class RowGroupPlanner {
 
   /** Disables the column cache as the value of {@code minRequestCount}. */
   static final int NEVER_ADMIT = Integer.MAX_VALUE;
-
-  /**
-   * Caches chunks as the file stores them, which makes admission free. Off because each hit then
-   * costs more; turn it on to repeat the comparison in journal/column-cache.md.
-   */
-  private static final boolean CACHES_STORED_PAGES = Boolean.getBoolean("crossdock.cacheStoredPages");
 
   private static final Counter HIT_COUNT = Counter.forName("column_cache_hit_count");
   private static final Counter MISS_COUNT = Counter.forName("column_cache_miss_count");
@@ -163,10 +154,6 @@ final class RowGroupPlanner {
               plan.file.key, plan.rowGroup.index(), leaf.index(), getType(columnIndex));
       CachedColumn cached = cache.findValue(key, CachedColumn.class);
       (cached == null ? MISS_COUNT : HIT_COUNT).add(1);
-      if (cached != null && cached.blocks().getFirst() instanceof CachedColumn.StoredPages stored) {
-        plan.pageRuns.put(leaf, List.of(stored.pages()));
-        return;
-      }
       if (cached != null) {
         plan.cachedColumns.put(columnIndex, cached);
         return;
@@ -310,22 +297,8 @@ final class RowGroupPlanner {
     }
     return loader
         .readPages(plan.section, ranges.values().stream().flatMap(List::stream).toList())
-        .thenAccept(runs -> {
+        .thenAccept(runs ->
             ranges.forEach((leaf, leafRanges) ->
-                plan.pageRuns.put(leaf, leafRanges.stream().map(runs::get).toList()));
-            if (CACHES_STORED_PAGES) {
-              cacheStoredPages(plan);
-            }
-        });
-  }
-
-  private void cacheStoredPages(RowGroupPlan plan) {
-    plan.admittedColumns.forEach((index, key) -> {
-      PageRun run = Objects.requireNonNull(plan.pageRuns.get(plan.file.findLeaf(index))).getFirst();
-      byte[] bytes = Arrays.copyOfRange(run.bytes(), run.offset(), run.offset() + run.length() + LittleEndian.PADDING_BYTES);
-      CachedColumn.Block pages = new CachedColumn.StoredPages(new PageRun(bytes, 0, run.length(), 0));
-      cache.putValue(key, new CachedColumn(List.of(pages), bytes.length), bytes.length);
-    });
-    plan.admittedColumns.clear();
+                plan.pageRuns.put(leaf, leafRanges.stream().map(runs::get).toList())));
   }
 }
