@@ -25,17 +25,37 @@ public record StateContext(
     SegmentStore segmentStore,
     ViewSink sink,
     StepQueue steps,
-    LongSupplier budgetBytes) {
+    LongSupplier budgetBytes,
+    int keyGroupCount,
+    boolean maintainsTable) {
   /** A merge writes one file without a pause, so this bounds its delay of a checkpoint. */
   private static final long MAX_FILE_BYTES = 32L << 20;
 
-  public int getKeyGroupCount() {
-    return spec.getKeyGroupCount(stage);
+  /** Derives the last two components from {@code spec} once, because loops over rows read them. */
+  public StateContext(
+      OutputSpec spec,
+      StreamStage stage,
+      int keyGroup,
+      boolean emitsChanges,
+      SegmentStore segmentStore,
+      ViewSink sink,
+      StepQueue steps,
+      LongSupplier budgetBytes) {
+    this(
+        spec,
+        stage,
+        keyGroup,
+        emitsChanges,
+        segmentStore,
+        sink,
+        steps,
+        budgetBytes,
+        spec.getKeyGroupCount(stage),
+        spec.maintainsTable(stage));
   }
 
-  /** See {@link OutputSpec#maintainsTable}. */
-  public boolean maintainsTable() {
-    return spec.maintainsTable(stage);
+  public int getKeyGroupCount() {
+    return keyGroupCount;
   }
 
   long getBudgetBytes() {
