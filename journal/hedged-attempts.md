@@ -22,6 +22,10 @@ A second attempt alone was not enough:
 - With S3 tables, the new attempt would ask the frozen owner's cache and wait 2 s. The master tells the workers of each new suspect.
 - A long scan keeps the suspect in its layout. A pause of 300 ms would otherwise move a worker's whole share to cold caches.
 
+"Short" first meant at most one CPU-second per worker. That counts only attempts that have ended, so every query looked short at first. On
+680 million rows, a join often ran a scan task of 17 million rows twice, probably after a collection pause. A query of many rows is now hedged
+only once its attempts on all other workers have ended.
+
 ## Result
 
 Two workers of 2 cores with local tables, on a busy machine. One got `SIGSTOP`, and one client ran lookups, aggregates and joins for 3 s. The

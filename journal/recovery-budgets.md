@@ -7,7 +7,7 @@ reran, 55 of 61 queries did not finish, and each worker had about 1,000 open des
 
 ## The loops, and what bounds each
 
-These come from reading the code. **The storm has not been reproduced or rerun,** so no change here has a measured gain.
+These come from reading the code.
 
 | Loop | Bound |
 | --- | --- |
@@ -20,6 +20,17 @@ These come from reading the code. **The storm has not been reproduced or rerun,*
 
 Lateness is counted over a minute, because under starvation few workers are silent at the same moment. The cost is that a rack of 21 of 200
 workers that loses power is noticed after 30 s.
+
+## Result
+
+The 1,000-worker run has not been repeated. As a small substitute, 20 workers of 256 MB shared 4 vCPUs of a busy machine. For 40 s, each was
+stopped for 2 to 8 s after every 0 to 16 s, while an aggregation of 20 million rows arrived every 2 s. Each version ran once, and all 20
+answers were right. The changes were not measured separately.
+
+| Version | Workers declared lost | Tasks | Retried tasks | Median; slowest query, s |
+| --- | ---: | ---: | ---: | ---: |
+| `20858241` | 32 | 1,185 | 1,516 | 24.8; 44.2 |
+| With these bounds and [worker tasks](worker-tasks.md) | 6 | 622 | 24 | 16.0; 24.5 |
 
 ## Reruns
 

@@ -80,6 +80,10 @@ each query. Medians in ms; a column differs from the first in one setting. Diffe
 - **Tasks of 32 instead of 8 million rows per driver gained nothing measurable** (256 million generated rows into 200,000 groups: 3.68, 2.46
   and 2.25 s against 2.70, 2.47 and 2.31 s; the first run was cold). The estimate had been 25%. They stay because they need fewer round trips.
 
+`bench sql --baseline` compared the whole engine with `20858241` on the same cores, at freight scale 1.25, the reference run's data per core.
+As geometric means of the ratios to DuckDB, the short queries had 0.52 in both versions (50 rounds), and all 16 queries 0.58 against 0.62 (5
+rounds). Their total was 1,171 ms against 1,100, because the four heaviest were 1 to 12% slower, with overlapping ranges.
+
 ## Decisions on the way
 
 - **A layout is not extrapolated from the first commits.** Under a selective filter the producers without rows finish first, and a hot key makes

@@ -2,6 +2,7 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.plan.Split;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
@@ -20,6 +21,10 @@ final class Hedging {
 
   private static final long MAX_CPU_NANOS_PER_WORKER = 1_000_000_000;
 
+  /** A scan of this many rows per core ends sooner than a suspicion usually does. */
+  static final long MAX_SHORT_SCAN_ROWS_PER_CORE = 8_000_000;
+
+  private final JobPlan plan;
   private final JobWorkers workers;
   private final List<StageRun> stages;
   private final RetryBudgets budgets;
@@ -27,6 +32,7 @@ final class Hedging {
   private long tickCount;
 
   Hedging(JobSpec job, JobWorkers workers, List<StageRun> stages, RetryBudgets budgets) {
+    plan = job.plan();
     this.workers = workers;
     this.stages = stages;
     this.budgets = budgets;
@@ -44,12 +50,29 @@ final class Hedging {
     boolean hasMovedWork = false;
     workers.getUsedWorkers().forEach(worker -> worker.getSuspicion().probeWorker());
     for (WorkerSlots worker : workers.getLiveWorkers()) {
-      if (worker.getSuspicion().isSuspected() && budgets.allowsHedges()) {
+      if (worker.getSuspicion().isSuspected() && budgets.allowsHedges() && isShort(worker)) {
         stages.forEach(stage -> budgets.recordHedges(hedgeStage(stage, worker, hasDeliveredRows)));
         hasMovedWork = true;
       }
     }
     return hasMovedWork;
+  }
+
+  /**
+   * The CPU time of running attempts is unknown. A query of many rows can still be a lookup, which
+   * shows when only the attempts on {@code suspect} remain.
+   */
+  private boolean isShort(WorkerSlots suspect) {
+    long coreCount =
+        workers.getLiveWorkers().stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
+    return stages.stream()
+            .filter(StageRun::hasCompleteInputs)
+            .allMatch(stage -> stage.countDrivers() == stage.countDriversOn(suspect))
+        || plan.splitsByScanId().values().stream()
+                .flatMap(List::stream)
+                .mapToDouble(Split::estimateRowCount)
+                .sum()
+            <= (double) (MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount);
   }
 
   /** Returns the number of tasks that get another attempt. */

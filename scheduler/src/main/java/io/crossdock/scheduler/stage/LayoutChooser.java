@@ -20,9 +20,6 @@ final class LayoutChooser {
   /** With this share of its producers committed, the sizes of an input are known well enough. */
   private static final double MIN_COMMITTED_FRACTION = 0.95;
 
-  /** A scan of this many rows per core ends sooner than a suspicion usually does. */
-  private static final long MAX_SHORT_SCAN_ROWS_PER_CORE = 8_000_000;
-
   private static final int MIN_MERGE_FAN_IN = 4;
 
   private final JobSpec job;
@@ -61,7 +58,7 @@ final class LayoutChooser {
             .mapToLong(Split::estimateRowCount)
             .sum();
     long coreCount = answering.stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
-    return rowCount <= MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount ? answering : candidates;
+    return rowCount <= Hedging.MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount ? answering : candidates;
   }
 
   /** Returns whether the stage has no rows, provided that the inputs without rows get none. */

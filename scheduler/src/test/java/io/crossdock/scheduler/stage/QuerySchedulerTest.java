@@ -195,6 +195,25 @@ final class QuerySchedulerTest {
     cluster.takeTasks().stream()
         .filter(task -> task.getStageId() == 0 && answering.contains(task.worker()))
         .forEach(task -> cluster.finishTask(task, 1));
+    return runTicks(answering);
+  }
+
+  @Test
+  void hedgesALargeScanOnlyIfTheOtherWorkersHaveFinished() {
+    cluster.submitQuery(
+        "query",
+        Map.of(0, createFiles("s3://bucket/file-", 400, 1_000_000)),
+        SCAN,
+        createGather(1));
+    List<LiveWorker> answering = cluster.workers.subList(1, cluster.workers.size());
+    List<StartedTask> tasks = cluster.takeTasks();
+    assertThat(runTicks(answering)).isEmpty();
+
+    tasks.subList(1, 4).forEach(task -> cluster.finishTask(task, 1));
+    assertThat(runTicks(answering)).hasSize(1);
+  }
+
+  private List<StartedTask> runTicks(List<LiveWorker> answering) {
     List<StartedTask> hedges = new ArrayList<>();
     for (int tick = 0; tick < 4; tick++) {
       cluster.scheduler.handleTick();
