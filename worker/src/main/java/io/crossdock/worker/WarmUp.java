@@ -39,6 +39,9 @@ final class WarmUp {
   private static final int ROW_COUNT = 40_000;
   private static final long CACHE_BYTES = 16 << 20;
 
+  /** A shorter warm-up ends before the compiler has finished even the common plans. */
+  private static final Duration MIN_VARIED_DURATION = Duration.ofSeconds(10);
+
   private final WorkerContext worker;
   private final Ticker ticker;
   private final WarmUpPlans plans = new WarmUpPlans();
@@ -73,7 +76,7 @@ final class WarmUp {
     long deadlineNanos = ticker.read() + duration.toNanos();
     try {
       while (deadlineNanos - ticker.read() > 0) {
-        runRound(directory, deadlineNanos);
+        runRound(directory, deadlineNanos, duration.compareTo(MIN_VARIED_DURATION) >= 0);
       }
       return taskCount;
     } finally {
@@ -86,7 +89,7 @@ final class WarmUp {
   /**
    * Writes a new file, so that the first scan misses the column cache and the later ones hit it.
    */
-  private void runRound(Path directory, long deadlineNanos) {
+  private void runRound(Path directory, long deadlineNanos, boolean isVaried) {
     Stage write = new Stage(0, plans.createWrite(directory.toString()), List.of(), 1, false);
     List<Split> files =
         runTask(write, List.of(new Split.Series(0, ROW_COUNT)), List.of())
@@ -104,6 +107,9 @@ final class WarmUp {
       List<SegmentRef> inputs =
           Stream.ofNullable(runTask(producer, files, List.of()).output()).toList();
       plans.createConsumers(producer).forEach(consumer -> runTask(consumer, List.of(), inputs));
+      if (isVaried) {
+        plans.createVariedConsumers(producer).forEach(consumer -> runTask(consumer, List.of(), inputs));
+      }
       worker.segmentStore().deleteSegments(JOB_ID, "");
       if (deadlineNanos - ticker.read() <= 0) {
         return;

@@ -154,6 +154,16 @@ final class WarmUpPlans {
             false));
     roots.add(
         new PlanNode.Sort(input, List.of(SortKey.ofAscending(narrowKey), SortKey.ofAscending(id))));
+    return createStages(roots);
+  }
+
+  /** Like {@link #createConsumers}, with the plans of {@link VariedWarmUpPlans}. */
+  List<Stage> createVariedConsumers(Stage producer) {
+    PlanNode input = new PlanNode.ExchangeRead(producer.id(), producer.root().getOutputColumns(), false);
+    return createStages(new VariedWarmUpPlans(ids, input).createPlans());
+  }
+
+  private static List<Stage> createStages(List<PlanNode> roots) {
     return IntStream.range(0, roots.size())
         .mapToObj(index -> new Stage(index + 1, roots.get(index), List.of(), 1, false))
         .toList();
@@ -162,11 +172,11 @@ final class WarmUpPlans {
   private PlanNode createTopAggregate(PlanNode input, List<Column> keys) {
     List<AggregateCall> calls =
         List.of(
-            createAggregate("count"),
-            createAggregate("sum", amount),
-            createAggregate("avg", narrowKey),
-            createAggregate("min", id),
-            createAggregate("max", ratio));
+            createAggregate(ids, "count"),
+            createAggregate(ids, "sum", amount),
+            createAggregate(ids, "avg", narrowKey),
+            createAggregate(ids, "min", id),
+            createAggregate(ids, "max", ratio));
     PlanNode result =
         new PlanNode.Aggregate(
             new PlanNode.Aggregate(input, keys, calls, AggregateStep.PARTIAL),
@@ -180,7 +190,7 @@ final class WarmUpPlans {
         100);
   }
 
-  private AggregateCall createAggregate(String name, Column... arguments) {
+  static AggregateCall createAggregate(IdAllocator ids, String name, Column... arguments) {
     AggregateSignature signature =
         AggregateRegistry.resolve(name, Stream.of(arguments).map(Column::type).toList());
     AggregateCall call =

@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -18,8 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
 class WarmUpTest {
   @TempDir Path directory;
 
-  @Test
-  void runsEveryKindOfPlanAndLeavesNothingBehind() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"1, 7", "2, 40"})
+  void runsEveryKindOfPlanAndLeavesNothingBehind(long tickSeconds, int consumerCount) throws IOException {
     try (FakeMaster master = new FakeMaster();
         WorkerServer server =
             WorkerServer.start(
@@ -43,14 +46,14 @@ class WarmUpTest {
 
             @Override
             public long read() {
-              return Duration.ofSeconds(readCount++).toNanos();
+              return Duration.ofSeconds(tickSeconds * readCount++).toNanos();
             }
           };
       assertThat(
               new WarmUp(server.getContext(), ticker)
-                  .runTasks(directory.resolve("files"), Duration.ofSeconds(7)))
-          .as("one write, and a producer and 7 consumers for each scan")
-          .isEqualTo(1 + 5 * 8);
+                  .runTasks(directory.resolve("files"), Duration.ofSeconds(7 * tickSeconds)))
+          .as("one write, and a producer and its consumers for each scan")
+          .isEqualTo(1 + 5 * (1 + consumerCount));
       assertThat(directory.resolve("files")).doesNotExist();
       assertThat(server.getContext().segmentStore().listJobs()).isEmpty();
       assertThat(server.getContext().memoryPool().getUsedBytes(MemoryClass.INTERACTIVE)).isZero();

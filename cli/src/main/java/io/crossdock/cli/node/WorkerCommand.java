@@ -1,5 +1,6 @@
 package io.crossdock.cli.node;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.cli.command.ByteSizeConverter;
@@ -92,6 +93,12 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "Whether to cache table columns (default: true).")
   private boolean isColumnCacheEnabled;
 
+  @Option(
+      names = "--warm-up-seconds",
+      paramLabel = "N",
+      description = "Time to run synthetic tasks before registering (default: 3).")
+  private int warmUpSeconds = 3;
+
   @Override
   public Integer call() throws IOException {
     long freeBytes = WorkerServer.reclaimDiskSpace(node.createDataDirectory());
@@ -114,7 +121,7 @@ public final class WorkerCommand implements Callable<Integer> {
                     Math.min(
                         freeBytes / DISK_CACHE_DIVISOR,
                         poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE)),
-                node.tls.createContext()));
+                node.tls.createContext()), Duration.ofSeconds(warmUpSeconds));
     HeapExhaustionHandler.installHandler(worker);
     HeartbeatWatchdog.startWatchdog(worker);
     Runtime.getRuntime()
