@@ -99,6 +99,8 @@ public enum FeatureFlag {
   SCAN_BALANCING,
   /** The drivers of a task merge their partial aggregates and top-N rows before the exchange. */
   DRIVER_MERGE,
+  /** A driver that waits for a broadcast table builds those of the later joins meanwhile. */
+  CONCURRENT_BUILDS,
   /** Workers keep the key-partitioned columns of repeatedly shuffled tables. */
   PARTITION_CACHE,
   /** Workers keep the hash tables of table data for later joins. */

@@ -108,7 +108,9 @@ final class WarmUp {
           Stream.ofNullable(runTask(producer, files, List.of()).output()).toList();
       plans.createConsumers(producer).forEach(consumer -> runTask(consumer, List.of(), inputs));
       if (isVaried) {
-        plans.createVariedConsumers(producer).forEach(consumer -> runTask(consumer, List.of(), inputs));
+        plans
+            .createVariedConsumers(producer)
+            .forEach(consumer -> runTask(consumer, List.of(), inputs));
       }
       worker.segmentStore().deleteSegments(JOB_ID, "");
       if (deadlineNanos - ticker.read() <= 0) {

@@ -159,7 +159,8 @@ final class WarmUpPlans {
 
   /** Like {@link #createConsumers}, with the plans of {@link VariedWarmUpPlans}. */
   List<Stage> createVariedConsumers(Stage producer) {
-    PlanNode input = new PlanNode.ExchangeRead(producer.id(), producer.root().getOutputColumns(), false);
+    PlanNode input =
+        new PlanNode.ExchangeRead(producer.id(), producer.root().getOutputColumns(), false);
     return createStages(new VariedWarmUpPlans(ids, input).createPlans());
   }
 

@@ -1,7 +1,5 @@
 package io.crossdock.worker;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -12,9 +10,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class WarmUpTest {
@@ -22,7 +21,8 @@ class WarmUpTest {
 
   @ParameterizedTest
   @CsvSource({"1, 7", "2, 40"})
-  void runsEveryKindOfPlanAndLeavesNothingBehind(long tickSeconds, int consumerCount) throws IOException {
+  void runsEveryKindOfPlanAndLeavesNothingBehind(long tickSeconds, int consumerCount)
+      throws IOException {
     try (FakeMaster master = new FakeMaster();
         WorkerServer server =
             WorkerServer.start(

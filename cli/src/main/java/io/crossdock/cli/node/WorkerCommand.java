@@ -1,6 +1,5 @@
 package io.crossdock.cli.node;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.cli.command.ByteSizeConverter;
@@ -8,6 +7,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.worker.WorkerServer;
 import io.crossdock.worker.context.WorkerConfig;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +121,8 @@ public final class WorkerCommand implements Callable<Integer> {
                     Math.min(
                         freeBytes / DISK_CACHE_DIVISOR,
                         poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE)),
-                node.tls.createContext()), Duration.ofSeconds(warmUpSeconds));
+                node.tls.createContext()),
+            Duration.ofSeconds(warmUpSeconds));
     HeapExhaustionHandler.installHandler(worker);
     HeartbeatWatchdog.startWatchdog(worker);
     Runtime.getRuntime()

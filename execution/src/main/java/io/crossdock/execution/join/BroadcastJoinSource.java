@@ -6,6 +6,12 @@ import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +28,9 @@ public final class BroadcastJoinSource extends SequentialSource {
   private @Nullable JoinTableBuilder builder;
   private boolean holdsClaim;
   private boolean isProbing;
+  private boolean buildsOnly;
+  private Iterator<Supplier<@Nullable BroadcastJoinSource>> laterJoins =
+      Collections.emptyIterator();
 
   public BroadcastJoinSource(
       PlanNode.Join join,
@@ -45,12 +54,37 @@ public final class BroadcastJoinSource extends SequentialSource {
     return this;
   }
 
+  /**
+   * Makes this source build the tables of {@code joins}, which its probe side will need, while
+   * another driver builds its own. A supplier returns null to skip a join. Returns this source.
+   */
+  public BroadcastJoinSource withLaterJoins(List<Supplier<@Nullable BroadcastJoinSource>> joins) {
+    laterJoins = joins.iterator();
+    return this;
+  }
+
+  private SourceOperator awaitBuild(CompletableFuture<Void> future) {
+    while (laterJoins.hasNext()) {
+      BroadcastJoinSource later = laterJoins.next().get();
+      if (later != null) {
+        later.buildsOnly = true;
+        return new EarlyBuild(later);
+      }
+    }
+    return SourceOperator.awaitFuture(future);
+  }
+
   @Override
   protected @Nullable SourceOperator createNextSource() {
     if (isProbing) {
       return null;
     }
-    return switch (builder == null ? sharedBuilds.claimBuild(join) : publishBuild(builder)) {
+    SharedJoinBuilds.Claim claim =
+        builder == null ? sharedBuilds.claimBuild(join) : publishBuild(builder);
+    if (buildsOnly && !(claim instanceof SharedJoinBuilds.Claim.Granted)) {
+      return null;
+    }
+    return switch (claim) {
       case SharedJoinBuilds.Claim.Granted _ -> {
         holdsClaim = true;
         builder =
@@ -62,7 +96,7 @@ public final class BroadcastJoinSource extends SequentialSource {
         buildSource = buildFactory.get();
         yield builder.createLoader(buildSource);
       }
-      case SharedJoinBuilds.Claim.Pending pending -> SourceOperator.awaitFuture(pending.future());
+      case SharedJoinBuilds.Claim.Pending pending -> awaitBuild(pending.future());
       case SharedJoinBuilds.Claim.Built built -> {
         isProbing = true;
         yield HashJoinSource.probeTable(join, built.table(), probeFactory, context);
@@ -98,5 +132,43 @@ public final class BroadcastJoinSource extends SequentialSource {
     Resources.closeAll(
         source, result instanceof SharedJoinBuilds.Claim.Oversized ? finishedBuilder : null);
     return result;
+  }
+
+  /**
+   * Runs a build that may turn out to be unneeded, and so must not fail the query. After an error,
+   * the driver that needs the table builds it again.
+   */
+  private static final class EarlyBuild implements SourceOperator {
+    private final SourceOperator build;
+    private boolean hasFailed;
+
+    EarlyBuild(SourceOperator build) {
+      this.build = build;
+    }
+
+    @Override
+    public @Nullable RowBatch pollOutput() {
+      try {
+        return build.pollOutput();
+      } catch (QueryException _) {
+        hasFailed = true;
+        return null;
+      }
+    }
+
+    @Override
+    public boolean isFinished() {
+      return hasFailed || build.isFinished();
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> getBlockingFuture() {
+      return build.getBlockingFuture();
+    }
+
+    @Override
+    public void close() {
+      build.close();
+    }
   }
 }

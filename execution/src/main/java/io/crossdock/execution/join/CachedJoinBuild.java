@@ -88,6 +88,12 @@ public final class CachedJoinBuild {
     }
   }
 
+  public boolean isCached() {
+    try (JoinInputCache.Lease<StoredTable> lease = cache.acquireValue(tableKey)) {
+      return lease != null;
+    }
+  }
+
   /** Returns the join's rows, or null if its table is not cached. */
   public @Nullable SourceOperator openJoin(
       HashJoinSource.ProbeFactory probeFactory, OperatorContext context) {

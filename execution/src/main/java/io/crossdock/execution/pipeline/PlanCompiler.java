@@ -19,12 +19,15 @@ import io.crossdock.execution.window.WindowOperator;
 import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.RankBound;
+import io.crossdock.storage.FeatureFlag;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a plan tree into one source of its root's rows. The inputs of a join or union are created
@@ -148,6 +151,28 @@ public final class PlanCompiler {
         RuntimeFilterPushdown.pushFilters(node, inputIndex, filters));
   }
 
+  private List<Supplier<@Nullable BroadcastJoinSource>> listEarlyBuilds(PlanNode probe) {
+    return probe.findNodes(PlanNode.Join.class).stream()
+        .filter(join -> join.isBroadcast() && FeatureFlag.CONCURRENT_BUILDS.isEnabled())
+        .<Supplier<@Nullable BroadcastJoinSource>>map(join -> () -> createEarlyBuild(join))
+        .toList();
+  }
+
+  /** Returns null if the table is cached. */
+  private @Nullable BroadcastJoinSource createEarlyBuild(PlanNode.Join join) {
+    CachedJoinBuild cachedBuild = factory.findCachedBuild(join);
+    if (cachedBuild != null && cachedBuild.isCached()) {
+      return null;
+    }
+    return new BroadcastJoinSource(
+            join,
+            () -> createSlicedInput(join, 1, List.of()),
+            _ -> new BatchSource(Collections.emptyIterator()),
+            sharedBuilds,
+            context)
+        .withTableListener(cachedBuild == null ? _ -> {} : cachedBuild::storeTable);
+  }
+
   private SourceOperator createJoin(PlanNode.Join join, List<RuntimeFilter> filters) {
     Supplier<SourceOperator> buildFactory = () -> createSlicedInput(join, 1, filters);
     HashJoinSource.ProbeFactory probeFactory =
@@ -169,6 +194,7 @@ public final class PlanCompiler {
     return join.isBroadcast()
         ? new BroadcastJoinSource(join, buildFactory, probeFactory, sharedBuilds, context)
             .withTableListener(tableListener)
+            .withLaterJoins(listEarlyBuilds(join.left()))
         : new HashJoinSource(join, buildFactory, probeFactory, context)
             .withTableListener(tableListener);
   }

@@ -2,6 +2,7 @@ package io.crossdock.execution.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.pipeline.TaskExecutor;
 import io.crossdock.execution.testing.PlanRunner;
 import io.crossdock.execution.testing.RandomColumn;
@@ -14,6 +15,7 @@ import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.vector.DataType;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -29,6 +31,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HashJoinTest {
   /** Tables whose columns are the keys, a nullable number and a string. */
@@ -134,6 +138,48 @@ class HashJoinTest {
       }
     }
     assertThat(context.getMetric("scans")).as("two builds and two probes").isEqualTo(4);
+    context.assertReleased();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWaitingTaskBuildsALaterTableAndIgnoresItsErrors(boolean isLaterBuildFailing) {
+    TestContext context = new TestContext();
+    PlanRunner runner = new PlanRunner(context, 1);
+    PlanNode keys = createKeyTable(runner, 100, 3);
+    Expression divisor =
+        isLaterBuildFailing
+            ? keys.getOutputColumns().getFirst()
+            : Expression.Literal.ofLong(DataType.BIGINT, 1);
+    PlanNode laterBuild =
+        new PlanNode.Project(
+            keys,
+            List.of(
+                new PlanNode.Assignment(
+                    runner.createColumn(DataType.BIGINT),
+                    FunctionRegistry.createCall(
+                        "/", List.of(keys.getOutputColumns().getFirst(), divisor)))));
+    // An empty first table makes the later one unnecessary.
+    PlanNode firstBuild =
+        new PlanNode.Filter(
+            createKeyTable(runner, 50_000, 2), Expression.Literal.ofBoolean(!isLaterBuildFailing));
+    PlanNode join =
+        createKeyJoin(
+            JoinType.INNER,
+            createKeyJoin(JoinType.INNER, createKeyTable(runner, 60, 1), laterBuild, true),
+            firstBuild,
+            true);
+    try (SharedJoinBuilds builds = new SharedJoinBuilds(context::createReservation);
+        TaskExecutor first = new TaskExecutor(join, runner, builds, context);
+        TaskExecutor second = new TaskExecutor(join, runner, builds, context)) {
+      first.runQuantum(System.nanoTime());
+      assertThat(second.runQuantum(System.nanoTime() + Duration.ofMinutes(1).toNanos()))
+          .isNotDone();
+      assertThat(context.getMetric("scans")).as("both builds").isEqualTo(2);
+      runner.runTask(first);
+      assertThat(runner.takeOutput()).hasSize(isLaterBuildFailing ? 0 : 10);
+      assertThat(context.getMetric("scans")).isEqualTo(isLaterBuildFailing ? 2 : 3);
+    }
     context.assertReleased();
   }
 

@@ -56,10 +56,10 @@ final class LazyDfa {
   }
 
   Outcome searchText(byte[] data, int start, int end) {
-    byte[] literal = program.requiredLiteral;
-    if (literal.length > 1
-        && ByteSearch.findBytes(data, start, end, literal, 0, literal.length) < 0) {
-      return Outcome.NO_MATCH;
+    for (byte[] literal : program.requiredLiterals) {
+      if (ByteSearch.findBytes(data, start, end, literal, 0, literal.length) < 0) {
+        return Outcome.NO_MATCH;
+      }
     }
     // Only in an empty text can the start follow the end.
     int offset = start == end ? DECLINED : startOffset;

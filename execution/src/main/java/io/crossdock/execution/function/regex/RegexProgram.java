@@ -4,7 +4,6 @@ import com.google.common.base.Suppliers;
 import io.crossdock.execution.function.regex.RegexNode.Preference;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RegexProgram {
   static final int MATCH_STATE = 0;
+  private static final int MAX_LITERAL_COUNT = 3;
   private static final int MAX_STATE_COUNT = 1_000;
 
   enum Kind {
@@ -97,8 +97,8 @@ final class RegexProgram {
   /** Every match starts with this text. */
   final String literalPrefix;
 
-  /** Every match contains these bytes. */
-  final byte[] requiredLiteral;
+  /** Every match contains each of these. */
+  final byte[][] requiredLiterals;
 
   /**
    * True if the first path to the end of a match may not have the groups that PostgreSQL selects.
@@ -113,10 +113,13 @@ final class RegexProgram {
     literalPrefix = findLiteralPrefix(states.get(startState));
     List<StringBuilder> literals = new ArrayList<>(List.of(new StringBuilder()));
     collectLiterals(root, literals);
-    requiredLiteral =
-        Collections.max(literals, Comparator.comparingInt(StringBuilder::length))
-            .toString()
-            .getBytes(StandardCharsets.UTF_8);
+    requiredLiterals =
+        literals.stream()
+            .filter(literal -> literal.length() > 1)
+            .sorted(Comparator.comparingInt(literal -> -literal.length()))
+            .limit(MAX_LITERAL_COUNT)
+            .map(literal -> literal.toString().getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
     prefersShortest = root.getPreference() == Preference.SHORTEST;
     requiresUniquePath =
         needsPreferences
