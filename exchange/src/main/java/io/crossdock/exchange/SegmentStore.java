@@ -217,13 +217,17 @@ public final class SegmentStore implements AutoCloseable {
         addSegment(id, options, null),
         types,
         partitionCount,
-        () -> allowsCompression ? selectCompression() : BlockCompression.NONE);
+        () -> allowsCompression ? selectCompression(partitionCount) : BlockCompression.NONE);
   }
 
   /** A string that passes through the disk costs more than compressing it. */
-  private BlockCompression selectCompression() {
+  private BlockCompression selectCompression(int partitionCount) {
     if (hasRemotePeers) {
       return BlockCompression.ALL;
+    }
+    if (partitionCount == 1) {
+      // One thread, often a master's, would decompress the output of all tasks.
+      return BlockCompression.NONE;
     }
     SegmentDisk disk = resources.disk();
     return disk.getUsedBytes(IoClass.QUERY) + disk.getUsedBytes(IoClass.BATCH)

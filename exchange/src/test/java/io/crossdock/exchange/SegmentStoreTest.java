@@ -244,7 +244,7 @@ class SegmentStoreTest {
     IntStream.range(0, rowCount)
         .forEach(row -> values.appendString("consignee with number " + (10_000_000 + row)));
     List<DataType> types = List.of(DataType.TEXT);
-    SegmentWriter writer = node.store.createWriter(new SegmentId("job", "a"), types, 1, AWAITED);
+    SegmentWriter writer = node.store.createWriter(new SegmentId("job", "a"), types, 2, AWAITED);
     writer.appendBatch(0, RowBatch.of(rowCount, values));
     SegmentRef segment = writer.seal().completion().join();
     assertThat(node.store.getDiskUsedBytes()).isBetween(7L * rowCount, 15L * rowCount);
