@@ -15,6 +15,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The runs on 20 and 208 workers](scaling-runs.md)
 - [The scenarios and 100 workers, after the correctness fixes](scenario-runs.md)
 - [Measuring the main job on separate machines](cluster-run.md)
+- [The main job at 170 million events per core](dense-run.md)
 - [Workers with a 512 MB heap](small-workers.md)
 - [What grows in an always-on cluster](always-on.md)
 - [The local cluster launcher](local-cluster.md)
