@@ -18,5 +18,22 @@ stored bytes with the earlier components.
 **No conversion repairs the other keys.** The stored group `500` of `to_char(span, 'MS')` holds the events of 0.5 s and of -0.5 s, which today
 are two groups. Its state does not show how they divide, and Kafka may have deleted the events.
 
-**Open.** The text of `CHAR` and conditional `NUMERIC` values comes from the planner. Correcting it needs a new plan of the stored SQL,
-whose search path was not stored and whose plain views may have been replaced.
+## Text that comes from the planner
+
+The padding of `CHAR` and the scale of a conditional `NUMERIC` are decided by casts in the plan, and a stored plan has lost the declared lengths. So a starting master plans the stored statement again,
+as an insert into the existing table, which keeps the column types. It does so only for plans with such values, since the others have nothing to gain.
+
+A new plan must mean the same query, although the creator's session is gone.
+
+| Risk | Check |
+| --- | --- |
+| The search path was not stored, and a plain view may have been replaced | The relation ids and view texts must equal the stored dependencies. Dependencies that an upgrade may have derived later do not count for plain views |
+| `*` expands to added columns, or columns were renamed | The scanned columns must be equal, and so must the inputs of each appended column |
+| `current_setting` and `current_schema` were replaced by constants | Such a statement is not planned again |
+| The planner orders or rewrites keys and aggregates differently | Their definitions must be equal after value numbering. Equal types alone would let two text keys change positions |
+
+**Changed keys and aggregates cannot be repaired.** The stored group `ab` of a key that is now `'ab  '` for some events and `'ab    '` for others does not show how its count divides,
+and Kafka may have deleted the events. Using the new key only for new events would split one group into two rows with partial counts, which is worse than one row with the earlier text.
+Such a view keeps its whole plan, and the master logs it. `ReplannedStreamTest` has the expected failure.
+
+A wrong guess: the first test archive used a `CASE` of two lengths, which 20858241 already padded correctly. It now uses `least`, and its script prints the stored rows.

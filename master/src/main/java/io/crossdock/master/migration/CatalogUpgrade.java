@@ -81,7 +81,11 @@ public final class CatalogUpgrade {
                             DurableJob.KEYSPACE, name, current.withScheduleTimeZone())));
           }
         });
-    new OutputUpgrade(this::listInputs).upgradeOutputs(log);
+    new OutputUpgrade(
+            this::listInputs,
+            (transaction, output, searchPath) ->
+                OutputReplanner.planOutput(output, createScope(transaction, searchPath)))
+        .upgradeOutputs(log);
   }
 
   private static boolean isUnboundView(MetadataView metadata, Relation relation) {

@@ -46,17 +46,30 @@ final class FunctionCallUpgrade {
 
   /** Returns whether the rows of a view depend on functions of its state. */
   static boolean hasCallAfterAggregation(StreamPlan plan) {
-    List<Expression> expressions = new ArrayList<>();
-    if (plan.findFinalAggregation() != null) {
-      mapExpressions(
-          plan.findFinalAggregation().output(),
-          expression -> {
-            expressions.add(expression);
-            return expression;
-          });
+    AggregationPlan aggregation = plan.findFinalAggregation();
+    return aggregation != null
+        && listExpressions(aggregation.output()).stream()
+            .anyMatch(expression -> Expressions.containsMatch(expression, Call.class::isInstance));
+  }
+
+  static List<Expression> listExpressions(StreamPlan plan) {
+    List<Expression> expressions = listExpressions(plan.getStage(0).transform());
+    AggregationPlan aggregation = plan.findFinalAggregation();
+    if (aggregation != null) {
+      expressions.addAll(listExpressions(aggregation.output()));
     }
-    return expressions.stream()
-        .anyMatch(expression -> Expressions.containsMatch(expression, Call.class::isInstance));
+    return expressions;
+  }
+
+  private static List<Expression> listExpressions(PlanNode root) {
+    List<Expression> expressions = new ArrayList<>();
+    mapExpressions(
+        root,
+        expression -> {
+          expressions.add(expression);
+          return expression;
+        });
+    return expressions;
   }
 
   /** Rewrites the calls that now fail for arguments that those releases accepted. */

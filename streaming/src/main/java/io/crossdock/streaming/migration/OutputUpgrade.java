@@ -19,12 +19,15 @@ import io.crossdock.vector.DataType;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Converts the materialized views and sinks of the first two releases. */
+/** Converts the materialized views and sinks of the first three releases. */
 public final class OutputUpgrade {
   /** Resolves the names in the statement that created an output. */
   public interface InputResolver {
@@ -33,9 +36,35 @@ public final class OutputUpgrade {
         MetadataTransaction transaction, String createSql, List<String> searchPath);
   }
 
-  private final InputResolver inputResolver;
+  /** Plans the statement that created an output. */
+  public interface StatementPlanner {
+    /** Returns empty if the statement is invalid, or reads other relations than the output. */
+    Optional<StreamPlan> planOutput(
+        MetadataTransaction transaction, StreamOutput output, List<String> searchPath);
+  }
 
-  public OutputUpgrade(InputResolver inputResolver) {
+  private record StoredContext(@Nullable Boolean isStream, int functionVersion) {}
+
+  private record StoredStage() {}
+
+  /** Writing an output again gives it stages. */
+  private record StoredPlan(StoredContext context, @Nullable List<StoredStage> stages) {
+    /**
+     * The first two releases did not store {@code isStream}, and 20858241 gave their plans the
+     * {@code functionVersion} 1.
+     */
+    boolean hasEarlierFunctions() {
+      return context.isStream() == null || context.functionVersion() == 1;
+    }
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(OutputUpgrade.class);
+
+  private final InputResolver inputResolver;
+  private final StatementPlanner planner;
+
+  public OutputUpgrade(InputResolver inputResolver, StatementPlanner planner) {
+    this.planner = planner;
     this.inputResolver = inputResolver;
   }
 
@@ -55,33 +84,36 @@ public final class OutputUpgrade {
         });
   }
 
-  /**
-   * The first two releases did not store {@code isStream}, and 20858241 gave their plans the {@code
-   * functionVersion} 1. Writing the output again removes both indications.
-   */
   private static boolean needsUpgrade(MetadataSnapshot snapshot, StreamOutput output) {
-    record Context(@Nullable Boolean isStream, int functionVersion) {}
-    record Plan(Context context) {}
-    record Spec(Plan plan) {}
+    return readStoredPlan(snapshot, output).stages() == null;
+  }
+
+  private static StoredPlan readStoredPlan(MetadataSnapshot snapshot, StreamOutput output) {
+    record Spec(StoredPlan plan) {}
     record Output(Spec spec) {}
-    Context context =
-        snapshot
-            .decodeAs(StreamCatalog.OUTPUTS, output.getId(), Output.class)
-            .orElseThrow()
-            .spec()
-            .plan()
-            .context();
-    return context.isStream() == null || context.functionVersion() == 1;
+    return snapshot
+        .decodeAs(StreamCatalog.OUTPUTS, output.getId(), Output.class)
+        .orElseThrow()
+        .spec()
+        .plan();
   }
 
   private void upgradeOutput(MetadataTransaction transaction, StreamOutput stored) {
     boolean isOfFirstRelease = stored.dependencies().isEmpty();
     StreamOutput output = isOfFirstRelease ? convertFirstRelease(transaction, stored) : stored;
-    StreamPlan plan = FunctionCallUpgrade.upgradePlan(output.spec().plan());
+    Optional<StreamPlan> replacement = findReplacement(transaction, output);
+    StreamPlan plan = replacement.orElse(output.spec().plan());
+    boolean hasEarlierFunctions =
+        readStoredPlan(transaction.getSnapshot(), stored).hasEarlierFunctions();
+    if (hasEarlierFunctions) {
+      plan = FunctionCallUpgrade.upgradePlan(plan);
+    }
     transaction.put(
         StreamCatalog.OUTPUTS, output.getId(), output.withSpec(output.spec().withPlan(plan)));
     // The second release computed wrong rows from the correct states of the first one's plans.
-    if (isOfFirstRelease || FunctionCallUpgrade.hasCallAfterAggregation(plan)) {
+    if (isOfFirstRelease
+        || replacement.isPresent()
+        || (hasEarlierFunctions && FunctionCallUpgrade.hasCallAfterAggregation(plan))) {
       StreamCatalog.listState(transaction, StreamCatalog.STATE_FILES, output.getId())
           .forEach((key, file) -> {
             if (file.segment().storeIndex() == 0) {
@@ -92,6 +124,35 @@ public final class OutputUpgrade {
     transaction
         .get(JobLease.KEYSPACE, output.spec().jobId())
         .ifPresent(lease -> lease.advanceEpoch(transaction));
+  }
+
+  /** Returns a plan with today's text of CHAR and conditional NUMERIC values. */
+  private Optional<StreamPlan> findReplacement(
+      MetadataTransaction transaction, StreamOutput output) {
+    StreamPlan stored = output.spec().plan();
+    if (!PlanReplacement.mayHaveOutdatedText(stored)) {
+      return Optional.empty();
+    }
+    Optional<StreamPlan> replacement =
+        listSearchPaths(transaction, output).stream()
+            .filter(_ -> PlanReplacement.isReproducible(output))
+            .flatMap(searchPath -> planner.planOutput(transaction, output, searchPath).stream())
+            .findFirst()
+            .filter(plan -> PlanReplacement.canReplace(stored, plan))
+            .map(plan ->
+                StreamPlan.ofChain(
+                    plan.stages().getFirst().transform(),
+                    plan.findFinalAggregation(),
+                    stored.context()));
+    if (replacement.isEmpty()) {
+      LOGGER.warn(
+          "The output with the error table {} keeps its earlier text of CHAR and NUMERIC values until it is replaced",
+          new RelationIndex(transaction.getSnapshot())
+              .findById(output.errorTableId())
+              .map(Relation::getQualifiedName)
+              .orElse(output.errorTableId()));
+    }
+    return replacement;
   }
 
   private StreamOutput convertFirstRelease(MetadataTransaction transaction, StreamOutput output) {

@@ -16,14 +16,12 @@ import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.EvaluationContext;
-import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.TopicTarget;
-import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.plan.table.WriteTarget;
@@ -33,9 +31,6 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.sql.api.SqlPlanner;
-import io.crossdock.sql.optimizer.Optimizer;
-import io.crossdock.sql.optimizer.settings.OptimizerSettings;
-import io.crossdock.sql.stream.StreamPlanner;
 import io.crossdock.sql.stream.StreamTarget;
 import io.crossdock.sql.stream.ViewInput;
 import io.crossdock.streaming.StreamService;
@@ -261,20 +256,8 @@ final class OutputCreator {
   }
 
   private StreamPlan planStream(PlanNode query, StreamTarget target) {
-    // A stream's plan has no stages, so the size of the cluster does not affect it.
-    Optimizer optimizer =
-        new Optimizer(
-            context.getScanPlanner(),
-            ids,
-            getOwnerContext().toStreamContext(),
-            new OptimizerSettings(1, 1, 1L << 30));
-    return StreamPlanner.planStream(
-        checkStoredNumbers(query),
-        optimizer::optimizeLogical,
-        getOwnerContext(),
-        ids,
-        target,
-        this::findViewInput);
+    return new OutputPlanner(context.getScanPlanner(), getOwnerContext(), ids)
+        .planStream(query, target, this::findViewInput);
   }
 
   private @Nullable ViewInput findViewInput(PlanNode.TableScan scan) {
@@ -324,25 +307,6 @@ final class OutputCreator {
       }
     }
     return tables;
-  }
-
-  /**
-   * A number that the table cannot hold fails its row in the plan, instead of the file's writer.
-   */
-  private PlanNode checkStoredNumbers(PlanNode query) {
-    if (query.getOutputTypes().stream().noneMatch(StoredNumerics::needsExactCopy)) {
-      return query;
-    }
-    return new PlanNode.Project(
-        query,
-        query.getOutputColumns().stream()
-            .map(column ->
-                new PlanNode.Assignment(
-                    ids.createColumn(column.name(), column.type()),
-                    StoredNumerics.needsExactCopy(column.type())
-                        ? new Expression.Call("check_storable", List.of(column), column.type())
-                        : column))
-            .toList());
   }
 
   private StreamOutput createOutput(
