@@ -36,7 +36,7 @@ settings alternated.
 | With `hedging` | 370; 407; 367 | 44; 63; 51 | 152; 156; 145 |
 | Without | 4,740; 4,927; 4,953 | | 1; 1; 1 |
 
-It has not been timed with S3 tables or under load.
+With Garage and 3 workers of one core, the slowest queries took 352, 325 and 406 ms. It has not been timed under load.
 
 ## What still waits for failure detection
 

@@ -106,3 +106,6 @@ rounds). Their total was 1,171 ms against 1,100, because the four heaviest were 
   the outdated list: a `LIMIT` returned too few rows (seed 144).
 - After an isolated task ended, only its own worker was offered the next one, and the job hung if that task had a penalty there. This needed
   seed 2,189, beyond the 2,000 that run by default.
+
+The simulation has no operators, so real workers were also checked once in one process. Three sessions ran skewed joins, aggregations, a
+window and a `LIMIT` while one of 4 workers was stopped 46 times. All 808 answers were right, and 183 of 9,616 tasks were retried.
