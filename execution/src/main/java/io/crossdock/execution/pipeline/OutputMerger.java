@@ -74,12 +74,10 @@ public final class OutputMerger implements AutoCloseable {
   /** Takes ownership of one driver's rows of the root, and returns its share of the merged rows. */
   public SourceOperator mergeOutput(SourceOperator source) {
     PlanNode node = mergeNode;
-    if (node == null
-        || !(source instanceof Pipeline pipeline)
-        || !FeatureFlag.DRIVER_MERGE.isEnabled()) {
-      return source;
-    }
-    return new DriverOutput(node, pipeline);
+    // The condition must be the same for all drivers, because the merge waits for each of them.
+    return node == null || !FeatureFlag.DRIVER_MERGE.isEnabled()
+        ? source
+        : new DriverOutput(node, source);
   }
 
   private void finishDeposit(List<Chunk> deposit) {
@@ -115,7 +113,7 @@ public final class OutputMerger implements AutoCloseable {
     private @Nullable SourceOperator unopenedInput;
     private boolean isDeposited;
 
-    DriverOutput(PlanNode node, Pipeline root) {
+    DriverOutput(PlanNode node, SourceOperator root) {
       this.node = node;
       depositor = new Depositor(node, root);
       unopenedInput = new Pipeline(new SlicingSource(root, node.getOutputTypes()), depositor);
@@ -158,7 +156,7 @@ public final class OutputMerger implements AutoCloseable {
   /** Copies the rows that the root returns after the end of its input, and passes on the others. */
   private final class Depositor extends TransformOperator {
     final List<Chunk> deposit = new ArrayList<>();
-    private final Pipeline root;
+    private final SourceOperator root;
     private final List<DataType> types;
     private final RowPartitioner partitioner;
     private final BucketSorter sorter = new BucketSorter();
@@ -166,7 +164,7 @@ public final class OutputMerger implements AutoCloseable {
     private long retainedBytes;
     private boolean isFull;
 
-    Depositor(PlanNode node, Pipeline root) {
+    Depositor(PlanNode node, SourceOperator root) {
       this.root = root;
       types = node.getOutputTypes();
       int keyCount =
@@ -177,7 +175,8 @@ public final class OutputMerger implements AutoCloseable {
     @Override
     protected @Nullable RowBatch transformBatch(RowBatch batch) {
       releaseInput();
-      if (isFull || !root.isSourceFinished() || drivers.closeGroup() == 1) {
+      boolean hasEndedInput = root instanceof Pipeline pipeline && pipeline.isSourceFinished();
+      if (isFull || !hasEndedInput || drivers.closeGroup() == 1) {
         return batch;
       }
       int[] buckets = partitioner.computePartitions(batch).getValues();

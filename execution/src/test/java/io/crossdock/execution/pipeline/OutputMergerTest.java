@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.execution.operator.BatchSource;
 import io.crossdock.execution.operator.DriverGroup;
 import io.crossdock.execution.operator.Pipeline;
+import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.testing.TestContext;
 import io.crossdock.execution.testing.TestRows;
@@ -29,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OutputMergerTest {
   private static final int DRIVER_COUNT = 4;
 
+  private UnaryOperator<SourceOperator> firstDriverWrapper = UnaryOperator.identity();
+
   private record DriverResult(List<List<Object>> rows, Map<Object, Long> expectedCounts) {
     Map<Object, Long> sumCounts() {
       Map<Object, Long> counts = new HashMap<>();
@@ -52,7 +55,7 @@ class OutputMergerTest {
   }
 
   /** Driver {@code i} reads {@code keyCount} keys from {@code i * keyStep}. */
-  private static DriverResult runDrivers(
+  private DriverResult runDrivers(
       TestContext context, UnaryOperator<PlanNode> rootFactory, int keyCount, int keyStep) {
     Random random = new Random(keyCount);
     PlanNode input = new PlanNode.Values(List.of(new Column(0, "key", DataType.BIGINT)), List.of());
@@ -70,7 +73,8 @@ class OutputMergerTest {
         BatchSource source =
             new BatchSource(
                 TestRows.createBatches(input.getOutputTypes(), rows, random).iterator());
-        drivers.add(merger.mergeOutput(new Pipeline(source, Operators.create(root, context))));
+        SourceOperator pipeline = new Pipeline(source, Operators.create(root, context));
+        drivers.add(merger.mergeOutput(i == 0 ? firstDriverWrapper.apply(pipeline) : pipeline));
       }
       while (!drivers.isEmpty()) {
         assertThat(drivers.stream().anyMatch(SourceOperator::isReady)).isTrue();
@@ -94,6 +98,13 @@ class OutputMergerTest {
   void returnsEachCommonGroupOnce(int keyCount) {
     DriverResult result = runDrivers(new TestContext(), OutputMergerTest::countRows, keyCount, 0);
     assertThat(result.rows()).hasSize(keyCount);
+    assertThat(result.sumCounts()).isEqualTo(result.expectedCounts());
+  }
+
+  @Test
+  void keepsAllRowsIfOneDriverHasAnotherKindOfSource() {
+    firstDriverWrapper = source -> SequentialSource.concatenate(List.of(() -> source));
+    DriverResult result = runDrivers(new TestContext(), OutputMergerTest::countRows, 300, 0);
     assertThat(result.sumCounts()).isEqualTo(result.expectedCounts());
   }
 
