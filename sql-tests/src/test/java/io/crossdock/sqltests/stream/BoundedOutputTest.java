@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.crossdock.execution.testing.TestRows;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.sql.stream.StreamTarget;
 import io.crossdock.sql.stream.StreamTarget.Kind;
 import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
@@ -148,6 +149,32 @@ class BoundedOutputTest {
         view.readRows(),
         job.runQuery("SELECT k, array_agg(v ORDER BY v) FROM x GROUP BY k"),
         "array_agg");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT t.s, count(*) FROM x JOIN t USING (k) WHERE %s GROUP BY 1",
+        "SELECT t.s, count(*) FROM x LEFT JOIN t ON t.k = x.k + 1 JOIN t u ON u.v = x.v WHERE %s GROUP BY 1",
+        "SELECT count(*) FROM x, t WHERE x.k = t.k AND %s",
+        "SELECT count(*) FROM x JOIN t ON x.k = t.k AND %s",
+        "SELECT s FROM x WHERE k IN (SELECT k FROM t) AND %s"
+      })
+  void joinsTablesBeforeTheClockRetractsRows(String sql) {
+    job.createOutput("t", "SELECT k, s, v FROM y", SimulatedJob.VIEW);
+    for (SimulatedOutput view :
+        List.of(
+            job.createOutput(
+                "filtered",
+                sql.formatted("ts BETWEEN now() - INTERVAL '1' HOUR AND current_date + 1"),
+                SimulatedJob.VIEW),
+            job.createOutput(
+                "recent",
+                sql.formatted("true"),
+                new StreamTarget(Kind.VIEW, MINUTE_MICROS, null)))) {
+      assertThat(view.getPlan().stages().getFirst().transform().findNodes(PlanNode.Join.class))
+          .isNotEmpty();
+    }
   }
 
   /** Checks that the sink ends with the rows of its query, and then rejects a late event. */

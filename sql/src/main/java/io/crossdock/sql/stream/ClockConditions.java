@@ -7,15 +7,20 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
+import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +122,69 @@ final class ClockConditions {
             FunctionRegistry.createCall("-", List.of(now, retention))));
   }
 
+  /**
+   * Moves the conditions on the clock from the filters, projections and joins with tables at {@code
+   * node} to {@code conditions}. The result also outputs their columns.
+   */
+  static PlanNode extractConditions(
+      PlanNode node, Predicate<PlanNode> isStream, List<Expression> conditions) {
+    UnaryOperator<PlanNode> extractor =
+        input -> isStream.test(input) ? extractConditions(input, isStream, conditions) : input;
+    return switch (node) {
+      case PlanNode.TableScan scan ->
+          new PlanNode.TableScan(
+              scan.scanId(),
+              scan.source(),
+              scan.columns(),
+              moveConditions(scan.filter(), conditions),
+              addColumns(scan.outputs(), conditions),
+              scan.isReplicated());
+      case PlanNode.Filter filter ->
+          Plans.addFilter(
+              extractor.apply(filter.input()),
+              Expressions.splitConjuncts(moveConditions(filter.predicate(), conditions)));
+      case PlanNode.Project project -> {
+        Map<Column, Expression> definitions = Plans.getDefinitions(project);
+        yield new PlanNode.Project(
+            extractor.apply(project.input()),
+            addColumns(project.getOutputColumns(), conditions).stream()
+                .map(column ->
+                    new PlanNode.Assignment(column, definitions.getOrDefault(column, column)))
+                .toList());
+      }
+      case PlanNode.Join join when isStream.test(join.left()) != isStream.test(join.right()) ->
+          new PlanNode.Join(
+              join.type(),
+              extractor.apply(join.left()),
+              extractor.apply(join.right()),
+              join.keys(),
+              join.type() == JoinType.INNER
+                  ? moveConditions(join.filter(), conditions)
+                  : join.filter(),
+              join.markColumn(),
+              addColumns(join.outputs(), conditions),
+              join.isBroadcast());
+      default -> node;
+    };
+  }
+
+  /** Returns the rest of {@code predicate}. */
+  private static @Nullable Expression moveConditions(
+      @Nullable Expression predicate, List<Expression> conditions) {
+    List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
+    conjuncts.stream().filter(ClockConditions::readsClock).forEach(conditions::add);
+    return Expressions.combineConjuncts(
+        conjuncts.stream().filter(conjunct -> !readsClock(conjunct)).toList());
+  }
+
+  private static List<Column> addColumns(List<Column> columns, List<Expression> conditions) {
+    return Stream.concat(
+            columns.stream(),
+            conditions.stream().flatMap(condition -> Expressions.findColumns(condition).stream()))
+        .distinct()
+        .toList();
+  }
+
   static boolean readsClock(@Nullable Expression expression) {
     return expression != null && Expressions.containsMatch(expression, PLACEHOLDER::equals);
   }
@@ -127,7 +195,7 @@ final class ClockConditions {
         .flatMap(ClockConditions::listExpressions)
         .anyMatch(ClockConditions::readsClock)) {
       throw StreamPlanner.refuse(
-          "the function now in a condition on a joined table, or on both inputs of an outer, semi or anti join");
+          "the function now in a query over a joined table, or in this condition of an outer, semi or anti join,");
     }
   }
 

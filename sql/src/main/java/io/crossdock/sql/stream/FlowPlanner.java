@@ -374,6 +374,12 @@ final class FlowPlanner {
     if (join.type().tracksBuildMatches()) {
       throw refuseUnmatchedTableRows();
     }
+    // These conditions can retract rows, so they follow the join.
+    List<Expression> conditions = new ArrayList<>();
+    PlanNode unfiltered = ClockConditions.extractConditions(join, this::isStream, conditions);
+    if (!conditions.isEmpty()) {
+      return addConditions(planNode(unfiltered), conditions).selectColumns(join.outputs());
+    }
     Flow left = planNode(join.left());
     for (PlanNode.TableScan scan : join.right().findNodes(PlanNode.TableScan.class)) {
       if (scan.source() instanceof ScanSource.ParquetFiles
