@@ -79,6 +79,7 @@ class PrivilegeTest {
       DROP SCHEMA public CASCADE
       DROP ROLE admin
       DROP SECRET p
+      ALTER CLUSTER FINALIZE UPGRADE
       ALTER TABLE t RENAME TO x
       ALTER VIEW v RENAME TO x
       ALTER SOURCE s RENAME TO x
