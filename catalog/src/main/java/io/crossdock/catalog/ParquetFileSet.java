@@ -191,8 +191,9 @@ public final class ParquetFileSet {
     List<KeyBounds> result =
         mapFooters(
                 (file, footer) -> {
-                  ColumnBounds bounds = summarizeColumn(file, footer, column).bounds();
-                  return !bounds.mayHaveNulls()
+                  ColumnSummary summary = summarizeColumn(file, footer, column);
+ ColumnBounds bounds = summary.bounds();
+ return summary.nullCount() == 0
                           && bounds.min() instanceof ScalarValue.LongValue(long minimum)
                           && bounds.max() instanceof ScalarValue.LongValue(long maximum)
                       ? Optional.of(
