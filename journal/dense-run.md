@@ -52,7 +52,7 @@ of any plan that shuffles `route_plans`.** On real machines, a disk of 125 MB/s 
 | A batch job that ran alone can be displaced for 7.5 s instead of 0.5 s | It took a fifth of each core during a heavy query | Up to a fifth of the latency, by calculation |
 | G1 marks from 80% of a heap of 3 to 8 GB, with regions of 8 MB | Each large array started a cycle | Marking: 2.0 to 0.3 s per 43 s of tasks |
 | Higher thresholds for the optimizing compiler | It took 31 s of a new worker's first 110 s | Stricter thresholds than those kept: 10 s, on a worker that got half as many tasks. In the dense run it still takes 21 s of the first 120 s |
-| `partitioned_write_input` | Loading one file per day shuffled twice the table | Checked only in plans |
+| `partitioned_write_input` | Loading one file per day shuffled twice the table | 2.2 million rows: 6.6 MB to none. Not timed |
 
 JVM options were compared within one cluster, by starting each worker with other options.
 
@@ -63,6 +63,9 @@ JVM options were compared within one cluster, by starting each worker with other
 - **Long queries of similar size in arrival order.** It should help two overlapping heavy queries. But medium queries reached the same level,
   and waited 10 to 17 s for 2 to 4 s of work.
 - **The optimizer's sizes for admission, as they were.** q16 waited 13 s for the disk space of a third scan that it never runs.
+- **Admission by estimates alone.** Nine joins that each fitted only alone arrived at three masters at once, and seven failed: their size was 1.7 times
+  the estimate, and masters learn of each other's jobs after 250 ms. Blocking the writers would deadlock, since each holds half of its output.
+  Such a query now releases everything, claims the whole budget, checks after 600 ms that no other master did, and runs again.
 - **Key ranges only between a join's two inputs.** The tests passed, and the nightly join did not change: all equalities of a tree of inner joins are on its top join.
 - **`-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000`** halved the compiler's time (15 to 7 s), but tasks took 9% longer. The second option alone saved 5 s
   once per worker. We left it out, because a Vector API helper that is not inlined allocates its vectors.
@@ -73,4 +76,5 @@ JVM options were compared within one cluster, by starting each worker with other
 - The share of tasks is below the target of 85%. File reads and the network's copies run on other threads, and a replaced worker compiles for a minute.
 - q15 shuffles 89 million strings, of which the join keeps a tenth. Fetching them after the join would halve its shuffle.
 - The Parquet writer is unchanged. It compresses dictionary indexes of strings for a gain of 10%, and decompressing those is 4% of q14.
-- A job whose size is underestimated is admitted, and can still fail with 53100 beside other large jobs.
+- A table write, or a query that has returned rows, can still fail with 53100 beside an underestimated job.
+- The reference run was not repeated for these changes.

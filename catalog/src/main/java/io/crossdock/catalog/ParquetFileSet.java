@@ -192,8 +192,8 @@ public final class ParquetFileSet {
         mapFooters(
                 (file, footer) -> {
                   ColumnSummary summary = summarizeColumn(file, footer, column);
- ColumnBounds bounds = summary.bounds();
- return summary.nullCount() == 0
+                  ColumnBounds bounds = summary.bounds();
+                  return summary.nullCount() == 0
                           && bounds.min() instanceof ScalarValue.LongValue(long minimum)
                           && bounds.max() instanceof ScalarValue.LongValue(long maximum)
                       ? Optional.of(

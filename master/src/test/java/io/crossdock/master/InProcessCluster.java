@@ -44,6 +44,7 @@ public final class InProcessCluster implements AutoCloseable {
   private final MasterConfig.AdmissionLimits limits;
   private final Map<String, MasterServer> masters = new TreeMap<>();
   private final Map<String, WorkerServer> workers = new TreeMap<>();
+  private long diskLimitBytes = 4L << 30;
 
   public InProcessCluster(Path directory, int masterCount, int workerCount) throws IOException {
     this(directory, masterCount, workerCount, MasterConfig.AdmissionLimits.DEFAULT);
@@ -76,6 +77,11 @@ public final class InProcessCluster implements AutoCloseable {
             .allMatch(master -> master.isReady() && master.getLiveWorkerCount() == workerCount));
   }
 
+  /** Applies to the workers that start afterwards. */
+  public void setDiskLimitBytes(long limitBytes) {
+    diskLimitBytes = limitBytes;
+  }
+
   public void startWorker(String name) throws IOException {
     startWorker(name, List.copyOf(masterAddresses.keySet()));
   }
@@ -97,7 +103,7 @@ public final class InProcessCluster implements AutoCloseable {
             "test-secret",
             2,
             256 << 20,
-            4L << 30,
+            diskLimitBytes,
             name,
             null,
             true);

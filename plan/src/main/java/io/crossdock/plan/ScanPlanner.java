@@ -19,7 +19,10 @@ public interface ScanPlanner {
     return List.of();
   }
 
-  /** Like {@link #listKeyBounds}, but may read the footer of every file, and misses NULLs that a footer does not count. */
+  /**
+   * Like {@link #listKeyBounds}, but may read the footer of every file, and misses NULLs that a
+   * footer does not count.
+   */
   default List<KeyBounds> listFileBounds(PlanNode.TableScan scan, Column key) {
     return listKeyBounds(scan, key);
   }

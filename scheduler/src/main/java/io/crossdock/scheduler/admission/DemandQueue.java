@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,17 @@ public final class DemandQueue {
               .formatted(
                   demand.memoryBytes() >> 20,
                   demand.uncachedBytes() >> 20,
-                  demand.diskBytes() >> 20);
+                  Math.min(demand.diskBytes(), budget.diskBytes()) >> 20);
+    }
+
+    /** Returns whether no other running job of any master has reserved disk space. */
+    public boolean isAloneOnDisk() {
+      synchronized (DemandQueue.this) {
+        return Stream.concat(
+                running.stream().filter(other -> other != this).map(other -> other.demand),
+                peerDemands.stream())
+            .allMatch(other -> budget.countDiskBytes(other) == 0);
+      }
     }
 
     /** Leaves the queue or returns the share. Idempotent. */
@@ -65,7 +76,7 @@ public final class DemandQueue {
   private final LongSupplier clock;
   private final Set<Permit> running = new HashSet<>();
   private final Set<Permit> queued = new LinkedHashSet<>();
-  private ClusterBudget budget = new ClusterBudget(0, 0, 0, 0, 0);
+  private volatile ClusterBudget budget = new ClusterBudget(0, 0, 0, 0, 0);
   private List<JobDemand> peerDemands = List.of();
 
   /** Admits every job until the first {@link #updateClusterState}. */

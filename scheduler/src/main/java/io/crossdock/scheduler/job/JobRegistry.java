@@ -12,6 +12,7 @@ import io.crossdock.rpc.Transport;
 import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandEstimator;
 import io.crossdock.scheduler.admission.DemandQueue;
+import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.stage.BoundedHistory;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.JobSpec;
@@ -29,7 +30,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +45,9 @@ public final class JobRegistry {
   private static final int MAX_REMEMBERED_SQL_LENGTH = 4000;
 
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Two rounds of the masters' exchange of demands. */
+  private static final long DEMAND_PROPAGATION_MILLIS = 600;
 
   /**
    * Asks a master to cancel one of its session jobs, if it is of the role with {@code userName} and
@@ -126,19 +133,57 @@ public final class JobRegistry {
     /** Blocks until the job is admitted, then starts its tasks. */
     public RunningJob start(JobPlan plan) {
       cancellation.waitFor(permit.getAdmission());
-      DemandQueue.Permit requested = requestResources(plan, workloadClass, userName);
+      DemandQueue.Permit granted = waitForPermit(requestResources(plan, workloadClass, userName));
+      startedAt = Instant.now();
+      return submitJob(jobId, plan, granted);
+    }
+
+    /**
+     * Starts a query again after it has failed for lack of disk space, which an estimate or the
+     * concurrent admission by another master can cause. Blocks until no other large job runs.
+     */
+    public RunningJob restartAlone(RunningJob failed) {
+      failed.release();
+      releasePermits();
+      LOGGER.info("Job {} found the disks full, and waits to run alone", jobId);
+      JobDemand demand = new JobDemand(workloadClass, 0, 0, Long.MAX_VALUE);
+      while (true) {
+        DemandQueue.Permit granted = waitForPermit(demandQueue.requestPermit(userName, demand));
+        waitMillis(DEMAND_PROPAGATION_MILLIS);
+        if (granted.isAloneOnDisk()) {
+          return submitJob(jobId + ".2", failed.getPlan(), granted);
+        }
+        granted.close();
+        waitMillis(ThreadLocalRandom.current().nextLong(4 * DEMAND_PROPAGATION_MILLIS));
+      }
+    }
+
+    private void waitMillis(long durationMillis) {
+      cancellation.waitFor(
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, durationMillis, TimeUnit.MILLISECONDS));
+    }
+
+    private DemandQueue.Permit waitForPermit(DemandQueue.Permit requested) {
       demandPermit = requested;
       closeIfFinished(requested);
       cancellation.waitFor(requested.getAdmission());
-      startedAt = Instant.now();
+      return requested;
+    }
+
+    private RunningJob submitJob(String executionId, JobPlan plan, DemandQueue.Permit granted) {
       RunningJob job =
-          scheduler.submitJob(new JobSpec(jobId, workloadClass, plan, null, userName, roleId));
+          scheduler.submitJob(
+              new JobSpec(executionId, workloadClass, plan, null, userName, roleId));
       running = job;
       this.plan = plan;
       cancellation.addListener(job::cancel);
       // A client that reads its result slowly, or not at all, does not keep other jobs queued.
-      job.getCompletion().whenComplete((_, _) -> releasePermits());
-      job.getFirstClientWait().thenRun(this::releasePermits);
+      CompletableFuture.anyOf(job.getCompletion(), job.getFirstClientWait())
+          .whenComplete((_, _) -> {
+            permit.close();
+            granted.close();
+          });
       return job;
     }
 
@@ -320,7 +365,10 @@ public final class JobRegistry {
           .forEach(job ->
               summaries.add(
                   job.buildSummary(
-                      job.startedAt == null ? JobState.QUEUED : JobState.RUNNING, null)));
+                      job.startedAt == null || job.getQueueReason() != null
+                          ? JobState.QUEUED
+                          : JobState.RUNNING,
+                      null)));
       return summaries;
     }
   }

@@ -12,6 +12,7 @@ import io.crossdock.plan.DistributedPlan;
 import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.RunningJob;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
@@ -31,7 +32,7 @@ public final class QueryResult implements StatementResult {
   private final List<ResultColumn> columns;
   private final List<DataType> types;
   private final TrackedJob tracked;
-  private final RunningJob job;
+  private RunningJob job;
   private final SegmentClient segments;
   private final Cancellation cancellation;
   private final ResultMemory memory = new ResultMemory();
@@ -44,6 +45,7 @@ public final class QueryResult implements StatementResult {
 
   private boolean hasReadSegment;
   private boolean isFinished;
+  private boolean canRestart = FeatureFlag.DEMAND_ADMISSION.isEnabled();
   private int lostSegmentCount;
   private long rowCount;
 
@@ -163,7 +165,7 @@ public final class QueryResult implements StatementResult {
 
   private void openNextSegment() {
     closeReader();
-    Optional<SegmentRef> next = cancellation.waitFor(job.requestNextOutput(hasReadSegment));
+    Optional<SegmentRef> next = waitForNextSegment();
     hasReadSegment = false;
     readerBatchCount = 0;
     // Only a copy can continue a partly returned segment: a rerun can order its rows differently.
@@ -178,6 +180,20 @@ public final class QueryResult implements StatementResult {
     } else {
       isFinished = true;
       tracked.finish(null);
+    }
+  }
+
+  private Optional<SegmentRef> waitForNextSegment() {
+    boolean isFirstRequest = canRestart;
+    canRestart = false;
+    try {
+      return cancellation.waitFor(job.requestNextOutput(hasReadSegment));
+    } catch (QueryException e) {
+      if (!isFirstRequest || e.getSqlState() != SqlState.DISK_FULL) {
+        throw e;
+      }
+      job = tracked.restartAlone(job);
+      return waitForNextSegment();
     }
   }
 
