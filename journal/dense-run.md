@@ -31,7 +31,7 @@ value, 1 ns for a lookup in the CPU cache and 8 ns beyond it, 10 ns to partition
 | q16 | 2 x 635 M | 10 GB | 0.03 GB | 20 MB | 7 s | 17 s; 8 s |
 | Nightly join | 45 M + 89 M | 3.0 GB | 2.3 GB | 0.6 GB | 20 s | 89 s, cold; 46 s |
 
-A short query reads 8 to 50 million rows of a few columns, 0.05 to 0.2 s. The last column includes the faster
+File and state sizes are calculated from column sizes. A short query reads 8 to 50 million rows of a few columns, 0.05 to 0.2 s. The last column includes the faster
 decoder, cache and scheduler that were written at the same time.
 
 The mix thus needs at least 0.75 of the 4 cores, and q14 at least 2.5 s alone. With streams and overlapping queries, **a p95 of 4 s is at the floor
