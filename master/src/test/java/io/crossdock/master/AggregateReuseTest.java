@@ -241,6 +241,13 @@ class AggregateReuseTest {
   }
 
   @Test
+  void finishesAJoinWithAnEmptyBuild() {
+    runSql(session, "SET statement_timeout = '20s'");
+    repeatQuery(
+        "SELECT count(*), sum(amount) FROM events JOIN hubs USING (hub_id) WHERE region = 'r15'");
+  }
+
+  @Test
   void doesNotStoreManyGroups() {
     assertThat(
             repeatQuery(

@@ -98,7 +98,12 @@ final class AggregateReuseSource extends SequentialSource {
       return null;
     }
     if (!ordinaryMorsels.isEmpty()) {
-      return factory.createSource(fragment.scan().scanId(), this::pollOrdinaryMorsel);
+      // A join with an empty build never opens its scan, and must still consume this morsel.
+      Queue<ScanMorsel> first = new ArrayDeque<>(List.of(ordinaryMorsels.remove()));
+      return factory.createSource(
+          fragment.scan().scanId(),
+          (heldCount, isWaiting) ->
+              first.isEmpty() ? pollOrdinaryMorsel(heldCount, isWaiting) : first.remove());
     }
     PlanNode.Aggregate node = fragment.node();
     return new Pipeline(
