@@ -106,6 +106,21 @@ deletion vector makes it both. A view that only appends has no weights, and its 
 A scan above 8 MB runs as one long step beside the checkpoints, with the mechanism of rescaling. The view moves on meanwhile, so a second difference
 follows. That one is always part of a checkpoint. Otherwise a view whose merges keep rewriting its files would never be joined.
 
+## CPU time of the existing views
+
+`bench stream` with 100,000 events/s on 2 workers, 25 s after a warm-up of 30 s, alternating with `20858241` on 4 cores of a shared machine. The new
+builds also have unrelated changes. The gain of taking input during uploads was not measured by itself.
+
+| CPU-seconds, three runs each | `20858241` | New |
+| --- | --- | --- |
+| Stream tasks, first version | 4.2, 4.6, 4.1 | 4.4, 4.8, 4.6 |
+| Worker processes, first version | 12.1, 13.8, 12.8 | 12.7, 14.8, 14.1 |
+| Stream tasks, after the fix, on a busier machine | 5.5, 5.0, 5.1 | 5.6, 6.3, 5.1 |
+| Worker processes, after the fix | 17.3, 15.8, 16.3 | 13.7, 15.3, 12.5 |
+
+The first guess was the longer loop of the keyed task. A profile showed instead that merges derived the stage's key group count from the plan for
+each row, in 6% of the tasks' samples. After that fix the workers use less CPU time than before; the tasks' time is too noisy to show equality.
+
 ## Mistakes
 
 - Once input continued during uploads, a task's work on the next step reported progress, which extended the timeout of a stalled upload without

@@ -30,6 +30,12 @@ These were compared by reasoning.
 - A failed publication restarts nothing. After 128 unpublished checkpoints the sink leaves the job's checkpoints like a paused one, so its
   backlog stays in its source and not in the masters' memory.
 
+## Measurements
+
+One run on a shared machine, with one broker and one partition. The publisher wrote about 0.65 million messages/s of 55 bytes for its first 2 million, and
+1.3 million/s for the next. During a third backlog the broker was frozen for 75 s, beyond the transaction timeout of 60 s, and then both workers were
+killed. About 240,000 records were aborted. A consumer of committed records read each of the 7,000,000 messages once, in order.
+
 ## Wrong guesses
 
 - A key was to be checked only if the query retracts, and otherwise the last row was to win. The first run of `RandomGraphTest` compared a sink
