@@ -37,6 +37,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 
 - [The query coordinator](query-coordinator.md)
 - [The worker as the unit of execution](worker-tasks.md)
+- [Several drivers in one task, and first executions](task-drivers.md)
 - [A mailbox per job](job-mailboxes.md)
 - [Hedged attempts for short queries](hedged-attempts.md)
 - [Budgets for recovery](recovery-budgets.md)
@@ -83,6 +84,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Dense integer keys](dense-keys.md)
 - [Aggregates that do not depend on order](reproducible-aggregates.md)
 - [Sort, top-N and window functions](sort-and-window.md)
+- [Sorting on all cores](parallel-sort.md)
+- [JSON, regular expressions and other slow kernels](function-kernels.md)
 
 ## Tables and files
 

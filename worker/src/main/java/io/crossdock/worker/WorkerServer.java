@@ -73,7 +73,6 @@ public final class WorkerServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerServer.class);
   private static final long HEARTBEAT_INTERVAL_MILLIS = 500;
   private static final long COLLECTION_INTERVAL_SECONDS = 10;
-  private static final Duration WARM_UP_DURATION = Duration.ofSeconds(3);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration HEAP_REPORT_TIMEOUT = Duration.ofSeconds(3);
 
@@ -177,14 +176,6 @@ public final class WorkerServer implements AutoCloseable {
   }
 
   /** Starts a worker, which keeps trying to register with each master in the background. */
-  public static WorkerServer start(WorkerConfig config) throws IOException {
-    return start(config, WARM_UP_DURATION);
-  }
-
-  /**
-   * Like {@link #start(WorkerConfig)}, with the time to spend on {@link WarmUp} before it
-   * registers.
-   */
   public static WorkerServer start(WorkerConfig config, Duration warmUpDuration)
       throws IOException {
     FeatureFlag.getDisabledFeatures()

@@ -93,6 +93,10 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "Whether to cache table columns (default: true).")
   private boolean isColumnCacheEnabled;
 
+  /**
+   * With 20, first executions took up to 17% less time. That is not the default because it delays
+   * the replacement of a lost worker; use it for planned starts. See journal/task-drivers.md.
+   */
   @Option(
       names = "--warm-up-seconds",
       paramLabel = "N",
