@@ -90,6 +90,9 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 ## Tables and files
 
 - [Parquet encodings and the column cache](parquet-encodings.md)
+- [Scans and the column cache at 170 million rows per core](column-cache.md)
+- [Reuse of partial aggregates](aggregate-reuse.md)
+- [Top-N bounds in scans](top-n-pruning.md)
 - [Preparing and ordering table commits](table-commits.md)
 - [Fewer bytes in large writes](table-write-bytes.md)
 - [UPDATE, DELETE and MERGE](row-changes.md)
