@@ -16,6 +16,9 @@ Only the chosen options were built.
 
 **Limit.** The rolling upgrade is tested between two version ranges of one build, with a write after each step and no other load. No format depends on the version yet.
 
+**Checked once against the build of `20858241`,** with one master. Its worker was refused with both versions in the log. Its master exited on a snapshot of version 4, and on log entries
+of version 4 after a SIGKILL; this release then opened that log again. `cluster start-node` runs the cluster's own copy of the build, which made the first two attempts at this check meaningless.
+
 **Draining.** A session's thread blocks in a read while it is idle. Closing the socket's input would wake it, but can truncate a message that is arriving. The draining thread therefore writes 57P01
 itself, and a lock decides which thread does. A message that arrives after that decision never runs, so the client can repeat it.
 
