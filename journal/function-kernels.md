@@ -56,3 +56,8 @@ CPU time per row of the whole statement, on the same overloaded machine. The lim
 | Regex test, about 90 bytes | 260 ns | 10-70 | One dependent load per byte has 83-92%. Several rows at a time would overlap them |
 | Four statistics | 113 ns | 20 | Three additions to memory per term (32%), and calls do not share their sums |
 | Decimal division and sums | 85 ns | 15 | PostgreSQL's scale is selected per row, and the result has variable width |
+
+## Not measured
+
+No workload that these changes were not tuned for has a result: runs of `claims` and `rides` were stopped before their last round. One worker
+of 4 cores was not measured either.
