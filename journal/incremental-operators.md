@@ -44,6 +44,10 @@ this size, the joins are at two to three times that floor. No function has over 
 
 - The generated test lost rows in 4 of its first 100 seeds. Two flushes of one checkpoint gave copies of a row the same hash, and a merge then summed them
   into one row of the data file. The view's store now only sorts.
+- Not every batch operator repeats its result. `array_agg` without an order, and `sum(DISTINCT)` of 1.0 and 1.00, depend on the order of the input, so a retraction
+  could miss its row. The first generator had neither. The planner now sorts the one, and rewrites the other as batch queries do.
+- A condition on `now()` below a join with a table made that join take retractions, and so refused `retention` on any view with a lookup. It now moves above the join.
+- The first run of the Nexmark scenario got slower with each query: a job's CPU time includes the dropped views of its sources.
 - `DISTINCT ON` leaves its `ORDER BY` in the plan, and `ROLLUP` unites its input with constant rows. Both were refused at first.
 - A test expected no state after every event had expired. The three newest runs of an idle store never merge, so their rows stay until an erasure.
 

@@ -52,7 +52,7 @@ final class NexmarkScenario extends BenchmarkCommand {
     try (TargetCluster cluster = TargetCluster.open(clusterOptions, outputDirectory, true);
         SqlClient client = cluster.createClient()) {
       List<EventTopic> topics = new ArrayList<>();
-      client.executeSql("CREATE SCHEMA nexmark");
+
       try {
         for (String topic : Nexmark.COLUMNS_BY_SOURCE.keySet()) {
           topics.add(
@@ -60,16 +60,23 @@ final class NexmarkScenario extends BenchmarkCommand {
         }
         sendEvents(cluster.getBootstrapServers());
         client.executeSql("SET search_path = nexmark");
-        for (String statement : Nexmark.listSetupStatements(cluster.getBootstrapServers())) {
-          client.executeSql(statement);
-        }
+
         for (int round = 1; round <= roundCount; round++) {
           for (Map.Entry<String, String> query : queries.entrySet()) {
+            // The CPU time of a job includes that of the earlier views of its sources.
+            client.executeSql("CREATE SCHEMA nexmark");
+            for (String statement : Nexmark.listSetupStatements(cluster.getBootstrapServers())) {
+              client.executeSql(statement);
+            }
             measureView(client, query.getKey(), query.getValue(), round);
+            for (String source : Nexmark.COLUMNS_BY_SOURCE.keySet()) {
+              client.executeSql("DROP SOURCE " + source);
+            }
+            client.executeSql("DROP SCHEMA nexmark CASCADE");
           }
         }
       } finally {
-        client.executeSql("DROP SCHEMA nexmark CASCADE");
+
         topics.forEach(EventTopic::close);
       }
     }

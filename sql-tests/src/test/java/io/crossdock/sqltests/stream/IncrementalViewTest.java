@@ -16,11 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares random views, and views on them, with their batch queries after each checkpoint, through
@@ -81,6 +83,45 @@ class IncrementalViewTest {
                 job.runQuery("SELECT * FROM " + name),
                 job.runQuery(sql),
                 name + ", " + description));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM x, y",
+        "SELECT row_number() OVER () FROM x",
+        "SELECT count(*) FROM (SELECT DISTINCT k FROM x) a",
+        "SELECT count(*) FROM (SELECT DISTINCT ON (k) * FROM x) a",
+        "SELECT x.k, x.k AS copy, y.k AS other FROM x FULL JOIN y ON x.k = y.k AND x.k = y.v::integer",
+        "SELECT k FROM x ORDER BY k FETCH FIRST 3 ROWS WITH TIES",
+        "SELECT v FROM x ORDER BY v OFFSET 2",
+        "SELECT k, (SELECT count(*) FROM y WHERE y.k = x.k) FROM x",
+        "SELECT k, s, grouping(k, s), count(*), max(v) FROM (SELECT DISTINCT ON (v) * FROM x ORDER BY v, ts, k, s) a GROUP BY CUBE (k, s)",
+        "SELECT k FROM x UNION ALL SELECT 7 UNION ALL SELECT count(*) FROM y",
+        "SELECT approx_percentile(v, 0.5), approx_count_distinct(v), corr(v, d) FROM (SELECT * FROM x WHERE ts > localtimestamp - INTERVAL '100' SECOND) a",
+        "SELECT x.k, y.v FROM x LEFT JOIN y ON x.k = y.k AND y.ts > date_trunc('minute', now()) - INTERVAL '1' MINUTE",
+        "SELECT k FROM x WHERE NOT EXISTS (SELECT FROM y WHERE y.k = x.k AND y.ts > now() - INTERVAL '1' MINUTE)",
+        "SELECT window_start, count(*) FROM TABLE(HOP(TABLE (SELECT ts FROM x UNION ALL SELECT max(ts) FROM y), DESCRIPTOR(ts), INTERVAL '20' SECOND, INTERVAL '50' SECOND)) GROUP BY 1"
+      })
+  void unusualPlansEqualTheirBatchQueries(String sql, @TempDir Path directory) throws IOException {
+    Random random = new Random(1);
+    NestedQueryGenerator generator = new NestedQueryGenerator(random);
+    try (SimulatedJob job = new SimulatedJob(directory, random)) {
+      SimulatedOutput view = job.createOutput("unusual", sql, SimulatedJob.VIEW);
+      for (int step : IntStream.range(0, 6).toArray()) {
+        long nowMicros = SimulatedJob.START_MICROS + TimeUnit.MINUTES.toMicros(step);
+        job.commitStep(
+            Maps.toMap(
+                List.of("x", "y"),
+                _ ->
+                    Stream.generate(() -> generator.generateEvent(nowMicros, 12))
+                        .limit(4L * step)
+                        .toList()),
+            new StepTime(nowMicros, nowMicros));
+        assertSameRows(view.readRows(), job.runQuery(sql), "step " + step);
+        job.restoreCheckpoint();
       }
     }
   }
