@@ -85,6 +85,37 @@ The table includes two runs with CPU contention on the VM's host. The vCPUs wait
 has that commit's highest latencies, and 20 s in the first run of `39e6f95`, which also generated the data. In the other runs they
 waited less than 1 s.
 
+## Cost of the correctness fixes up to e4cb1de5
+
+```sh
+bin/crossdock bench mixed --seed 5 --data-seed 5 --warmup-seconds 30 --measured-seconds 100 --idle-queries 50 --idle-batch-runs 1 --jit-rounds 2
+```
+
+Each cell has the median and range of three runs that alternate between the commits, on an otherwise idle VM with 32 vCPUs of an
+AMD EPYC. Times are in seconds. Every check held in every run.
+
+| Measure | Before the fixes, `39e6f95` | With the fixes, `e4cb1de5` |
+| --- | ---: | ---: |
+| p50 | 0.031 (0.029-0.068) | 0.032 (0.032-0.063) |
+| p95 | 0.257 (0.241-0.424) | 0.263 (0.180-0.447) |
+| p99 | 0.597 (0.546-1.821) | 0.843 (0.747-1.885) |
+| Short queries: p95 | 0.064 (0.056-0.126) | 0.053 (0.048-0.109) |
+| Nightly join under load | 2.16 (2.08-4.51) | 2.05 (1.97-4.44) |
+| Append to visible: p99 | 3.17 (2.67-5.94) | 2.85 (2.77-5.36) |
+| Kill to the next checkpoint | 1.7 (1.6-3.9) | 1.9 (1.5-4.0) |
+| CPU time of interactive tasks | 144 (142-145) | 143 (142-148) |
+| CPU time of stream tasks | 56.1 (55.1-93.2) | 54.4 (54.2-91.6) |
+| CPU time of batch tasks | 654 (587-660) | 652 (602-661) |
+
+No median CPU time is higher with the fixes, and the medians of p50 and p95 are 2-3% higher. **The median p99 is 41% higher**, and p99
+is higher in each of the three pairs of runs. It is the second slowest of 192 queries, so three runs neither establish nor exclude a cost.
+In [an earlier comparison](#cost-of-the-correctness-fixes), the p99 of `39e6f95` ranged from 0.580 to
+0.845, and the median with the fixes up to `9342cb8` was 17% higher.
+
+**The table includes three runs with CPU contention on the VM's host.** The vCPUs waited 1,983 s in total in the first run of `39e6f95`,
+which also generated the data, 48 s in its second run, and 181 s in the first run of `e4cb1de5`. In the other runs they waited less than
+1 s. Each commit's first run has all of its highest latencies, so a median within these ranges is weak evidence of equal speed.
+
 ## Serial SQL
 
 ```sh
