@@ -98,9 +98,7 @@ public final class InProcessCluster implements AutoCloseable {
             2,
             256 << 20,
             4L << 30,
-            name,
-            null,
-            true);
+            name, null, true, 1L << 30, null);
     return WorkerServer.start(config, Duration.ZERO);
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.worker.derived.DerivedDataService;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
 import io.crossdock.protocol.WorkerMessage.LiveJobs;
 import io.crossdock.rpc.Connection;
@@ -22,6 +23,7 @@ final class EndedJobCollector {
   /** Releases nothing unless every one of {@code masters} answers. */
   static CompletableFuture<Void> collectEndedJobs(TaskManager tasks, List<Connection> masters) {
     Set<String> jobIds = tasks.listUnconfirmedJobs();
+ jobIds.removeIf(DerivedDataService::isBuildJob);
     if (jobIds.isEmpty() || masters.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }

@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.connectors.parquet.CopyOpener;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.exchange.Replication;
@@ -50,7 +51,7 @@ final class WarmUp {
     Connectors connectors =
         new Connectors(
             shared.blobStore(),
-            BlobCache.DISABLED,
+            BlobCache.DISABLED, CopyOpener.DISABLED,
             shared.ioScheduler(),
             new MemoryPool(CACHE_BYTES),
             shared.config().isColumnCacheEnabled());

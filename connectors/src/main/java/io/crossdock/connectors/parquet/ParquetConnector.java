@@ -29,6 +29,7 @@ public final class ParquetConnector {
 
   private final BlobStore blobStore;
   private final BlobCache diskCache;
+  private final CopyOpener copyOpener;
   private final IoScheduler ioScheduler;
   private final FileCache cache;
   private final boolean isColumnCacheEnabled;
@@ -39,12 +40,13 @@ public final class ParquetConnector {
    */
   public ParquetConnector(
       BlobStore blobStore,
-      BlobCache diskCache,
+      BlobCache diskCache, CopyOpener copyOpener,
       IoScheduler ioScheduler,
       MemoryPool memoryPool,
       boolean isColumnCacheEnabled) {
     this.blobStore = blobStore;
     this.diskCache = diskCache;
+    this.copyOpener = copyOpener;
     this.ioScheduler = ioScheduler;
     this.cache = new FileCache(memoryPool, Ticker.systemTicker());
     this.isColumnCacheEnabled = isColumnCacheEnabled;
@@ -82,7 +84,7 @@ public final class ParquetConnector {
         runtimeFilters,
         context,
         new FileLoader(
-            blobStore, diskCache, ioScheduler, context.getIoClass(), context.getJobId(), cache),
+            blobStore, diskCache, copyOpener, ioScheduler, context.getIoClass(), context.getJobId(), cache),
         cache,
         settings);
   }

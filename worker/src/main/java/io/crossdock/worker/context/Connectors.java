@@ -1,5 +1,7 @@
 package io.crossdock.worker.context;
 
+import io.crossdock.connectors.parquet.CopyOpener;
+import io.crossdock.plan.table.FileSplit;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.connectors.kafka.KafkaScanOperator;
 import io.crossdock.connectors.parquet.ParquetConnector;
@@ -35,7 +37,7 @@ public final class Connectors {
 
   public Connectors(
       BlobStore blobStore,
-      BlobCache diskCache,
+      BlobCache diskCache, CopyOpener copyOpener,
       IoScheduler ioScheduler,
       MemoryPool memoryPool,
       boolean isColumnCacheEnabled) {
@@ -43,7 +45,7 @@ public final class Connectors {
     this.ioScheduler = ioScheduler;
     this.diskCache = diskCache;
     parquet =
-        new ParquetConnector(blobStore, diskCache, ioScheduler, memoryPool, isColumnCacheEnabled);
+        new ParquetConnector(blobStore, diskCache, copyOpener, ioScheduler, memoryPool, isColumnCacheEnabled);
   }
 
   public BlobCache getDiskCache() {
@@ -61,8 +63,10 @@ public final class Connectors {
         !(source instanceof ScanSource.TextFiles || source instanceof ScanSource.Kafka);
     List<ScanMorsel> morsels = new ArrayList<>();
     for (Split split : splits) {
+      // All rows of a split must come from one file: the sorted copy, or its source.
+      boolean hasHint = split instanceof Split.File(FileSplit file) && file.hint() != null;
       int partCount =
-          isDivisible
+          isDivisible && !hasHint
               ? Math.clamp(split.estimateRowCount() / MORSEL_ROW_COUNT, 1, MAX_MORSELS_PER_SPLIT)
               : 1;
       for (int partIndex = 0; partIndex < partCount; partIndex++) {

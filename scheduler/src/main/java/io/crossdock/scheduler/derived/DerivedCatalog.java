@@ -1,0 +1,17 @@
+package io.crossdock.scheduler.derived;
+
+import io.crossdock.protocol.derived.EntryReport;
+import io.crossdock.scheduler.membership.Membership;
+import com.google.common.base.Ticker;
+import io.crossdock.rpc.Transport;
+/** What one master knows of the workers' derived data and of the demand for it. Thread-safe. */
+public final class DerivedCatalog {
+  final EntryInventory inventory = new EntryInventory();
+  final BuildPolicy policy = new BuildPolicy(Ticker.systemTicker());
+  final Membership membership;
+
+  public DerivedCatalog(Transport transport, Membership membership) {
+    this.membership = membership;
+    transport.registerHandler(EntryReport.class, (report, origin) -> inventory.applyReport(origin.getConnection(), report));
+  }
+}
