@@ -1,6 +1,5 @@
 package io.crossdock.master;
 
-import io.crossdock.scheduler.derived.DerivedCatalog;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
@@ -181,7 +180,8 @@ public final class MasterServer implements AutoCloseable {
             masters,
             new JobRegistry(admission, demandQueue, scheduler, recentQueries, transport),
             systemCatalog,
-            streams, segments, new DerivedCatalog(transport, context.membership()));
+            streams,
+            segments);
     DurableJobManager durableJobs = new DurableJobManager(services, scheduler, admission);
     sessionFactory = new MasterSessionFactory(services, this::waitForLeader);
 

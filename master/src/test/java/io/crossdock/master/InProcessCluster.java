@@ -98,7 +98,9 @@ public final class InProcessCluster implements AutoCloseable {
             2,
             256 << 20,
             4L << 30,
-            name, null, true, 1L << 30, null);
+            name,
+            null,
+            true);
     return WorkerServer.start(config, Duration.ZERO);
   }
 

@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.worker.derived.DerivedDataService;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
 import io.crossdock.protocol.WorkerMessage.LiveJobs;
 import io.crossdock.rpc.Connection;
@@ -23,7 +22,6 @@ final class EndedJobCollector {
   /** Releases nothing unless every one of {@code masters} answers. */
   static CompletableFuture<Void> collectEndedJobs(TaskManager tasks, List<Connection> masters) {
     Set<String> jobIds = tasks.listUnconfirmedJobs();
- jobIds.removeIf(DerivedDataService::isBuildJob);
     if (jobIds.isEmpty() || masters.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }

@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.connectors.parquet.CopyOpener;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.exchange.Replication;
@@ -51,7 +50,7 @@ final class WarmUp {
     Connectors connectors =
         new Connectors(
             shared.blobStore(),
-            BlobCache.DISABLED, CopyOpener.DISABLED,
+            BlobCache.DISABLED,
             shared.ioScheduler(),
             new MemoryPool(CACHE_BYTES),
             shared.config().isColumnCacheEnabled());

@@ -29,7 +29,6 @@ public final class ParquetConnector {
 
   private final BlobStore blobStore;
   private final BlobCache diskCache;
-  private final CopyOpener copyOpener;
   private final IoScheduler ioScheduler;
   private final FileCache cache;
   private final boolean isColumnCacheEnabled;
@@ -40,13 +39,12 @@ public final class ParquetConnector {
    */
   public ParquetConnector(
       BlobStore blobStore,
-      BlobCache diskCache, CopyOpener copyOpener,
+      BlobCache diskCache,
       IoScheduler ioScheduler,
       MemoryPool memoryPool,
       boolean isColumnCacheEnabled) {
     this.blobStore = blobStore;
     this.diskCache = diskCache;
-    this.copyOpener = copyOpener;
     this.ioScheduler = ioScheduler;
     this.cache = new FileCache(memoryPool, Ticker.systemTicker());
     this.isColumnCacheEnabled = isColumnCacheEnabled;
@@ -84,7 +82,7 @@ public final class ParquetConnector {
         runtimeFilters,
         context,
         new FileLoader(
-            blobStore, diskCache, copyOpener, ioScheduler, context.getIoClass(), context.getJobId(), cache),
+            blobStore, diskCache, ioScheduler, context.getIoClass(), context.getJobId(), cache),
         cache,
         settings);
   }

@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.plan.table.SplitHint;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.LeafColumn;
@@ -61,10 +60,6 @@ final class RowGroupPlan {
     this.rowGroup = rowGroup;
     this.steps = steps;
     blocks.set(0, getBlockCount());
-    SplitHint.CandidateRows candidates = file.findCandidateRows();
-    for (int block = 0; candidates != null && block < getBlockCount(); block++) {
-      blocks.set(block, candidates.overlapsRows(rowGroup.firstRow() + (long) block * RowBatch.MAX_ROW_COUNT, getBlockRowCount(block)));
-    }
   }
 
   /** Returns how many rows of the columns that are not cached fit in a batch once decoded. */

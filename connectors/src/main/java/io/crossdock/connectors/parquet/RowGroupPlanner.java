@@ -161,7 +161,7 @@ final class RowGroupPlanner {
           plan.rowGroup.getChunk(leaf).total_uncompressed_size + 4L * plan.rowGroup.rowCount();
       // Transcoding is wasted on a stolen split, and on a table that is read only once.
       int requiredCount = expectsRescan || isReplicated ? minRequestCount : minRequestCount + 1;
-      isAdmitted = plan.file.findCandidateRows() == null && cache.shouldAdmit(key, estimatedBytes, requiredCount);
+      isAdmitted = cache.shouldAdmit(key, estimatedBytes, requiredCount);
       if (isAdmitted) {
         plan.admittedColumns.put(columnIndex, key);
       }
@@ -229,7 +229,6 @@ final class RowGroupPlanner {
   }
 
   private static boolean usesPageIndex(RowGroupPlan plan) {
- if (plan.file.findCandidateRows() != null) { return !plan.streamedColumns.isEmpty(); }
     if (plan.streamedColumns.isEmpty()
         || plan.readBytes
             < (plan.file.key.isRemote()

@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.plan.table.SplitHint;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.LeafColumn;
@@ -98,11 +97,6 @@ final class ScanFile {
     return column.fieldId() == TableColumn.FILE_PATH.fieldId()
         ? ScalarValue.ofText(key.location())
         : constants.getOrDefault(column.name(), ScalarValue.ofNull());
-  }
-
-  /** Returns the only rows that can pass the scan's filter, or null if no index has selected any. */
-  SplitHint.@Nullable CandidateRows findCandidateRows() {
-    return split.hint() instanceof SplitHint.CandidateRows rows ? rows : null;
   }
 
   /** Returns null unless the file stores the column and it is flat. */

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.scheduler.derived.DerivedScans;
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param sizeFactor multiplies the estimates, so that tests get distributed plans for small tables
  */
 record SourceScanPlanner(
-    TableStore files, FileListings listings, StreamService streams, int sizeFactor, DerivedScans derived, boolean isExecuted)
+    TableStore files, FileListings listings, StreamService streams, int sizeFactor)
     implements ScanPlanner {
   /** The optimizer's guess, because a topic's size is known only when its splits are listed. */
   private static final long ASSUMED_TOPIC_ROWS = 100_000_000;
@@ -77,18 +76,6 @@ record SourceScanPlanner(
     return buckets == null
         ? null
         : new FileBuckets(buckets.bucketCount(), scaleRowCounts(buckets.files()));
-  }
-
-  @Override
-  public Map<String, long[]> findSortedCopies(PlanNode.TableScan scan, Column key) {
-    return derived.findSortedCopies(scan, key, planSplits(scan));
-  }
-
-  @Override
-  public void requestSortedCopies(PlanNode.TableScan scan, Column key, double gainRatio) {
-    if (isExecuted) {
-      derived.requestSortedCopies(scan, key, planSplits(scan), gainRatio);
-    }
   }
 
   private List<KeyBounds> scaleRowCounts(List<KeyBounds> bounds) {

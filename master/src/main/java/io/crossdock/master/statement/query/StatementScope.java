@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.scheduler.derived.DerivedScans;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.FileLocations;
@@ -271,20 +270,15 @@ public record StatementScope(
 
   @Override
   public ScanPlanner getScanPlanner() {
-    return createScanPlanner(false);
-  }
-
-  /** Only the scans of a plan that {@code isExecuted} count as demand for derived data. */
-  SourceScanPlanner createScanPlanner(boolean isExecuted) {
     return new SourceScanPlanner(
         services.context().tableStore(),
         fileListings,
-        services.streams(), settings.getSizeEstimateFactor(), new DerivedScans(services.derivedCatalog(), getEvaluationContext(), settings.getDisabledRewrites(), settings.getSizeEstimateFactor()), isExecuted);
+        services.streams(),
+        settings.getSizeEstimateFactor());
   }
 
   public JobPlan resolveSplits(DistributedPlan plan) {
-    SourceScanPlanner planner = createScanPlanner(true);
-    return planner.derived().applyEntries(JobPlan.resolveSplits(plan, planner, settings.getSizeEstimateFactor()), planner);
+    return JobPlan.resolveSplits(plan, getScanPlanner(), settings.getSizeEstimateFactor());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.scheduler.derived.DerivedCatalog;
 import io.crossdock.exchange.SegmentClient;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.metastore.warehouse.WriteIntent;
@@ -17,7 +16,7 @@ public record StatementServices(
     JobRegistry jobs,
     SystemCatalog systemCatalog,
     StreamService streams,
-    SegmentClient segments, DerivedCatalog derivedCatalog) {
+    SegmentClient segments) {
 
   /** Returns the intent of a write that ends with this master process. */
   public WriteIntent createIntent(String directory, @Nullable String rewrittenTableId) {
