@@ -78,3 +78,9 @@ JVM options were compared within one cluster, by starting each worker with other
 - The Parquet writer is unchanged. It compresses dictionary indexes of strings for a gain of 10%, and decompressing those is 4% of q14.
 - A table write, or a query that has returned rows, can still fail with 53100 beside an underestimated job.
 - The reference run was not repeated for these changes.
+
+## The full-length run
+
+The short run above hid the batch job's limit: its nightly join took 1.16 times its time alone, but [the full run](../docs/performance.md#the-dense-run) of `b7dc8565`
+took 2.03 times. Its two slowest joins, 56 and 51 s, overlapped the kill and six heavy queries. The longer displacement of batch jobs is a likely
+cause, and was not tested alone. The workers used 1,120 of 1,200 CPU-seconds: tasks 796, I/O threads 114, network threads 68, garbage collection 62 and the JIT compilers 54.

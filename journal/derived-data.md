@@ -15,3 +15,18 @@
 - **Privileges** are those of the scan, because the plan is the same.
 - **Cost.** Entries are built in the batch class, from the filters and join keys of recent queries, within a disk budget. They give way to shuffles and checkpoints.
 - **Erasure.** An entry is deleted with any of its source files, by the path that evicts their cached pages.
+
+## Sorted copies and key indexes: built, and not merged
+
+Only [partial aggregates](../docs/caches.md) are reused in the product. The commit "Derive sorted copies and key indexes from the workload" (`ec6a3104`, followed by its revert)
+adds per-file sorted copies, so that a join runs in key ranges, and per-file hash indexes. It has a seeded test, `DerivedDataTest`. It conflicts with top-N pruning in
+`RowGroupPlanner` and `RowGroupQueue`, and has not passed the full test suite. It was written as one large commit while the scan changed beneath it, which was the mistake.
+
+Single executions at scale 68 on a busy machine, in a cluster that had just started, so the JIT compiler distorts them:
+
+| | With a shuffle | With sorted copies |
+| --- | ---: | ---: |
+| q14: task CPU; shuffled | 16.5 s; 2,024 MB | 18.6 s, then 10.5 s; under 1 MB |
+| q15: task CPU; shuffled | 31.5 s; 3,927 MB | 42.9 s, then 28.5 s; 240 to 285 MB, and 0.6 to 1.1 GB spilled |
+
+We expected half of the CPU time. The shuffle disappears, but q15 hardly gains: its 12 key ranges are too large for the memory, and the scan of the copy takes 10.8 s.
