@@ -109,3 +109,23 @@ rounds). Their total was 1,171 ms against 1,100, because the four heaviest were 
 
 The simulation has no operators, so real workers were also checked once in one process. Three sessions ran skewed joins, aggregations, a
 window and a `LIMIT` while one of 4 workers was stopped 46 times. All 808 answers were right, and 183 of 9,616 tasks were retried.
+
+## The reference run
+
+`20858241` and `0230bcf8`, which also has new scans and kernels, alternated on an otherwise idle AMD EPYC virtual machine of 32 cores. Each ran
+`bench mixed --seed 9 --data-seed 9 --warmup-seconds 30 --measured-seconds 80 --idle-queries 20 --idle-batch-runs 1 --jit-rounds 2`, with 161
+queries. Every check held in all six runs.
+
+| Seconds | `20858241` | `0230bcf8` |
+| --- | --- | --- |
+| Query p50 | 0.033; 0.036; 0.034 | 0.034; 0.039; 0.036 |
+| Query p95 | 0.224; 0.267; 0.278 | 0.206; 0.361; 0.255 |
+| Query p99 | 0.54; 0.58; 0.59 | 0.56; 0.66; 1.06 |
+| Slowest query, always after the kill | 0.79; 0.61; 0.71 | 0.66; 1.41; 1.09 |
+| Nightly join alone | 2.77; 3.26; 3.15 | 1.54; 1.86; 1.62 |
+| Nightly join under load, median | 2.03; 2.48; 2.60 | 1.68; 2.18; 1.77 |
+| CPU of query tasks | 105; 104; 101 | 127; 122; 128 |
+| CPU of the masters | 32; 35; 37 | 37; 43; 39 |
+
+The nightly join is faster, and p95 shows no difference. **Queries use 22% more CPU, and their tail was worse in two runs.** The causes have
+not been isolated. One guess for the tail: a lost or slow worker's share is now one task, which the other workers cannot divide.
