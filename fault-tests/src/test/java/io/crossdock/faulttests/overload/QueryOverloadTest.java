@@ -191,9 +191,11 @@ class QueryOverloadTest {
         () -> listJobIds(condition).size() == expectedCount);
   }
 
-  private static void cancelJobs(String condition) throws SQLException {
+  /** Waits for each job's end, because CANCEL JOB returns earlier and rejects an ended job. */
+  private static void cancelJobs(String condition) throws Exception {
     for (String jobId : listJobIds(condition + " AND sql LIKE 'SELECT count(*)%'")) {
       cluster.executeSql("CANCEL JOB \"%s\"".formatted(jobId));
+      waitForJobCount("job_id = '%s' AND %s".formatted(jobId, IS_ACTIVE), 0);
     }
   }
 }
