@@ -101,7 +101,7 @@ class QueryOverloadTest {
         "one of ann's queries is refused", () -> annResults.stream().anyMatch(Future::isDone));
     assertThat(annResults.stream().filter(Future::isDone).map(Future::resultNow))
         .containsExactly("53000");
-    cluster.executeSql("CANCEL JOB \"%s\"".formatted(listJobIds("state = 'running'").getFirst()));
+    cancelJobs("job_id = '%s'".formatted(listJobIds("state = 'running'").getFirst()));
     assertThat(bobResult.get()).isEqualTo(SHORT_RESULT);
   }
 
