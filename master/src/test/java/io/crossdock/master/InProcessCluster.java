@@ -100,7 +100,9 @@ public final class InProcessCluster implements AutoCloseable {
             4L << 30,
             name,
             null,
-            true);
+            true,
+            1L << 30,
+            null);
     return WorkerServer.start(config, Duration.ZERO);
   }
 
