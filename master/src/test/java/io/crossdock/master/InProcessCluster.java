@@ -100,9 +100,7 @@ public final class InProcessCluster implements AutoCloseable {
             4L << 30,
             name,
             null,
-            true,
-            1L << 30,
-            null);
+            true);
     return WorkerServer.start(config, Duration.ZERO);
   }
 

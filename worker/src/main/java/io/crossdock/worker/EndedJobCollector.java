@@ -5,7 +5,6 @@ import io.crossdock.protocol.WorkerMessage.LiveJobs;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.Response;
-import io.crossdock.worker.derived.DerivedDataService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +22,6 @@ final class EndedJobCollector {
   /** Releases nothing unless every one of {@code masters} answers. */
   static CompletableFuture<Void> collectEndedJobs(TaskManager tasks, List<Connection> masters) {
     Set<String> jobIds = tasks.listUnconfirmedJobs();
-    jobIds.removeIf(DerivedDataService::isBuildJob);
     if (jobIds.isEmpty() || masters.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }

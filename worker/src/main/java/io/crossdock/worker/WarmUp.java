@@ -2,7 +2,6 @@ package io.crossdock.worker;
 
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.BlobCache;
-import io.crossdock.connectors.parquet.CopyOpener;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentLostException;
 import io.crossdock.exchange.SegmentRef;
@@ -52,7 +51,6 @@ final class WarmUp {
         new Connectors(
             shared.blobStore(),
             BlobCache.DISABLED,
-            CopyOpener.DISABLED,
             shared.ioScheduler(),
             new MemoryPool(CACHE_BYTES),
             shared.config().isColumnCacheEnabled());

@@ -48,8 +48,6 @@ import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.worker.context.Connectors;
 import io.crossdock.worker.context.WorkerConfig;
 import io.crossdock.worker.context.WorkerContext;
-import io.crossdock.worker.derived.CopyReaders;
-import io.crossdock.worker.derived.DerivedDataService;
 import io.crossdock.worker.stream.StreamWorker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,7 +83,6 @@ public final class WorkerServer implements AutoCloseable {
   private final WorkerContext context;
   private final DataDirectory dataDirectory;
   private final ClusterCache diskCache;
-  private final DerivedDataService derivedData;
   private final TaskManager tasks;
   private final StreamWorker streams;
   private final PeerDirectory peers;
@@ -123,17 +120,10 @@ public final class WorkerServer implements AutoCloseable {
             blobStore,
             ioScheduler,
             transport);
-    CopyReaders copyReaders =
-        new CopyReaders(dataDirectory.getDerivedDirectory(), config.diskCacheBytes(), transport);
     // The column cache registers its evictor first, so it yields to the segments of running jobs.
     Connectors connectors =
         new Connectors(
-            blobStore,
-            diskCache,
-            copyReaders,
-            ioScheduler,
-            memoryPool,
-            config.isColumnCacheEnabled());
+            blobStore, diskCache, ioScheduler, memoryPool, config.isColumnCacheEnabled());
     SegmentStore store =
         new SegmentStore(
             dataDirectory.getSegmentDirectory(),
@@ -155,7 +145,6 @@ public final class WorkerServer implements AutoCloseable {
             connectors,
             new JoinInputCache(memoryPool, Ticker.systemTicker()));
 
-    derivedData = new DerivedDataService(context, copyReaders);
     tasks = new TaskManager(context);
     streams = new StreamWorker(context);
     peers = new PeerDirectory(info, store, diskCache);
@@ -171,7 +160,6 @@ public final class WorkerServer implements AutoCloseable {
         EvictFiles.class,
         (message, _) -> {
           diskCache.evictFiles(message.locations());
-          derivedData.evictFiles(message.locations());
           connectors.evictFiles(message.locations());
         });
     HeapGuard.addPool(memoryPool);
@@ -373,7 +361,6 @@ public final class WorkerServer implements AutoCloseable {
                     new MasterMessage.RunningTask(attempt.getId(), false, attempt.getMetrics()))
                 .toList());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
-    derivedData.reportEntries(listMasters());
     heartbeatCount.incrementAndGet();
   }
 
@@ -444,7 +431,6 @@ public final class WorkerServer implements AutoCloseable {
     context.transport().close();
     timer.shutdownNow();
     streams.close();
-    derivedData.close();
     context.cpuScheduler().close();
     context.segmentStore().close();
     diskCache.close();

@@ -19,7 +19,6 @@ import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.ScanPlanner;
-import io.crossdock.scheduler.derived.DerivedScans;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.RelationResolver;
@@ -271,30 +270,15 @@ public record StatementScope(
 
   @Override
   public ScanPlanner getScanPlanner() {
-    return createScanPlanner(false);
-  }
-
-  /** Only the scans of a plan that {@code isExecuted} count as demand for derived data. */
-  SourceScanPlanner createScanPlanner(boolean isExecuted) {
     return new SourceScanPlanner(
         services.context().tableStore(),
         fileListings,
         services.streams(),
-        settings.getSizeEstimateFactor(),
-        new DerivedScans(
-            services.derivedCatalog(),
-            getEvaluationContext(),
-            settings.getDisabledRewrites(),
-            settings.getSizeEstimateFactor()),
-        isExecuted);
+        settings.getSizeEstimateFactor());
   }
 
   public JobPlan resolveSplits(DistributedPlan plan) {
-    SourceScanPlanner planner = createScanPlanner(true);
-    return planner
-        .derived()
-        .applyEntries(
-            JobPlan.resolveSplits(plan, planner, settings.getSizeEstimateFactor()), planner);
+    return JobPlan.resolveSplits(plan, getScanPlanner(), settings.getSizeEstimateFactor());
   }
 
   @Override

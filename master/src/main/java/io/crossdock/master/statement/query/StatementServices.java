@@ -4,7 +4,6 @@ import io.crossdock.exchange.SegmentClient;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.scheduler.MasterContext;
-import io.crossdock.scheduler.derived.DerivedCatalog;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.scheduler.membership.MasterGroup;
 import io.crossdock.streaming.StreamService;
@@ -17,8 +16,7 @@ public record StatementServices(
     JobRegistry jobs,
     SystemCatalog systemCatalog,
     StreamService streams,
-    SegmentClient segments,
-    DerivedCatalog derivedCatalog) {
+    SegmentClient segments) {
 
   /** Returns the intent of a write that ends with this master process. */
   public WriteIntent createIntent(String directory, @Nullable String rewrittenTableId) {
