@@ -19,8 +19,8 @@
 ## Sorted copies and key indexes: built, and not merged
 
 Only [partial aggregates](../docs/caches.md) are reused in the product. The commit "Derive sorted copies and key indexes from the workload" (`ec6a3104`, followed by its revert)
-adds per-file sorted copies, so that a join runs in key ranges, and per-file hash indexes. It has a seeded test, `DerivedDataTest`. It conflicts with top-N pruning in
-`RowGroupPlanner` and `RowGroupQueue`, and has not passed the full test suite. It was written as one large commit while the scan changed beneath it, which was the mistake.
+adds per-file sorted copies, so that a join runs in key ranges, and per-file hash indexes. `ee48ffa0` is the same after a merge with top-N pruning, and `b6186eda` has its design notes; both are also reverted.
+Its seeded test, `DerivedDataTest`, has never passed: it timed out for an unknown reason. No gain is established. The copies of `route_plans` cost 1.6 GB and 42 CPU-seconds. It was written as one large commit while the scan changed beneath it, which was the mistake.
 
 Single executions at scale 68 on a busy machine, in a cluster that had just started, so the JIT compiler distorts them:
 
