@@ -44,6 +44,7 @@ import io.crossdock.rpc.VersionRange;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandQueue;
+import io.crossdock.scheduler.derived.DerivedCatalog;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.scheduler.job.JobSummary;
 import io.crossdock.scheduler.membership.LiveWorker;
@@ -184,7 +185,8 @@ public final class MasterServer implements AutoCloseable {
             new JobRegistry(admission, demandQueue, scheduler, recentQueries, transport),
             systemCatalog,
             streams,
-            segments);
+            segments,
+            new DerivedCatalog(transport, context.membership()));
     DurableJobManager durableJobs = new DurableJobManager(services, scheduler, admission);
     sessionFactory = new MasterSessionFactory(services, this::waitForLeader);
 

@@ -106,7 +106,9 @@ public final class InProcessCluster implements AutoCloseable {
             diskLimitBytes,
             name,
             null,
-            true);
+            true,
+            1L << 30,
+            null);
     return WorkerServer.start(config, Duration.ZERO);
   }
 

@@ -103,6 +103,10 @@ public enum FeatureFlag {
   CONCURRENT_BUILDS,
   /** Workers keep the key-partitioned columns of repeatedly shuffled tables. */
   PARTITION_CACHE,
+  /** Workers keep copies of table files sorted by frequent join, group and filter keys. */
+  SORTED_COPIES,
+  /** Workers index the columns of frequent lookups. */
+  KEY_INDEXES,
   /** Workers keep the hash tables of table data for later joins. */
   HASH_TABLE_CACHE,
   /** Workers keep the partial aggregates of each split for repeated queries. */

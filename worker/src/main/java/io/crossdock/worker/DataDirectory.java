@@ -64,6 +64,10 @@ final class DataDirectory implements AutoCloseable {
     return path.resolve("cache");
   }
 
+  Path getDerivedDirectory() {
+    return path.resolve("derived");
+  }
+
   Path getSegmentDirectory() {
     return path.resolve("segments");
   }

@@ -5,6 +5,7 @@ import io.crossdock.protocol.WorkerMessage.LiveJobs;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.Response;
+import io.crossdock.worker.derived.DerivedDataService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +23,7 @@ final class EndedJobCollector {
   /** Releases nothing unless every one of {@code masters} answers. */
   static CompletableFuture<Void> collectEndedJobs(TaskManager tasks, List<Connection> masters) {
     Set<String> jobIds = tasks.listUnconfirmedJobs();
+    jobIds.removeIf(DerivedDataService::isBuildJob);
     if (jobIds.isEmpty() || masters.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }

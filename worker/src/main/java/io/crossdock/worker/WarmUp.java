@@ -2,6 +2,7 @@ package io.crossdock.worker;
 
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.BlobCache;
+import io.crossdock.connectors.parquet.CopyOpener;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentLostException;
 import io.crossdock.exchange.SegmentRef;
@@ -54,6 +55,7 @@ final class WarmUp {
         new Connectors(
             shared.blobStore(),
             BlobCache.DISABLED,
+            CopyOpener.DISABLED,
             shared.ioScheduler(),
             new MemoryPool(CACHE_BYTES),
             shared.config().isColumnCacheEnabled());

@@ -48,6 +48,8 @@ import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.worker.context.Connectors;
 import io.crossdock.worker.context.WorkerConfig;
 import io.crossdock.worker.context.WorkerContext;
+import io.crossdock.worker.derived.CopyReaders;
+import io.crossdock.worker.derived.DerivedDataService;
 import io.crossdock.worker.stream.StreamWorker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,6 +84,7 @@ public final class WorkerServer implements AutoCloseable {
   private final WorkerContext context;
   private final DataDirectory dataDirectory;
   private final ClusterCache diskCache;
+  private final DerivedDataService derivedData;
   private final TaskManager tasks;
   private final StreamWorker streams;
   private final PeerDirectory peers;
@@ -119,10 +122,17 @@ public final class WorkerServer implements AutoCloseable {
             blobStore,
             ioScheduler,
             transport);
+    CopyReaders copyReaders =
+        new CopyReaders(dataDirectory.getDerivedDirectory(), config.diskCacheBytes(), transport);
     // The column cache registers its evictor first, so it yields to the segments of running jobs.
     Connectors connectors =
         new Connectors(
-            blobStore, diskCache, ioScheduler, memoryPool, config.isColumnCacheEnabled());
+            blobStore,
+            diskCache,
+            copyReaders,
+            ioScheduler,
+            memoryPool,
+            config.isColumnCacheEnabled());
     SegmentStore store =
         new SegmentStore(
             dataDirectory.getSegmentDirectory(),
@@ -144,6 +154,7 @@ public final class WorkerServer implements AutoCloseable {
             connectors,
             new JoinInputCache(memoryPool, Ticker.systemTicker()));
 
+    derivedData = new DerivedDataService(context, copyReaders);
     tasks = new TaskManager(context);
     streams = new StreamWorker(context);
     peers = new PeerDirectory(info, store, diskCache);
@@ -159,6 +170,7 @@ public final class WorkerServer implements AutoCloseable {
         EvictFiles.class,
         (message, _) -> {
           diskCache.evictFiles(message.locations());
+          derivedData.evictFiles(message.locations());
           connectors.evictFiles(message.locations());
         });
     HeapGuard.addPool(memoryPool);
@@ -352,6 +364,7 @@ public final class WorkerServer implements AutoCloseable {
                     new MasterMessage.RunningTask(attempt.getId(), false, attempt.getMetrics()))
                 .toList());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
+    derivedData.reportEntries(listMasters());
     heartbeatCount.incrementAndGet();
   }
 
@@ -422,6 +435,7 @@ public final class WorkerServer implements AutoCloseable {
     context.transport().close();
     timer.shutdownNow();
     streams.close();
+    derivedData.close();
     context.cpuScheduler().close();
     context.segmentStore().close();
     diskCache.close();

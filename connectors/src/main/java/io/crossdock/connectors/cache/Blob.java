@@ -1,6 +1,7 @@
 package io.crossdock.connectors.cache;
 
 import io.crossdock.parquet.pruning.ByteRange;
+import io.crossdock.plan.table.SplitHint;
 import io.crossdock.storage.BlobStores;
 
 /**
@@ -12,6 +13,10 @@ public record Blob(String location, long sizeBytes, long contentVersion) {
   private static final int MIN_TAIL_BYTES = 64 << 10;
   private static final int MAX_TAIL_BYTES = 1 << 20;
   private static final int FILE_BYTES_PER_TAIL_BYTE = 512;
+
+  public boolean isSortedCopy() {
+    return location.startsWith(SplitHint.SortedCopy.LOCATION_PREFIX);
+  }
 
   public boolean isRemote() {
     return BlobStores.isRemote(location);

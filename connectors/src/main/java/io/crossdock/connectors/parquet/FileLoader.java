@@ -61,6 +61,7 @@ final class FileLoader {
 
   private final BlobStore blobStore;
   private final BlobCache diskCache;
+  private final CopyOpener copyOpener;
   private final IoScheduler ioScheduler;
   private final IoClass ioClass;
   private final String jobId;
@@ -71,12 +72,14 @@ final class FileLoader {
   FileLoader(
       BlobStore blobStore,
       BlobCache diskCache,
+      CopyOpener copyOpener,
       IoScheduler ioScheduler,
       IoClass ioClass,
       String jobId,
       FileCache cache) {
     this.blobStore = blobStore;
     this.diskCache = diskCache;
+    this.copyOpener = copyOpener;
     this.ioScheduler = ioScheduler;
     this.ioClass = ioClass;
     this.jobId = jobId;
@@ -353,7 +356,16 @@ final class FileLoader {
                 : CompletableFuture.failedFuture(failure));
   }
 
+  /** Fails unless the worker that holds {@code copy} can read it now. */
+  CompletableFuture<?> probeCopy(Blob copy) {
+    return submitUncachedRead(copy, reader -> readBytes(reader, 0, 0));
+  }
+
   private <T> CompletableFuture<T> submitUncachedRead(Blob file, ReadAction<T> action) {
+    if (file.isSortedCopy()) {
+      return submitRead(
+          true, () -> runRead(file, () -> copyOpener.openCopy(file, ioClass), action));
+    }
     return submitRead(
         file.isRemote(),
         () ->

@@ -38,6 +38,7 @@ public final class ParquetConnector {
 
   private final BlobStore blobStore;
   private final BlobCache diskCache;
+  private final CopyOpener copyOpener;
   private final IoScheduler ioScheduler;
   private final FileCache cache;
   private final AggregateCache aggregateCache;
@@ -50,11 +51,13 @@ public final class ParquetConnector {
   public ParquetConnector(
       BlobStore blobStore,
       BlobCache diskCache,
+      CopyOpener copyOpener,
       IoScheduler ioScheduler,
       MemoryPool memoryPool,
       boolean isColumnCacheEnabled) {
     this.blobStore = blobStore;
     this.diskCache = diskCache;
+    this.copyOpener = copyOpener;
     this.ioScheduler = ioScheduler;
     this.cache = new FileCache(memoryPool, Ticker.systemTicker());
     this.aggregateCache = new AggregateCache(cache, memoryPool.getCapacityBytes());
@@ -93,7 +96,13 @@ public final class ParquetConnector {
         runtimeFilters,
         context,
         new FileLoader(
-            blobStore, diskCache, ioScheduler, context.getIoClass(), context.getJobId(), cache),
+            blobStore,
+            diskCache,
+            copyOpener,
+            ioScheduler,
+            context.getIoClass(),
+            context.getJobId(),
+            cache),
         cache,
         settings);
   }

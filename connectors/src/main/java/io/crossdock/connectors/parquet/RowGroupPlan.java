@@ -7,6 +7,7 @@ import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
 import io.crossdock.parquet.read.PageRun;
 import io.crossdock.parquet.read.RowSizes;
+import io.crossdock.plan.table.SplitHint;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;
@@ -60,6 +61,14 @@ final class RowGroupPlan {
     this.rowGroup = rowGroup;
     this.steps = steps;
     blocks.set(0, getBlockCount());
+    SplitHint.CandidateRows candidates = file.findCandidateRows();
+    for (int block = 0; candidates != null && block < getBlockCount(); block++) {
+      blocks.set(
+          block,
+          candidates.overlapsRows(
+              rowGroup.firstRow() + (long) block * RowBatch.MAX_ROW_COUNT,
+              getBlockRowCount(block)));
+    }
   }
 
   /** Returns how many rows of the columns that are not cached fit in a batch once decoded. */

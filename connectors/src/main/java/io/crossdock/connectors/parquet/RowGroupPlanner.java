@@ -165,7 +165,9 @@ final class RowGroupPlanner {
       boolean hasBound = plan.steps.stream().anyMatch(FilterStep::hasBoundValue);
       int requiredCount =
           (expectsRescan || isReplicated) && !hasBound ? minRequestCount : minRequestCount + 1;
-      isAdmitted = cache.shouldAdmit(key, estimatedBytes, requiredCount);
+      isAdmitted =
+          plan.file.findCandidateRows() == null
+              && cache.shouldAdmit(key, estimatedBytes, requiredCount);
       if (isAdmitted) {
         plan.admittedColumns.put(columnIndex, key);
       }
@@ -233,6 +235,9 @@ final class RowGroupPlanner {
   }
 
   private static boolean usesPageIndex(RowGroupPlan plan) {
+    if (plan.file.findCandidateRows() != null) {
+      return !plan.streamedColumns.isEmpty();
+    }
     if (plan.streamedColumns.isEmpty()
         || plan.readBytes
             < (plan.file.key.isRemote()

@@ -9,6 +9,7 @@ import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.SplitHint;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -153,9 +154,22 @@ final class RowGroupQueue {
         new OpeningSplit(
             morsel,
             section,
-            isSameFile && lastSplit != null ? lastSplit.file() : openFile(split, section.blob()));
+            isSameFile && lastSplit != null ? lastSplit.file() : openSplit(split, section.blob()));
     openingSplits.add(lastSplit);
     return true;
+  }
+
+  /** Opens the sorted copy of {@code split} if it has an available one, and otherwise its file. */
+  private CompletableFuture<ScanFile> openSplit(FileSplit split, Blob key) {
+    if (!(split.hint() instanceof SplitHint.SortedCopy(String location, long sizeBytes))) {
+      return openFile(split, key);
+    }
+    Blob copy = new Blob(location, sizeBytes, 0);
+    return loader
+        .probeCopy(copy)
+        .thenCompose(
+            _ -> openFile(FileSplit.ofFile(location, sizeBytes, split.rowCount(), null), copy))
+        .exceptionallyCompose(_ -> openFile(split, key));
   }
 
   private CompletableFuture<ScanFile> openFile(FileSplit split, Blob key) {
@@ -172,8 +186,9 @@ final class RowGroupQueue {
   }
 
   private void planNextRowGroup(OpeningSplit split) {
-    Section section = split.section();
     ScanFile file = split.file().join();
+    Section section =
+        file.key.isSortedCopy() ? new Section(file.key, 0, file.key.sizeBytes()) : split.section();
     long sectionBytes = section.endOffset() - section.startOffset();
     List<RowGroupMetadata> rowGroups = file.footer.rowGroups();
     while (nextRowGroup < rowGroups.size()) {

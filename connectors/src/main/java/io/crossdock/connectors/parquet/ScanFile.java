@@ -15,6 +15,7 @@ import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.RowLineage;
+import io.crossdock.plan.table.SplitHint;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
@@ -99,6 +100,13 @@ final class ScanFile {
     return column.fieldId() == TableColumn.FILE_PATH.fieldId()
         ? ScalarValue.ofText(key.location())
         : constants.getOrDefault(column.name(), ScalarValue.ofNull());
+  }
+
+  /**
+   * Returns the only rows that can pass the scan's filter, or null if no index has selected any.
+   */
+  SplitHint.@Nullable CandidateRows findCandidateRows() {
+    return split.hint() instanceof SplitHint.CandidateRows rows ? rows : null;
   }
 
   /** Returns null unless the file stores the column and it is flat. */

@@ -60,7 +60,12 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
     pool = new MemoryPool(poolBytes);
     connector =
         new ParquetConnector(
-            blobStore, BlobCache.DISABLED, ioScheduler, pool, isColumnCacheEnabled);
+            blobStore,
+            BlobCache.DISABLED,
+            CopyOpener.DISABLED,
+            ioScheduler,
+            pool,
+            isColumnCacheEnabled);
   }
 
   static TableScan createScan(ScanSource source, List<TableColumn> columns) {

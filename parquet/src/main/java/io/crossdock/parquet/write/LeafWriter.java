@@ -19,7 +19,7 @@ final class LeafWriter {
   private final List<String> path;
   private final PageBuffers buffers;
   private final CompressionCodec codec;
-  private final ValueSketches sketches = new ValueSketches();
+  final ValueSketches sketches = new ValueSketches();
   private final ValueEncoder encoder;
   private ChunkBuilder chunk;
   private int previousChunkBytes;

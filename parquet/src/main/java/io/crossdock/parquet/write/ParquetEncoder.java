@@ -96,6 +96,11 @@ public final class ParquetEncoder {
     fieldWriters = fields.stream().map(field -> new FieldWriter(field, leafWriters)).toList();
   }
 
+  /** Called before the first row of a file that no lookup by value reads. */
+  public void disableBloomFilters() {
+    leafWriters.forEach(leaf -> leaf.sketches.disableBloomFilters());
+  }
+
   public void appendBatch(RowBatch batch) {
     bufferBatch(batch);
     encodePendingRows();

@@ -17,10 +17,15 @@ final class ValueSketches {
   private final DistinctSketch fileSketch = new DistinctSketch();
   private DistinctSketch chunkSketch = new DistinctSketch();
   private @Nullable BloomFilter bloomFilter;
+  private boolean allowsBloomFilters = true;
+
+  void disableBloomFilters() {
+    allowsBloomFilters = false;
+  }
 
   /** Gives the chunk a filter if its first page is large. Called before any hash is added. */
   void requestBloomFilter(int pageValueCount) {
-    if (pageValueCount >= MIN_BLOOM_VALUE_COUNT) {
+    if (allowsBloomFilters && pageValueCount >= MIN_BLOOM_VALUE_COUNT) {
       bloomFilter = new BloomFilter(MAX_BLOOM_BYTES);
     }
   }

@@ -21,7 +21,34 @@ public record FileSplit(
     @Nullable DeletionVectorLocation deletionVector,
     @Nullable FileProjection projection,
     @Nullable Long firstRowId,
-    @Nullable Long sequenceNumber) {
+    @Nullable Long sequenceNumber,
+    @Nullable SplitHint hint) {
+  /** Creates a split without a hint. */
+  public FileSplit(
+      String path,
+      long fileSizeBytes,
+      long contentVersion,
+      long startOffset,
+      long endOffset,
+      long rowCount,
+      @Nullable DeletionVectorLocation deletionVector,
+      @Nullable FileProjection projection,
+      @Nullable Long firstRowId,
+      @Nullable Long sequenceNumber) {
+    this(
+        path,
+        fileSizeBytes,
+        contentVersion,
+        startOffset,
+        endOffset,
+        rowCount,
+        deletionVector,
+        projection,
+        firstRowId,
+        sequenceNumber,
+        null);
+  }
+
   /** Creates a split of a file without row lineage. */
   public FileSplit(
       String path,
@@ -43,6 +70,36 @@ public record FileSplit(
         projection,
         null,
         null);
+  }
+
+  public FileSplit withHint(SplitHint newHint, long newRowCount) {
+    return new FileSplit(
+        path,
+        fileSizeBytes,
+        contentVersion,
+        startOffset,
+        endOffset,
+        newRowCount,
+        deletionVector,
+        projection,
+        firstRowId,
+        sequenceNumber,
+        newHint);
+  }
+
+  /** Returns the split of all row groups of this split's file. */
+  public FileSplit extendToFile(long fileRowCount) {
+    return new FileSplit(
+        path,
+        fileSizeBytes,
+        contentVersion,
+        0,
+        fileSizeBytes,
+        fileRowCount,
+        deletionVector,
+        projection,
+        firstRowId,
+        sequenceNumber);
   }
 
   public FileSplit withoutDeletionVector() {

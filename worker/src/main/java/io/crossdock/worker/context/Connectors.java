@@ -2,6 +2,7 @@ package io.crossdock.worker.context;
 
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.connectors.kafka.KafkaScanOperator;
+import io.crossdock.connectors.parquet.CopyOpener;
 import io.crossdock.connectors.parquet.ParquetConnector;
 import io.crossdock.connectors.text.TextScanOperator;
 import io.crossdock.execution.join.RuntimeFilter;
@@ -13,6 +14,7 @@ import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoScheduler;
@@ -36,6 +38,7 @@ public final class Connectors {
   public Connectors(
       BlobStore blobStore,
       BlobCache diskCache,
+      CopyOpener copyOpener,
       IoScheduler ioScheduler,
       MemoryPool memoryPool,
       boolean isColumnCacheEnabled) {
@@ -43,7 +46,8 @@ public final class Connectors {
     this.ioScheduler = ioScheduler;
     this.diskCache = diskCache;
     parquet =
-        new ParquetConnector(blobStore, diskCache, ioScheduler, memoryPool, isColumnCacheEnabled);
+        new ParquetConnector(
+            blobStore, diskCache, copyOpener, ioScheduler, memoryPool, isColumnCacheEnabled);
   }
 
   public BlobCache getDiskCache() {
@@ -65,8 +69,10 @@ public final class Connectors {
         !(source instanceof ScanSource.TextFiles || source instanceof ScanSource.Kafka);
     List<ScanMorsel> morsels = new ArrayList<>();
     for (Split split : splits) {
+      // All rows of a split must come from one file: the sorted copy, or its source.
+      boolean hasHint = split instanceof Split.File(FileSplit file) && file.hint() != null;
       int partCount =
-          isDivisible
+          isDivisible && !hasHint
               ? Math.clamp(split.estimateRowCount() / MORSEL_ROW_COUNT, 1, MAX_MORSELS_PER_SPLIT)
               : 1;
       for (int partIndex = 0; partIndex < partCount; partIndex++) {

@@ -130,7 +130,7 @@ public record PlannedQuery(
             workers.stream().mapToLong(LiveWorker::memoryBytes).min().orElse(1L << 30),
             (int) workers.stream().map(worker -> worker.address().host()).distinct().count(),
             disabledRewrites);
-    ScanPlanner scanPlanner = scope.getScanPlanner();
+    ScanPlanner scanPlanner = scope.createScanPlanner(isExecuted);
     Optimizer optimizer = new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
     // Another master can adopt a write, and would not know which partitions its tasks have output.
     if (root instanceof PlanNode.TableWrite || !FeatureFlag.PARTITION_CACHE.isEnabled()) {

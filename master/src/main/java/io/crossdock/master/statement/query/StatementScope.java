@@ -19,6 +19,7 @@ import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.ScanPlanner;
+import io.crossdock.scheduler.derived.DerivedScans;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.RelationResolver;
@@ -270,15 +271,30 @@ public record StatementScope(
 
   @Override
   public ScanPlanner getScanPlanner() {
+    return createScanPlanner(false);
+  }
+
+  /** Only the scans of a plan that {@code isExecuted} count as demand for derived data. */
+  SourceScanPlanner createScanPlanner(boolean isExecuted) {
     return new SourceScanPlanner(
         services.context().tableStore(),
         fileListings,
         services.streams(),
-        settings.getSizeEstimateFactor());
+        settings.getSizeEstimateFactor(),
+        new DerivedScans(
+            services.derivedCatalog(),
+            getEvaluationContext(),
+            settings.getDisabledRewrites(),
+            settings.getSizeEstimateFactor()),
+        isExecuted);
   }
 
   public JobPlan resolveSplits(DistributedPlan plan) {
-    return JobPlan.resolveSplits(plan, getScanPlanner(), settings.getSizeEstimateFactor());
+    SourceScanPlanner planner = createScanPlanner(true);
+    return planner
+        .derived()
+        .applyEntries(
+            JobPlan.resolveSplits(plan, planner, settings.getSizeEstimateFactor()), planner);
   }
 
   @Override

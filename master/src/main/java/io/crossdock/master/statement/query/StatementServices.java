@@ -4,6 +4,7 @@ import io.crossdock.exchange.SegmentClient;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.scheduler.MasterContext;
+import io.crossdock.scheduler.derived.DerivedCatalog;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.scheduler.membership.MasterGroup;
 import io.crossdock.streaming.StreamService;
@@ -16,7 +17,8 @@ public record StatementServices(
     JobRegistry jobs,
     SystemCatalog systemCatalog,
     StreamService streams,
-    SegmentClient segments) {
+    SegmentClient segments,
+    DerivedCatalog derivedCatalog) {
 
   /** Returns the intent of a write that ends with this master process. */
   public WriteIntent createIntent(String directory, @Nullable String rewrittenTableId) {

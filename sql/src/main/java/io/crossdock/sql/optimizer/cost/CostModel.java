@@ -123,10 +123,7 @@ public final class CostModel {
    * shuffledRows}.
    */
   public boolean prefersCachedPartitions(InputSize table, InputSize shuffledRows) {
-    // Encoded rows have less than half of the estimated size, and the cache has a quarter of the
-    // memory.
-    return table.rowCount() * table.rowBytes()
-            <= (double) settings.workerMemoryBytes() * settings.workerCount() / 4
+    return fitsPartitionCache(table)
         && table.rowCount()
             >= Math.max(
                 SINGLE_TASK_ROW_COUNT, MIN_CACHED_PARTITION_ROW_COUNT * settings.coreCount())
@@ -228,8 +225,20 @@ public final class CostModel {
   }
 
   public double getShuffleCost(InputSize input) {
-    return input.rowCount() * (SHUFFLE_ROW_COST + 4 * input.rowBytes() * COPY_BYTE_COST)
-        + getNetworkCost(input);
+    return getLocalShuffleCost(input) + getNetworkCost(input);
+  }
+
+  public static double getLocalShuffleCost(InputSize input) {
+    return input.rowCount() * (SHUFFLE_ROW_COST + 4 * input.rowBytes() * COPY_BYTE_COST);
+  }
+
+  /**
+   * Encoded rows have less than half of the estimated size, and the cache has a quarter of the
+   * memory.
+   */
+  public boolean fitsPartitionCache(InputSize table) {
+    return table.rowCount() * table.rowBytes()
+        <= (double) settings.workerMemoryBytes() * settings.workerCount() / 4;
   }
 
   /** Returns the cost of sending each row to one worker, which may be on the same machine. */

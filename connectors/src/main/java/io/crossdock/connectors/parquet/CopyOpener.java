@@ -1,0 +1,18 @@
+package io.crossdock.connectors.parquet;
+
+import io.crossdock.connectors.cache.Blob;
+import io.crossdock.storage.BlobReader;
+import io.crossdock.storage.IoClass;
+import java.io.IOException;
+
+/** Opens the file of a sorted copy. A read can wait for another worker. */
+public interface CopyOpener {
+  /** Makes every scan read the table's own files. */
+  CopyOpener DISABLED =
+      (copy, _) -> {
+        throw new IOException("no reader for " + copy.location());
+      };
+
+  /** A read of 0 bytes fails if the copy is unavailable. */
+  BlobReader openCopy(Blob copy, IoClass ioClass) throws IOException;
+}

@@ -1,0 +1,264 @@
+package io.crossdock.master;
+
+import static io.crossdock.master.InProcessCluster.assertSqlState;
+import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.metadata.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.session.Session;
+import io.crossdock.storage.Counter;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Compares queries that read sorted copies and key indexes with the same queries on the tables'
+ * files.
+ */
+@Timeout(300)
+final class DerivedDataTest {
+  private static final long SEED = Long.getLong("crossdock.seed", 1);
+  private static final String COPY_COUNTER = "sorted_copy_read_bytes";
+  private static final String COPY_OPEN_COUNTER = "sorted_copy_open_count";
+  private static final String INDEX_COUNTER = "key_index_search_count";
+  private static final String JOIN =
+      "SELECT count(*), count(s.id), count(p.id), sum(s.amount * p.weight), max(p.owner), max(CAST(p.due AS text)) FROM scans s FULL JOIN parcels p ON s.id = p.id";
+  private static final String LOOKUP =
+      "SELECT * FROM parcels WHERE owner = 'owner-4242' ORDER BY id, weight";
+
+  @TempDir Path directory;
+  private InProcessCluster cluster;
+  private Session derived;
+  private Session reference;
+
+  @BeforeEach
+  void createTables() throws IOException {
+    cluster = new InProcessCluster(directory, 1, 3);
+    derived = openDerivedSession("admin");
+    reference = cluster.openSession("master-1");
+    runSql(reference, "SET disabled_rewrites = 'partition_cache, sorted_copies, key_indexes'");
+    runSql(reference, "CREATE TABLE scans (id bigint, amount integer, depot text)");
+    runSql(
+        reference,
+        "CREATE TABLE parcels (id bigint, weight integer, owner text, tag uuid, price numeric(20, 2), due timestamptz, legs integer[])");
+    for (int file = 0; file < 4; file++) {
+      runSql(
+          reference,
+          "INSERT INTO scans SELECT %d + i * 7919 %% 60000, i %% 101, nullif('depot-' || i %% 97, 'depot-0') FROM generate_series(1, 60000) t(i)"
+              .formatted(file * 40_000));
+      // The first file has two row groups.
+      runSql(reference, createParcelInsert(file, file == 0 ? 140_000 : 20_000));
+    }
+  }
+
+  private static String createParcelInsert(int remainder, int rowCount) {
+    return """
+    INSERT INTO parcels (id, weight, owner, tag, price, due, legs)
+    SELECT k, k %% 89, nullif('owner-' || k, 'owner-8'), md5(k::text)::uuid, k / 4.0, TIMESTAMPTZ '2026-03-01 00:00+00' + k * INTERVAL '1 minute', ARRAY[k %% 5, NULL]
+    FROM (SELECT i * 7919 %% %d * 4 + %d AS k FROM generate_series(1, %d) t(i)) t\
+    """
+        .formatted(rowCount, remainder, rowCount);
+  }
+
+  private Session openDerivedSession(String userName) {
+    Session session = cluster.openSession("master-1", userName);
+    runSql(session, "SET disabled_rewrites = 'partition_cache'; SET size_estimate_factor = 100");
+    return session;
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void resultsAreEqualAfterEveryChange() throws IOException {
+    Random random = new Random(SEED);
+    String snapshotId =
+        runSql(
+                reference,
+                "SELECT snapshot_id FROM \"parcels$snapshots\" ORDER BY valid_from DESC LIMIT 1")
+            .getFirst();
+    List<String> changes =
+        new ArrayList<>(
+            List.of(
+                createParcelInsert(random.nextInt(4), 5000),
+                "INSERT INTO scans VALUES (-5, 1, 'depot-3'), (900000, 2, NULL)",
+                "DELETE FROM parcels WHERE id %% 1000 = %d".formatted(random.nextInt(1000)),
+                "UPDATE scans SET id = id + 1, amount = 7 WHERE id %% 100 = %d AND id < 30000"
+                    .formatted(random.nextInt(100)),
+                "ALTER TABLE parcels ALTER COLUMN weight TYPE bigint",
+                "ALTER TABLE parcels DROP COLUMN due; ALTER TABLE parcels ADD COLUMN due timestamptz",
+                "ALTER TABLE parcels RENAME COLUMN legs TO old_legs; ALTER TABLE parcels ADD COLUMN legs integer[]",
+                "CALL system.rollback_to_snapshot('parcels', %s)".formatted(snapshotId)));
+    Collections.shuffle(changes, random);
+    compareQueries(random);
+    for (String change : changes) {
+      runSql(reference, change);
+      String timeZone =
+          "SET TIME ZONE '%s'".formatted(random.nextBoolean() ? "Asia/Kolkata" : "America/Denver");
+      runSql(reference, timeZone);
+      runSql(derived, timeZone);
+      if (changes.indexOf(change) % 4 == 1) {
+        String workerName = "worker-" + random.nextInt(1, 4);
+        cluster.stopWorker(workerName);
+        compareResults(JOIN);
+        compareResults(LOOKUP);
+        cluster.startWorker(workerName);
+      }
+      compareQueries(random);
+    }
+  }
+
+  private void compareQueries(Random random) {
+    int id = random.nextInt(80_000);
+    compareUntilUsed(JOIN, COPY_OPEN_COUNTER);
+    compareUntilUsed(
+        "SELECT sum(r * weight), count(legs[2]), sum(legs[1]) FROM (SELECT weight, legs, rank() OVER (PARTITION BY id ORDER BY weight) AS r FROM parcels WHERE id >= %d) t"
+            .formatted(id),
+        COPY_OPEN_COUNTER);
+    for (String condition :
+        List.of(
+            "owner = 'owner-%1$d'",
+            "id IN (%1$d, 559996, 8, -1, NULL)",
+            "tag = md5('%1$d')::uuid",
+            "price = %1$d * 0.25")) {
+      compareUntilUsed(
+          "SELECT * FROM parcels WHERE %s ORDER BY id, due, legs"
+              .formatted(condition.formatted(id)),
+          INDEX_COUNTER);
+    }
+  }
+
+  @Test
+  void aFrequentFilterReadsACopyInItsOrder() {
+    AtomicInteger queryCount = new AtomicInteger();
+    waitUntil(() ->
+        compareAndCount(
+                "SELECT amount, count(*), sum(id) FROM scans WHERE depot = 'depot-%d' GROUP BY 1 ORDER BY 1"
+                    .formatted(queryCount.incrementAndGet() % 97),
+                COPY_COUNTER)
+            > 0);
+  }
+
+  @Test
+  void transactionsRolesAndRewritesSeeTheirOwnRows() {
+    compareUntilUsed(JOIN, COPY_OPEN_COUNTER);
+    compareUntilUsed(LOOKUP, INDEX_COUNTER);
+    runSql(derived, "BEGIN; DELETE FROM parcels WHERE owner = 'owner-4242'");
+    assertThat(runSql(derived, LOOKUP)).isEmpty();
+    assertThat(runSql(derived, JOIN)).isNotEqualTo(runSql(reference, JOIN));
+    runSql(derived, "ROLLBACK");
+    runSql(reference, "CREATE ROLE analyst LOGIN PASSWORD 'analyst-password'");
+    Session analyst = openDerivedSession("analyst");
+    assertSqlState(analyst, JOIN, "42501");
+    assertSqlState(analyst, LOOKUP, "42501");
+    runSql(reference, "GRANT SELECT ON scans, parcels TO analyst");
+    assertThat(runSql(analyst, JOIN)).isEqualTo(runSql(reference, JOIN));
+    assertThat(runSql(analyst, LOOKUP)).hasSize(1);
+    runSql(reference, "INSERT OVERWRITE parcels SELECT * FROM parcels");
+    compareUntilUsed(JOIN, COPY_OPEN_COUNTER);
+    compareResults(LOOKUP);
+  }
+
+  @Test
+  void damagedEntriesAreReplaced() throws IOException {
+    compareUntilUsed(LOOKUP, INDEX_COUNTER);
+    compareUntilUsed(JOIN, COPY_OPEN_COUNTER);
+    List<Path> damagedFiles = listEntryFiles();
+    for (Path file : damagedFiles) {
+      byte[] bytes = Files.readAllBytes(file);
+      for (int i = 0; i < bytes.length; i += 1000) {
+        bytes[i] ^= 1;
+      }
+      Files.write(file, bytes, StandardOpenOption.WRITE);
+    }
+    waitUntil(() -> {
+      compareResults(JOIN);
+      compareResults(LOOKUP);
+      return !damagedFiles.stream().allMatch(Files::exists);
+    });
+    compareUntilUsed(LOOKUP, INDEX_COUNTER);
+  }
+
+  @Test
+  void erasureDeletesTheEntriesOfARewrittenFile() {
+    String secret = "Zq8#vK2@xW9!";
+    runSql(reference, "UPDATE parcels SET owner = '%s' WHERE id = 4242".formatted(secret));
+    waitUntil(() -> {
+      compareResults(JOIN);
+      return isStoredInEntry(secret);
+    });
+    runSql(reference, "DELETE FROM parcels WHERE id = 4242");
+    runSql(reference, "CALL system.expire_snapshots('parcels')");
+    waitUntil(() -> !isStoredInEntry(secret));
+
+    compareUntilUsed(LOOKUP, INDEX_COUNTER);
+    runSql(reference, "DELETE FROM parcels; DELETE FROM scans");
+    runSql(reference, "CALL system.expire_snapshots('parcels')");
+    runSql(reference, "CALL system.expire_snapshots('scans')");
+    waitUntil(() -> listEntryFiles().isEmpty());
+  }
+
+  private boolean isStoredInEntry(String value) {
+    for (Path file : listEntryFiles()) {
+      try {
+        if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(value)) {
+          return true;
+        }
+      } catch (IOException _) {
+        assertThat(file).doesNotExist();
+      }
+    }
+    return false;
+  }
+
+  private List<Path> listEntryFiles() {
+    return IntStream.rangeClosed(1, 3)
+        .mapToObj(index -> directory.resolve("worker-" + index, "derived").toFile().listFiles())
+        .filter(Objects::nonNull)
+        .flatMap(Arrays::stream)
+        .map(File::toPath)
+        .toList();
+  }
+
+  private void compareUntilUsed(String query, String counterName) {
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    waitUntil(() -> {
+      assertThat(deadlineNanos - System.nanoTime())
+          .as("%s rises with seed %d: %s", counterName, SEED, query)
+          .isPositive();
+      return compareAndCount(query, counterName) > 0;
+    });
+  }
+
+  /** Returns the increase of a counter during the comparison. */
+  private long compareAndCount(String query, String counterName) {
+    long startValue = Counter.readValues().getOrDefault(counterName, 0L);
+    compareResults(query);
+    return Counter.readValues().getOrDefault(counterName, 0L) - startValue;
+  }
+
+  private void compareResults(String query) {
+    assertThat(runSql(derived, query))
+        .as("seed %d: %s", SEED, query)
+        .isEqualTo(runSql(reference, query));
+  }
+}

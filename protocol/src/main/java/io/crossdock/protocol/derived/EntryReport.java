@@ -1,0 +1,18 @@
+package io.crossdock.protocol.derived;
+
+import java.util.List;
+
+/**
+ * The changes of a worker's entries since its last report on this connection to a master. One-way.
+ */
+public record EntryReport(List<Entry> addedEntries, List<String> removedIds) {
+  /**
+   * A complete entry.
+   *
+   * @param id random, so that no other build has it
+   * @param keyQuantiles of a copy with an integer, date or timestamp key that is never NULL;
+   *     otherwise empty
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Entry(String id, EntrySpec spec, long sizeBytes, long[] keyQuantiles) {}
+}

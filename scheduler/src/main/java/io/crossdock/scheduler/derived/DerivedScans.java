@@ -1,0 +1,211 @@
+package io.crossdock.scheduler.derived;
+
+import io.crossdock.parquet.pruning.StatisticsFilter;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.RangePartitioning;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
+import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.SplitHint;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.protocol.derived.EntrySpec;
+import io.crossdock.scheduler.derived.EntryInventory.HeldEntry;
+import io.crossdock.scheduler.stage.JobPlan;
+import io.crossdock.sql.optimizer.settings.Rewrite;
+import io.crossdock.storage.FeatureFlag;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Applies derived data to the scans of one statement, and records their demand. Not thread-safe.
+ */
+public final class DerivedScans {
+  /** Below these sizes, statistics and Bloom filters leave less work than a round trip costs. */
+  private static final long MIN_FILTERED_ROW_COUNT = 8_000_000;
+
+  private static final int MIN_FILTERED_FILE_COUNT = 3;
+  private static final int MAX_FILTER_VALUE_COUNT = 32;
+
+  /** The rows of a more frequent value are in too many pages, so they need another order. */
+  private static final double MAX_INDEXED_ROWS_PER_VALUE = 64;
+
+  private static final double MAX_COPY_SELECTIVITY = 1.0 / 16;
+
+  /** The time of a filtered scan, divided by that of a build; see journal/derived-data.md. */
+  private static final double INDEX_GAIN_RATIO = 0.125;
+
+  private static final double FILTER_COPY_GAIN_RATIO = 1.0 / 32;
+
+  private final EntryRequests requests;
+  private final boolean usesCopies;
+  private final boolean usesIndexes;
+
+  public DerivedScans(
+      DerivedCatalog catalog,
+      EvaluationContext context,
+      Set<Rewrite> disabledRewrites,
+      int sizeFactor) {
+    requests = new EntryRequests(catalog, context, sizeFactor);
+    usesCopies =
+        FeatureFlag.SORTED_COPIES.isEnabled() && !disabledRewrites.contains(Rewrite.SORTED_COPIES);
+    usesIndexes =
+        FeatureFlag.KEY_INDEXES.isEnabled() && !disabledRewrites.contains(Rewrite.KEY_INDEXES);
+  }
+
+  private boolean canUseCopies(PlanNode.TableScan scan) {
+    return usesCopies && !scan.isReplicated() && EntryRequests.isEligible(scan);
+  }
+
+  /** See {@link ScanPlanner#findSortedCopies}. */
+  public Map<String, long[]> findSortedCopies(
+      PlanNode.TableScan scan, Column key, List<Split> splits) {
+    Map<String, long[]> quantiles = new HashMap<>();
+    if (canUseCopies(scan)) {
+      for (HeldEntry held :
+          findEntries(EntryRequests.listFiles(splits), EntryRequests.describeCopies(scan, key))) {
+        if (held.entry().keyQuantiles().length > 0) {
+          quantiles.put(held.entry().spec().source().path(), held.entry().keyQuantiles());
+        }
+      }
+    }
+    return quantiles;
+  }
+
+  /** See {@link ScanPlanner#requestSortedCopies}. */
+  public void requestSortedCopies(
+      PlanNode.TableScan scan, Column key, List<Split> splits, double gainRatio) {
+    if (canUseCopies(scan)) {
+      requests.recordScan(
+          EntryRequests.listFiles(splits), EntryRequests.describeCopies(scan, key), gainRatio);
+    }
+  }
+
+  private List<HeldEntry> findEntries(
+      List<FileSplit> files, Function<FileSplit, EntrySpec> specFactory) {
+    return files.stream()
+        .map(specFactory)
+        .map(requests::findEntry)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /**
+   * Returns {@code job} with hints in its splits, and without those that an index excludes. Blocks.
+   */
+  public JobPlan applyEntries(JobPlan job, ScanPlanner scanPlanner) {
+    Map<Integer, List<Split>> splitsByScanId = new HashMap<>(job.splitsByScanId());
+    for (Stage stage : job.plan().stages()) {
+      RangePartitioning ranges = stage.ranges();
+      for (PlanNode.TableScan scan : stage.getScans()) {
+        List<Split> splits = job.getSplits(scan.scanId());
+        if (ranges != null && ranges.bucketCount() == 0 && canUseCopies(scan)) {
+          splits =
+              substituteCopies(splits, EntryRequests.describeCopies(scan, ranges.getKey(scan)), 1);
+        } else if (EntryRequests.isEligible(scan)
+            && splits.stream().mapToLong(Split::estimateRowCount).sum()
+                >= MIN_FILTERED_ROW_COUNT / job.sizeFactor()) {
+          // A result without ORDER BY and a written table keep the order of their source.
+          splits =
+              applyFilter(scan, splits, scanPlanner, stage.id() != job.plan().getRootStage().id());
+        }
+        splitsByScanId.put(scan.scanId(), splits);
+      }
+    }
+    return new JobPlan(job.plan(), splitsByScanId, job.keyBoundsByScanId(), job.sizeFactor());
+  }
+
+  private List<Split> applyFilter(
+      PlanNode.TableScan scan,
+      List<Split> splits,
+      ScanPlanner scanPlanner,
+      boolean allowsReordering) {
+    List<StatisticsFilter.EqualityConstraint> filters =
+        Expressions.splitConjuncts(scan.filter()).stream()
+            .map(StatisticsFilter::findEqualityConstraint)
+            .filter(Objects::nonNull)
+            .filter(filter ->
+                filter.values().size() <= MAX_FILTER_VALUE_COUNT
+                    && filter.column().hasExactEquality()
+                    && !filter.column().type().isNested())
+            .toList();
+    List<FileSplit> files = filters.isEmpty() ? List.of() : EntryRequests.listFiles(splits);
+    if (files.size() < MIN_FILTERED_FILE_COUNT) {
+      return splits;
+    }
+    TableStatistics statistics = scanPlanner.getStatistics(scan.source());
+    ToDoubleFunction<StatisticsFilter.EqualityConstraint> estimator =
+        filter -> {
+          TableStatistics.ColumnStatistics column =
+              statistics.columns().get(EntryRequests.getSourceColumn(scan, filter.column()).name());
+          return (double) filter.values().size()
+              / (column == null ? 1 : Math.max(1, column.distinctCount()));
+        };
+    StatisticsFilter.EqualityConstraint filter =
+        Collections.min(filters, Comparator.comparingDouble(estimator));
+    double selectivity = estimator.applyAsDouble(filter);
+    if (selectivity * statistics.rowCount()
+        <= MAX_INDEXED_ROWS_PER_VALUE * filter.values().size()) {
+      TableColumn key = EntryRequests.getSourceColumn(scan, filter.column());
+      if (!usesIndexes) {
+        return splits;
+      }
+      Function<FileSplit, EntrySpec> specFactory = file -> EntrySpec.ofIndex(file, key);
+      requests.recordScan(files, specFactory, INDEX_GAIN_RATIO);
+      return IndexSearch.selectSplits(splits, findEntries(files, specFactory), filter);
+    }
+    if (selectivity > MAX_COPY_SELECTIVITY || !allowsReordering || !canUseCopies(scan)) {
+      return splits;
+    }
+    Function<FileSplit, EntrySpec> specFactory =
+        EntryRequests.describeCopies(scan, filter.column());
+    requests.recordScan(files, specFactory, FILTER_COPY_GAIN_RATIO);
+    return substituteCopies(splits, specFactory, MAX_COPY_SELECTIVITY);
+  }
+
+  /**
+   * Replaces the splits of each file that has a copy by one, which reads {@code readShare} of it.
+   */
+  private List<Split> substituteCopies(
+      List<Split> splits, Function<FileSplit, EntrySpec> specFactory, double readShare) {
+    Map<String, Split> copiesByPath = new HashMap<>();
+    for (FileSplit file : EntryRequests.listFiles(splits)) {
+      HeldEntry held = requests.findEntry(specFactory.apply(file));
+      if (held != null) {
+        String location =
+            SplitHint.SortedCopy.LOCATION_PREFIX
+                + held.holder().getRemoteAddress()
+                + "/"
+                + held.entry().id()
+                + "/"
+                + file.path();
+        copiesByPath.put(
+            file.path(),
+            new Split.File(
+                file.withHint(
+                    new SplitHint.SortedCopy(location, held.entry().sizeBytes()),
+                    (long) Math.ceil(readShare * file.rowCount()))));
+      }
+    }
+    List<Split> result = new ArrayList<>();
+    for (Split split : splits) {
+      FileSplit file = ((Split.File) split).file();
+      if (file.startOffset() == 0 || !copiesByPath.containsKey(file.path())) {
+        result.add(copiesByPath.getOrDefault(file.path(), split));
+      }
+    }
+    return result;
+  }
+}

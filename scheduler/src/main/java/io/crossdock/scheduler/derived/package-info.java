@@ -1,0 +1,2 @@
+/** Chooses the derived data that workers build, and the derived data that a job uses. */
+package io.crossdock.scheduler.derived;
