@@ -103,9 +103,12 @@ public final class DerivedScans {
   }
 
   /**
-   * Returns {@code job} with hints in its splits, and without those that an index excludes. Blocks.
+   * Returns {@code job} with hints in its splits, and without those that an index excludes. A write is unchanged, because its splits are stored. Blocks.
    */
   public JobPlan applyEntries(JobPlan job, ScanPlanner scanPlanner) {
+    if (job.plan().getRootStage().root() instanceof PlanNode.TableWrite) {
+      return job;
+    }
     Map<Integer, List<Split>> splitsByScanId = new HashMap<>(job.splitsByScanId());
     for (Stage stage : job.plan().stages()) {
       RangePartitioning ranges = stage.ranges();
@@ -124,7 +127,7 @@ public final class DerivedScans {
         splitsByScanId.put(scan.scanId(), splits);
       }
     }
-    return new JobPlan(job.plan(), splitsByScanId, job.keyBoundsByScanId(), job.sizeFactor());
+    return new JobPlan(job.plan(), splitsByScanId, job.keyBoundsByScanId(), job.sizeFactor(), job.encodedPlanBytes());
   }
 
   private List<Split> applyFilter(

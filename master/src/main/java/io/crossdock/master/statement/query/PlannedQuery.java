@@ -123,6 +123,10 @@ public record PlannedQuery(
       // EXPLAIN would show the key bounds of a hidden table.
       disabledRewrites.add(Rewrite.JOIN_KEY_RANGES);
     }
+    if (root instanceof PlanNode.TableWrite) {
+      // The splits of a write are stored, so they have no hints.
+      disabledRewrites.add(Rewrite.SORTED_COPIES);
+    }
     OptimizerSettings settings =
         new OptimizerSettings(
             Math.max(1, workers.size()),
