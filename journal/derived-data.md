@@ -16,17 +16,44 @@
 - **Cost.** Entries are built in the batch class, from the filters and join keys of recent queries, within a disk budget. They give way to shuffles and checkpoints.
 - **Erasure.** An entry is deleted with any of its source files, by the path that evicts their cached pages.
 
-## Sorted copies and key indexes: built, and not merged
+## First attempt: sorted copies and key indexes per file
 
-Only [partial aggregates](../docs/caches.md) are reused in the product. The commit "Derive sorted copies and key indexes from the workload" (`ec6a3104`, followed by its revert)
-adds per-file sorted copies, so that a join runs in key ranges, and per-file hash indexes. `ee48ffa0` is the same after a merge with top-N pruning, and `b6186eda` has its design notes; both are also reverted.
-Its seeded test, `DerivedDataTest`, has never passed: it timed out for an unknown reason. No gain is established. The copies of `route_plans` cost 1.6 GB and 42 CPU-seconds. It was written as one large commit while the scan changed beneath it, which was the mistake.
+The commit "Derive sorted copies and key indexes from the workload" has this design.
 
-Single executions at scale 68 on a busy machine, in a cluster that had just started, so the JIT compiler distorts them:
+| Option | Assessment |
+| --- | --- |
+| One copy per key range, across files | Not built. Reads are local at any width, but a distributed shuffle builds it, and one rewritten file invalidates all ranges |
+| Each worker builds its own ranges from the table | Not built. Each range scans the whole table, so the cost is quadratic |
+| One sorted Parquet copy per file, on the file's owner | Built. Appends, erasure and a worker loss affect only their files. Every range reads a slice of every copy, so a file of 3.7 million rows serves at most about 450 ranges of one page, too few for 6,400 cores |
+| An index as a sorted copy of key and position | Not built: an estimated 5 bytes per row |
+| A hash index per file, from a fingerprint to 8,192 rows | Built, not measured: an estimated 2 bytes per row, and a read of 2 KB per file and lookup |
+| Clustering the table's own files | Not measured |
 
-| | With a shuffle | With sorted copies |
+Each scan adds its estimated saving, divided by the build cost, to a sum per file and column set. The master requests a build when the key
+has repeated and the sum reaches a quarter. A split carries a hint that names its copy. The scan probes the holder first and otherwise reads
+the source; a later read failure retries the task. Joins use copies only for integer, date and timestamp keys without NULLs.
+
+### Measurements
+
+Freight scale 68 with local tables, on 4 workers of one core and 3 GB. The machine was shared, with a load average of about 75 to 110 on 32 cores.
+Each figure is one run, and the runs were not alternated. The shuffles ran on new workers, partly beside the builds.
+
+| | q14 | q15 |
 | --- | ---: | ---: |
-| q14: task CPU; shuffled | 16.5 s; 2,024 MB | 18.6 s, then 10.5 s; under 1 MB |
-| q15: task CPU; shuffled | 31.5 s; 3,927 MB | 42.9 s, then 28.5 s; 240 to 285 MB, and 0.6 to 1.1 GB spilled |
+| Shuffle: task CPU seconds; shuffled MB; spilled MB | 16.5; 2,024; 0 | 31.5; 3,927; 0 |
+| The same query on 12 key ranges, with copies of `route_plans` | 18.6; 0; 0 | 42.9; 240; 1,085 |
+| Two later runs on the copies with other constants: task CPU seconds | 10.5, 13.0 | 28.5, 25.9 |
+| Their elapsed seconds | 4.8, 6.3 | 12.3, 12.2 |
 
-We expected half of the CPU time. The shuffle disappears, but q15 hardly gains: its 12 key ranges are too large for the memory, and the scan of the copy takes 10.8 s.
+Four queries gave the same rows with and without copies. The copies of 24 files take 1.6 GB, from 0.2 to 0.6 GB per worker.
+They took 39 builds and 42 CPU seconds, about 290 ns per row, because the second query's columns caused 15 rebuilds.
+
+### Wrong guesses and open problems
+
+- **Copies of only the unclustered side do remove both shuffles, but that did not halve the CPU time.** The ranges were kept few, because each
+  range reads all of a file whose copy is lost. q15 then has 6.5 million groups per range: it spills, and 17% of its profile is in the sum's
+  state updates. Smaller ranges repeat more of the events' files, unless those have copies too.
+- A build cost twice the assumed 150 ns per row. It uses the general sort operator, and was not profiled.
+- The I/O and RPC threads took 16 to 20% of the workers' CPU time in these queries.
+- It was written as one large commit while the scan changed beneath it, and was reverted twice because `DerivedDataTest` timed out.
+  That was no hang: the erasure test waited for a copy of a file of one row, which is never built.

@@ -202,7 +202,12 @@ final class DerivedDataTest {
   void erasureDeletesTheEntriesOfARewrittenFile() {
     String secret = "Zq8#vK2@xW9!";
     // An UPDATE would write a file of one row, which is too small for an entry.
-    runSql(reference, createParcelInsert(2, 20_000).replace("'owner-' || k", "CASE k WHEN 4242 THEN '%s' ELSE 'owner-' || k END".formatted(secret)));
+    runSql(
+        reference,
+        createParcelInsert(2, 20_000)
+            .replace(
+                "'owner-' || k",
+                "CASE k WHEN 4242 THEN '%s' ELSE 'owner-' || k END".formatted(secret)));
     waitUntil(() -> {
       compareResults(JOIN);
       return isStoredInEntry(secret);

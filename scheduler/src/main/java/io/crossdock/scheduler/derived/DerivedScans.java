@@ -103,7 +103,8 @@ public final class DerivedScans {
   }
 
   /**
-   * Returns {@code job} with hints in its splits, and without those that an index excludes. A write is unchanged, because its splits are stored. Blocks.
+   * Returns {@code job} with hints in its splits, and without those that an index excludes. A write
+   * is unchanged, because its splits are stored. Blocks.
    */
   public JobPlan applyEntries(JobPlan job, ScanPlanner scanPlanner) {
     if (job.plan().getRootStage().root() instanceof PlanNode.TableWrite) {
@@ -127,7 +128,12 @@ public final class DerivedScans {
         splitsByScanId.put(scan.scanId(), splits);
       }
     }
-    return new JobPlan(job.plan(), splitsByScanId, job.keyBoundsByScanId(), job.sizeFactor(), job.encodedPlanBytes());
+    return new JobPlan(
+        job.plan(),
+        splitsByScanId,
+        job.keyBoundsByScanId(),
+        job.sizeFactor(),
+        job.encodedPlanBytes());
   }
 
   private List<Split> applyFilter(

@@ -43,8 +43,11 @@ final class EncodeTask implements CooperativeTask {
         isComplete = encoder.finishNextPart();
       } else if (!rows.isReady()) {
         return rows.getBlockingFuture();
-      } else if (rows.pollOutput() instanceof RowBatch batch) {
-        encoder.appendBatch(batch);
+      } else {
+        RowBatch batch = rows.pollOutput();
+        if (batch != null) {
+          encoder.appendBatch(batch);
+        }
       }
       for (ByteSink part : encoder.takeOutput()) {
         output.add(part);
