@@ -3,11 +3,13 @@ package io.crossdock.testing;
 import static io.crossdock.testing.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.bench.query.SqlClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -183,12 +185,30 @@ public final class StreamFixture implements AutoCloseable {
     cluster.executeSql(statements);
   }
 
+  /** Runs {@code sql} as a role whose password is its name. */
+  public void executeAsRole(String roleName, String sql) throws SQLException {
+    try (SqlClient client =
+        new SqlClient(() ->
+            DriverManager.getConnection(
+                cluster.getJdbcUrl() + "&user=%1$s&password=%1$s".formatted(roleName)))) {
+      client.executeSql(sql);
+    }
+  }
+
   public List<String> queryRows(String sql) throws SQLException {
     return cluster.queryRows(sql);
   }
 
   public void assertRows(String sql, String... expectedRows) throws SQLException {
     assertThat(queryRows(sql)).as(sql).containsExactlyInAnyOrder(expectedRows);
+  }
+
+  /** Waits until {@code sql} returns {@code expectedRows}, in any order. */
+  public void waitForRows(String sql, String... expectedRows) throws Exception {
+    List<String> expected = Stream.of(expectedRows).sorted().toList();
+    TestCluster.waitUntil(
+        sql + " returns " + expected,
+        () -> queryRows(sql).stream().sorted().toList().equals(expected));
   }
 
   public void assertRefused(String sql, String expectedCode) {

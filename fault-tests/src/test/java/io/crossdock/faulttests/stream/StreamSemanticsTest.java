@@ -595,11 +595,10 @@ class StreamSemanticsTest {
     fixture.executeSql("CREATE TABLE refused_table (k BIGINT)");
     for (String query :
         List.of(
-            "SELECT k FROM refused_table",
+            "SELECT 1 AS k",
             "SELECT k FROM refused LIMIT 3",
-            "SELECT k FROM refused UNION ALL SELECT k FROM refused_table",
-            "SELECT t.k FROM refused_table t LEFT JOIN refused s ON t.k = s.k",
-            "SELECT n FROM (SELECT k, count(*) AS n FROM refused GROUP BY k) g JOIN refused_table USING (k)",
+            "SELECT k FROM refused UNION ALL SELECT k FROM generate_series(1, 100000) t (k)",
+            "SELECT t.k FROM (VALUES (1), (2)) t (k) LEFT JOIN refused s ON t.k = s.k",
             "SELECT k FROM refused WHERE ts > now() OR k = 1",
             "SELECT k FROM refused WHERE ts = CURRENT_DATE",
             "SELECT k, max(now()) FROM refused GROUP BY k",

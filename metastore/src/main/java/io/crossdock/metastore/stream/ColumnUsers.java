@@ -11,10 +11,7 @@ import java.util.Optional;
 public final class ColumnUsers {
   private ColumnUsers() {}
 
-  /**
-   * Returns a stream that reads {@code column} in a join or, with {@code includesWriters}, writes
-   * it.
-   */
+  /** Returns a stream that reads {@code column} or, with {@code includesWriters}, writes it. */
   public static Optional<QualifiedName> findStream(
       MetadataView view, Relation table, TableColumn column, boolean includesWriters) {
     return view.list(StreamCatalog.OUTPUTS).values().stream()
@@ -32,7 +29,7 @@ public final class ColumnUsers {
   }
 
   private static boolean readsColumn(StreamOutput output, Relation table, TableColumn column) {
-    return output.spec().plan().getTableScans().stream()
+    return output.spec().plan().listAllTableScans().stream()
         .filter(scan ->
             scan.source() instanceof ScanSource.IcebergTable source
                 && (source.name().equals(table.getQualifiedName())

@@ -1,6 +1,7 @@
 package io.crossdock.metastore.stream;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
@@ -22,7 +23,8 @@ import java.util.stream.Stream;
 
 /**
  * Assigns outputs to jobs. Outputs that are connected by sources and views are one job, which has
- * the id and the lease of one of its sources. The leases of the other sources have no outputs.
+ * the id and the lease of one of its sources. The leases of the other sources have no outputs. An
+ * output that reads only tables has a lease too.
  */
 public final class StreamJobs {
   private StreamJobs() {}
@@ -41,11 +43,10 @@ public final class StreamJobs {
             StreamCatalog.listOutputs(view, jobId).stream()
                 .flatMap(output -> output.spec().sourceIds().stream()))
         .distinct()
-        .map(sourceId ->
-            StreamOptions.getCheckpointInterval(
-                view.get(StreamCatalog.SOURCES, sourceId).orElseThrow()))
+        .flatMap(sourceId -> view.get(StreamCatalog.SOURCES, sourceId).stream())
+        .map(StreamOptions::getCheckpointInterval)
         .min(Comparator.naturalOrder())
-        .orElseThrow();
+        .orElse(StreamOptions.DEFAULT_CHECKPOINT_INTERVAL);
   }
 
   /** Aborts the checkpoint in progress, and starts a new coordinator. */
@@ -65,6 +66,7 @@ public final class StreamJobs {
     MutableGraph<String> graph = GraphBuilder.undirected().build();
     Map<String, StreamOutput> remaining = new TreeMap<>(transaction.list(StreamCatalog.OUTPUTS));
     for (StreamOutput output : remaining.values()) {
+      graph.addNode(output.getId());
       Iterables.concat(output.spec().sourceIds(), output.spec().plan().listViewIds())
           .forEach(inputId -> graph.putEdge(output.getId(), inputId));
     }
@@ -77,9 +79,12 @@ public final class StreamJobs {
               .sorted(Comparator.comparingLong(StreamOutput::createdMillis))
               .toList();
       String jobId =
-          Stream.concat(
+          Streams.concat(
                   members.stream().map(output -> output.spec().jobId()),
-                  members.stream().flatMap(output -> output.spec().sourceIds().stream()))
+                  members.stream().flatMap(output -> output.spec().sourceIds().stream()),
+                  members.stream()
+                      .filter(output -> output.spec().plan().readsOnlyTables())
+                      .map(StreamOutput::getId))
               .filter(ids::contains)
               .findFirst()
               .orElseThrow();

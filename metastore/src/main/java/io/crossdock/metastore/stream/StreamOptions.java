@@ -39,7 +39,7 @@ public final class StreamOptions {
   private static final int MAX_DEFAULT_KEY_GROUP_COUNT = 4;
 
   private static final int MAX_PARALLELISM = 256;
-  private static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
+  static final Duration DEFAULT_CHECKPOINT_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MIN_CHECKPOINT_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_DURATION = Duration.ofDays(365_000);
 

@@ -6,6 +6,7 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.DurablePin;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StreamStage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -17,8 +18,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The version of a view that an output has read. There is none while the output receives the view's
- * changes within each checkpoint, and so has read the current version.
+ * The version of a view or table that an output has read. There is none while the output receives a
+ * view's changes within each checkpoint, and so has read the current version.
  *
  * @param metadataLocation null if the output has read nothing. The version's files are pinned
  * @param offsets those that the version includes, by source id
@@ -31,6 +32,11 @@ public record ViewCursor(
 
   public static Optional<ViewCursor> findCursor(MetadataView view, String outputId, String viewId) {
     return view.get(KEYSPACE, buildKey(outputId, viewId));
+  }
+
+  /** Returns what replaces the view id for a stage that reads the changes of a table. */
+  public static String getTableInputId(StreamStage stage) {
+    return "stage-" + stage.id();
   }
 
   /** Returns the cursor at the current version of the view with the output id {@code viewId}. */

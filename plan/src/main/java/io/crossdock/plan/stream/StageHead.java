@@ -1,5 +1,6 @@
 package io.crossdock.plan.stream;
 
+import io.crossdock.plan.PlanNode;
 import java.util.List;
 
 /** The origin of the rows of a {@link StreamStage}. */
@@ -14,6 +15,14 @@ public sealed interface StageHead {
    *     view {@linkplain StreamPlan#isAppendOnly only appends}
    */
   record ViewChanges(String outputId, List<Integer> columnIndexes) implements StageHead {}
+
+  /**
+   * The rows of a table, and then the differences between its versions.
+   *
+   * @param scan its outputs are the columns of the leaf, before the weight. Its filter only selects
+   *     files
+   */
+  record TableChanges(PlanNode.TableScan scan) implements StageHead {}
 
   /** The result of a function that has one task for each key group. */
   record Keyed(List<KeyedInput> inputs, KeyedFunction function) implements StageHead {}

@@ -8,6 +8,7 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,5 +125,18 @@ public record StreamPlan(List<StreamStage> stages, EvaluationContext context) {
         .flatMap(stage -> stage.transform().findNodes(PlanNode.TableScan.class).stream())
         .filter(scan -> !(scan.source() instanceof ScanSource.Kafka))
         .toList();
+  }
+
+  /** Returns the scans of the joined tables, and of the tables whose changes the plan reads. */
+  public List<PlanNode.TableScan> listAllTableScans() {
+    return Stream.concat(
+            getTableScans().stream(),
+            listStages(StageHead.TableChanges.class).stream()
+                .map(stage -> ((StageHead.TableChanges) stage.head()).scan()))
+        .toList();
+  }
+
+  public boolean readsOnlyTables() {
+    return listStages(StageHead.SourceEvents.class).isEmpty() && listViewIds().isEmpty();
   }
 }

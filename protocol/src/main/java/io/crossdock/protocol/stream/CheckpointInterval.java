@@ -12,12 +12,14 @@ import java.util.Map;
  * @param nowMicros the clock that retention uses; it never goes back within an epoch
  * @param watermarks by output id, those of the last completed checkpoint
  * @param changedTables the tables of each output that has a joined table with a new snapshot
+ * @param tableChanges by output id, the scans that the workers divide in this interval
  */
 public record CheckpointInterval(
     long checkpointId,
     long nowMicros,
     Map<String, Long> watermarks,
-    List<JoinedTable> changedTables) {
+    List<JoinedTable> changedTables,
+    Map<String, List<ViewScan>> tableChanges) {
   /** Returns {@link Long#MIN_VALUE} if the output has no watermark yet. */
   public long getWatermarkMicros(String outputId) {
     return watermarks.getOrDefault(outputId, Long.MIN_VALUE);

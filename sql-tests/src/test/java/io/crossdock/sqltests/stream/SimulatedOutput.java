@@ -2,6 +2,7 @@ package io.crossdock.sqltests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SourceOperator;
@@ -161,6 +162,18 @@ final class SimulatedOutput implements AutoCloseable {
                                 .toList())
                         .toList(),
                     random);
+            case StageHead.TableChanges(PlanNode.TableScan scan) -> {
+              List<List<Object>> changes = changesByName.apply(SimulatedCatalog.getName(scan));
+              yield TestRows.createBatches(
+                  leaf.getOutputTypes(),
+                  Streams.zip(
+                          catalog.selectColumns(scan, changes).stream(),
+                          changes.stream(),
+                          (row, change) ->
+                              Stream.concat(row.stream(), Stream.of(change.getLast())).toList())
+                      .toList(),
+                  random);
+            }
             case StageHead.Keyed _ -> runKeyedStage(stage, rowsByStage, endTime);
           };
       rowsByStage.put(stage.id(), transformRows(stage, headRows));

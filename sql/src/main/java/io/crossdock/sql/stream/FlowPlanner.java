@@ -1,7 +1,5 @@
 package io.crossdock.sql.stream;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Maps;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.plan.Column;
@@ -36,6 +34,10 @@ final class FlowPlanner {
   private final Function<PlanNode.TableScan, @Nullable ViewInput> views;
   private final boolean expiresEvents;
   private final Set<Column> eventTimes = new HashSet<>();
+
+  /** The scans of tables and views whose changes revise the result. The others are looked up. */
+  private final Set<Integer> revisingScanIds = new HashSet<>();
+
   private final AggregationPlanner aggregations;
   private final RecomputationPlanner recomputations;
 
@@ -55,10 +57,24 @@ final class FlowPlanner {
     recomputations = new RecomputationPlanner(graph, ids);
   }
 
-  /** Returns true if {@code node} reads a source, or the changes of a view. */
+  /** Returns true if {@code node} reads a source, or the changes of a view or table. */
   boolean isStream(PlanNode node) {
     return node.findNodes(PlanNode.TableScan.class).stream()
-        .anyMatch(scan -> scan.source() instanceof ScanSource.Kafka || views.apply(scan) != null);
+        .anyMatch(scan ->
+            scan.source() instanceof ScanSource.Kafka || revisingScanIds.contains(scan.scanId()));
+  }
+
+  /**
+   * Makes the scans of {@code node} read the changes of their tables and views. A table can lose
+   * rows, so a target that only appends still looks it up.
+   */
+  void enableChanges(PlanNode node) {
+    for (PlanNode.TableScan scan : node.findNodes(PlanNode.TableScan.class)) {
+      if (scan.source() instanceof ScanSource.IcebergTable
+          && (target.kind() != StreamTarget.Kind.APPEND || views.apply(scan) != null)) {
+        revisingScanIds.add(scan.scanId());
+      }
+    }
   }
 
   /** Returns the final stages of the target. */
@@ -116,10 +132,7 @@ final class FlowPlanner {
       case PlanNode.Project _, PlanNode.TimeWindow _, PlanNode.Unnest _, PlanNode.Expand _ ->
           planNode(node.getInputs().getFirst()).addNode(node);
       case PlanNode.UnionAll union -> planUnion(union);
-      case PlanNode.Join join ->
-          isStream(join.left()) && isStream(join.right())
-              ? planStreamJoin(join)
-              : planLookupJoin(isStream(join.left()) ? join : swapInputs(join));
+      case PlanNode.Join join -> planJoin(join);
       case PlanNode.Window window ->
           recomputations.planRecomputation(
               node, window.input(), planNode(window.input()), window.partitionKeys());
@@ -134,7 +147,10 @@ final class FlowPlanner {
   /** Returns all columns of {@code scan}, without its filter. */
   private Flow planScan(PlanNode.TableScan scan) {
     if (!(scan.source() instanceof ScanSource.Kafka)) {
-      ViewInput view = requireNonNull(views.apply(scan));
+      ViewInput view = views.apply(scan);
+      if (view == null) {
+        return planTableChanges(scan);
+      }
       List<Integer> indexes =
           scan.columns().stream()
               .map(column -> view.columnNames().indexOf(column.source().name()))
@@ -160,6 +176,21 @@ final class FlowPlanner {
         latenessMicros == null
             ? TimeDelays.NONE
             : new TimeDelays(Maps.toMap(times, _ -> latenessMicros)));
+  }
+
+  private static Flow planTableChanges(PlanNode.TableScan scan) {
+    List<Column> columns = scan.columns().stream().map(PlanNode.ScanColumn::column).toList();
+    Expression filter =
+        Expressions.combineConjuncts(
+            Expressions.splitConjuncts(scan.filter()).stream()
+                .filter(conjunct -> !ClockConditions.readsClock(conjunct))
+                .toList());
+    return Flow.ofHead(
+        new StageHead.TableChanges(
+            new PlanNode.TableScan(
+                scan.scanId(), scan.source(), scan.columns(), filter, columns, false)),
+        columns,
+        true);
   }
 
   /** The result has at least the columns that {@code uses} read. */
@@ -256,6 +287,9 @@ final class FlowPlanner {
 
     List<Flow> inputs = new ArrayList<>();
     for (PlanNode input : union.inputs()) {
+      if (!isStream(input)) {
+        enableChanges(input);
+      }
       List<PlanNode.Assignment> assignments =
           IntStream.range(0, union.outputs().size())
               .mapToObj(i ->
@@ -281,7 +315,8 @@ final class FlowPlanner {
    */
   private Flow planConstantRows(PlanNode rows, PlanNode.UnionAll union) {
     if (!rows.findNodes(PlanNode.TableScan.class).isEmpty()) {
-      throw StreamPlanner.refuse("a union with a table");
+      throw StreamPlanner.refuse(
+          "a union with a table function, or with a table in a sink that only appends,");
     }
     PlanNode.TableScan scan =
         union.findNodes(PlanNode.TableScan.class).stream()
@@ -304,7 +339,24 @@ final class FlowPlanner {
     return recomputations.planRecomputation(limit, input, planNode(input), List.of());
   }
 
-  private Flow planStreamJoin(PlanNode.Join join) {
+  private Flow planJoin(PlanNode.Join join) {
+    if (isStream(join.left()) && isStream(join.right())) {
+      return planStreamJoin(join, planNode(join.left()));
+    }
+    PlanNode.Join lookup = isStream(join.left()) ? join : swapInputs(join);
+    if (lookup != null && !lookup.type().tracksBuildMatches()) {
+      return planLookupJoin(lookup);
+    }
+    PlanNode tables = isStream(join.left()) ? join.right() : join.left();
+    enableChanges(tables);
+    if (!isStream(tables)) {
+      throw StreamPlanner.refuse(
+          "a join that returns unmatched rows of a constant relation, or of a table in a sink that only appends,");
+    }
+    return planJoin(join);
+  }
+
+  private Flow planStreamJoin(PlanNode.Join join, Flow leftInput) {
     JoinType type = join.type();
     if (type == JoinType.MARK) {
       throw StreamPlanner.refuse(
@@ -315,8 +367,10 @@ final class FlowPlanner {
         type == JoinType.LEFT || type == JoinType.FULL || type == JoinType.ANTI;
     boolean emitsUnmatchedRight =
         type == JoinType.RIGHT || type == JoinType.FULL || type == JoinType.RIGHT_ANTI;
-    Flow left = planJoinInput(join.left(), emitsUnmatchedLeft ? new ArrayList<>() : conjuncts);
-    Flow right = planJoinInput(join.right(), emitsUnmatchedRight ? new ArrayList<>() : conjuncts);
+    Flow left = filterJoinInput(leftInput, emitsUnmatchedLeft ? new ArrayList<>() : conjuncts);
+    Flow right =
+        filterJoinInput(
+            planNode(join.right()), emitsUnmatchedRight ? new ArrayList<>() : conjuncts);
     List<Expression> laterConjuncts =
         type == JoinType.INNER
             ? conjuncts.stream().filter(ClockConditions::readsClock).toList()
@@ -358,22 +412,19 @@ final class FlowPlanner {
   /**
    * Moves the {@code conjuncts} that compare only columns of {@code input} with the clock to it.
    */
-  private Flow planJoinInput(PlanNode input, List<Expression> conjuncts) {
+  private Flow filterJoinInput(Flow input, List<Expression> conjuncts) {
     List<Expression> moved =
         conjuncts.stream()
             .filter(conjunct ->
-                ClockConditions.readsClock(conjunct)
-                    && Plans.readsOnly(conjunct, input.getOutputColumns()))
+                ClockConditions.readsClock(conjunct) && Plans.readsOnly(conjunct, input.columns()))
             .toList();
     conjuncts.removeAll(moved);
-    return addConditions(planNode(input), moved);
+    return addConditions(input, moved);
   }
 
   /** Plans a join whose right input reads only tables. */
   private Flow planLookupJoin(PlanNode.Join join) {
-    if (join.type().tracksBuildMatches()) {
-      throw refuseUnmatchedTableRows();
-    }
+
     // These conditions can retract rows, so they follow the join.
     List<Expression> conditions = new ArrayList<>();
     PlanNode unfiltered = ClockConditions.extractConditions(join, this::isStream, conditions);
@@ -386,33 +437,39 @@ final class FlowPlanner {
           || scan.source() instanceof ScanSource.TextFiles) {
         throw StreamPlanner.refuse("a join with read_parquet, read_csv or read_json");
       }
-      // A retraction must match the rows that its insertion matched.
-      if (left.isWeighted() && scan.source() instanceof ScanSource.IcebergTable) {
-        throw StreamPlanner.refuse(
-            "a join of a table with the result of an aggregation, outer join or other operator that revises its rows");
+    }
+    // A retraction must match the rows that its insertion matched, so the join must have state.
+    if (left.isWeighted()
+        && join.right().findNodes(PlanNode.TableScan.class).stream()
+            .anyMatch(scan -> scan.source() instanceof ScanSource.IcebergTable)) {
+      if (target.kind() == StreamTarget.Kind.APPEND) {
+        throw QueryException.createUnsupported(
+            "a join of a table with the result of an aggregation, outer join or other operator that revises its rows in a sink, which only appends");
       }
+      enableChanges(join.right());
+      return planStreamJoin(join, left);
     }
     return left.addNode(join);
   }
 
-  private static PlanNode.Join swapInputs(PlanNode.Join join) {
+  /** Returns null if the join returns rows of its left input that have no match, or only those. */
+  private static PlanNode.@Nullable Join swapInputs(PlanNode.Join join) {
     JoinType type =
         switch (join.type()) {
           case INNER -> JoinType.INNER;
           case RIGHT -> JoinType.LEFT;
           case RIGHT_SEMI -> JoinType.SEMI;
           case RIGHT_ANTI -> JoinType.ANTI;
-          default -> throw refuseUnmatchedTableRows();
+          default -> null;
         };
+    if (type == null) {
+      return null;
+    }
     List<JoinKey> keys =
         join.keys().stream()
             .map(key -> new JoinKey(key.right(), key.left(), key.matchesNull()))
             .toList();
     return new PlanNode.Join(
         type, join.right(), join.left(), keys, join.filter(), null, join.outputs(), true);
-  }
-
-  private static QueryException refuseUnmatchedTableRows() {
-    return StreamPlanner.refuse("a join that returns table rows without a matching event");
   }
 }

@@ -73,23 +73,25 @@ public final class StreamPlanner {
     List<PlanNode.TableScan> scans = query.findNodes(PlanNode.TableScan.class);
     boolean readsSource =
         scans.stream().anyMatch(scan -> scan.source() instanceof ScanSource.Kafka);
-    StageGraph graph = new StageGraph();
-    FlowPlanner planner =
-        new FlowPlanner(
-            graph, ids, target, scan -> readsSource ? null : views.apply(scan), expiresEvents);
-    if (!planner.isStream(query)) {
-      throw QueryException.createUnsupported("a materialized view or sink that reads no source");
-    }
     if (!readsSource
         && scans.stream()
-            .anyMatch(scan ->
-                scan.source() instanceof ScanSource.IcebergTable && !planner.isStream(scan))) {
-      throw refuse("a join of a materialized view with a table, without a source,");
+            .noneMatch(scan ->
+                scan.source() instanceof ScanSource.IcebergTable
+                    && (target.kind() != StreamTarget.Kind.APPEND || views.apply(scan) != null))) {
+      throw QueryException.createUnsupported(
+          target.kind() == StreamTarget.Kind.APPEND
+              ? "a sink that only appends and reads no source or materialized view"
+              : "a materialized view or sink that reads no source or table");
     }
     if (!query.findNodes(PlanNode.Materialize.class).isEmpty()) {
       throw refuse("a second read of rows that depend on LIMIT or on the order of ties");
     }
     PlanNode root = optimizer.apply(checked);
+    StageGraph graph = new StageGraph();
+    FlowPlanner planner = new FlowPlanner(graph, ids, target, views, expiresEvents);
+    if (!readsSource) {
+      planner.enableChanges(root);
+    }
     if (!planner.isStream(root)) {
       throw QueryException.createUnsupported(
           "a streaming query whose result does not depend on its source");

@@ -128,7 +128,7 @@ public final class CheckpointCoordinator {
   private long deadlineMillis;
   private CheckpointLog.@Nullable EpochStart start;
   private @Nullable Deployment deployment;
-  private CheckpointInterval interval = new CheckpointInterval(0, 0, Map.of(), List.of());
+  private CheckpointInterval interval = new CheckpointInterval(0, 0, Map.of(), List.of(), Map.of());
   private @Nullable PendingCheckpoint pending;
 
   private long nextTriggerMillis;
@@ -266,6 +266,7 @@ public final class CheckpointCoordinator {
     Map<KeyGroupId, Integer> keyGroupWorkers =
         Placement.assignTasks(outputs.stream().map(StreamOutput::spec).toList(), workers);
     keyGroupWorkers.putAll(epochStart.views().assignTasks(workers.size()));
+    keyGroupWorkers.putAll(epochStart.tableReaders().assignTasks(workers.size()));
     long intervalMillis =
         StreamJobs.getCheckpointInterval(epochStart.snapshot(), job.jobId()).toMillis();
     deployment =
@@ -285,6 +286,7 @@ public final class CheckpointCoordinator {
             new StateRewrites(
                 epochStart.rewrites(), keyGroupWorkers, environment.getMonotonicMillis()),
             epochStart.views(),
+            epochStart.tableReaders(),
             epochStart.publications());
     epochStart.views().pinVersions();
     history
@@ -343,7 +345,10 @@ public final class CheckpointCoordinator {
         checkpointId,
         nowMicros,
         Watermarks.readWatermarks(log.getLocalSnapshot(), getDeployment().outputs()),
-        getDeployment().joinedTables().findChangedTables(checkpointId));
+        getDeployment().joinedTables().findChangedTables(checkpointId),
+        getDeployment()
+            .tableReaders()
+            .planInterval(log, checkpointId, getDeployment().rewrites().getOutputIds()));
   }
 
   private void triggerCheckpoint() {
@@ -457,6 +462,7 @@ public final class CheckpointCoordinator {
             .getSmallOutputs()
             .recordCheckpoint(log.getLocalSnapshot(), current.outputs(), checkpoint.getKeyGroups());
     current.joinedTables().releaseLoadsBefore(checkpoint.getFirstUnloadedId());
+    current.tableReaders().releaseVersions(checkpoint.getId(), current.rewrites().getOutputIds());
     advancedOutputIds.forEach(history::recordOutputProgress);
 
     checkpoint.getSources().stream()
@@ -637,6 +643,7 @@ public final class CheckpointCoordinator {
           .forEach(worker -> environment.sendCommand(worker, new StreamCommand.Stop(job, false)));
       deployment.joinedTables().close();
       deployment.views().close();
+      deployment.tableReaders().close();
     }
     deployment = null;
     pending = null;

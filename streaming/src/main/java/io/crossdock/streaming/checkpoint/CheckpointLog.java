@@ -62,6 +62,7 @@ final class CheckpointLog {
       List<StreamOutput> outputs,
       Map<String, UncommittedRewrite> rewrites,
       ViewReaders views,
+      TableReaders tableReaders,
       Publications publications,
       JobProgress progress,
       MetadataSnapshot snapshot) {}
@@ -111,8 +112,14 @@ final class CheckpointLog {
       outputs.removeIf(output -> !output.isRunning() || publications.isSuspended(output));
       outputs.replaceAll(smallOutputs::resizeOutput);
       ViewReaders views = new ViewReaders(snapshot, tables, outputs);
+      TableReaders tableReaders = new TableReaders(snapshot, tables, outputs);
       Map<String, UncommittedRewrite> rewrites =
-          StateRewrites.planRewrites(snapshot, outputs, views, progress.nextCheckpointId());
+          StateRewrites.planRewrites(
+              snapshot,
+              outputs,
+              output ->
+                  views.countDeferrableBytes(output) + tableReaders.countDeferrableBytes(output),
+              progress.nextCheckpointId());
       Set<String> runningIds =
           outputs.stream().map(StreamOutput::getId).collect(Collectors.toSet());
       views.detachReaders(
@@ -129,6 +136,7 @@ final class CheckpointLog {
           List.copyOf(outputs),
           rewrites,
           views,
+          tableReaders,
           publications,
           progress,
           snapshot);
@@ -201,6 +209,10 @@ final class CheckpointLog {
       writeOffsets(transaction, checkpoint);
       Watermarks.writeWatermarks(transaction, outputs, checkpoint);
       deployment.views().advanceCursors(transaction, outputs, deployment.rewrites().getOutputIds());
+      deployment
+          .tableReaders()
+          .advanceCursors(
+              transaction, checkpoint.getId(), outputs, deployment.rewrites().getOutputIds());
       writeState(transaction, checkpoint);
       deployment.publications().writeBatches(transaction, checkpoint);
       JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();

@@ -38,6 +38,7 @@ record Deployment(
     CompactionScheduler compactions,
     StateRewrites rewrites,
     ViewReaders views,
+    TableReaders tableReaders,
     Publications publications) {
   /** Returns the outputs whose work a checkpoint would commit now. */
   List<StreamOutput> listCommittingOutputs() {

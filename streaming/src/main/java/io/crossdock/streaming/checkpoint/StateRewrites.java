@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -60,13 +61,16 @@ final class StateRewrites {
 
   /** Returns the rewrites by output id; none unless one of {@code outputs} would otherwise wait. */
   static Map<String, UncommittedRewrite> planRewrites(
-      MetadataSnapshot snapshot, List<StreamOutput> outputs, ViewReaders views, long checkpointId) {
+      MetadataSnapshot snapshot,
+      List<StreamOutput> outputs,
+      ToLongFunction<StreamOutput> scanBytes,
+      long checkpointId) {
     Set<String> selected =
         outputs.stream()
             .filter(output ->
                 !joinsTablesInKeyedTask(output.spec().plan())
                     && (needsLargeRewrite(snapshot, output)
-                        || views.countDeferrableBytes(output) > MAX_CHECKPOINT_SCAN_BYTES))
+                        || scanBytes.applyAsLong(output) > MAX_CHECKPOINT_SCAN_BYTES))
             .map(StreamOutput::getId)
             .collect(Collectors.toSet());
     return selected.size() == outputs.size()

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.IcebergTable;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
@@ -94,12 +95,15 @@ final class ViewDifference {
                 .map(column ->
                     new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
                 .toList());
+    return new ViewScan(
+        stage.id(), addWeight(scan, ids.createColumn("weight", DataType.BIGINT), weight), files);
+  }
+
+  static PlanNode addWeight(PlanNode.TableScan scan, Column column, int weight) {
     List<PlanNode.Assignment> assignments =
         new ArrayList<>(PlanNode.Project.ofColumns(scan, scan.outputs()).assignments());
     assignments.add(
-        new PlanNode.Assignment(
-            ids.createColumn("weight", DataType.BIGINT),
-            Expression.Literal.ofLong(DataType.BIGINT, weight)));
-    return new ViewScan(stage.id(), new PlanNode.Project(scan, assignments), files);
+        new PlanNode.Assignment(column, Expression.Literal.ofLong(DataType.BIGINT, weight)));
+    return new PlanNode.Project(scan, assignments);
   }
 }

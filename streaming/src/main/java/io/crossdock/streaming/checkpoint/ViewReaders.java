@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,13 +108,7 @@ final class ViewReaders implements AutoCloseable {
   /** Returns one worker's share of the scans of an output. */
   List<ViewScan> selectScans(String outputId, int workerIndex, int workerCount) {
     return getScans(outputId).stream()
-        .map(scan ->
-            new ViewScan(
-                scan.stageId(),
-                scan.plan(),
-                IntStream.iterate(workerIndex, i -> i < scan.files().size(), i -> i + workerCount)
-                    .mapToObj(scan.files()::get)
-                    .toList()))
+        .map(scan -> scan.selectShare(workerIndex, workerCount))
         .toList();
   }
 

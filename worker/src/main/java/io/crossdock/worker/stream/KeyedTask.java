@@ -94,7 +94,7 @@ final class KeyedTask extends StreamTask {
     KeyedOperator operator =
         node.stage().head() instanceof StageHead.Keyed
             ? restoreOperator(context)
-            : new ViewScanOperator(job.getWorker(), node, context);
+            : new ViewScanOperator(job, node, context);
     List<List<DataType>> inputTypes =
         IntStream.range(0, node.stage().getInputs().size())
             .mapToObj(
@@ -290,6 +290,9 @@ final class KeyedTask extends StreamTask {
     if (!hasFinishedRewrite) {
       steps.addAction(() -> {
         startInterval(step.next());
+        if (operator instanceof ViewScanOperator scan) {
+          scan.startInterval(step.next());
+        }
         operator.startMerges();
       });
     }

@@ -6,39 +6,65 @@ import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.state.KeyedOperator;
 import io.crossdock.execution.state.StateSnapshot;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.protocol.stream.ViewScan;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.worker.context.TaskContext;
-import io.crossdock.worker.context.WorkerContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Returns, in its first step, the changes of a view that its reader has missed. It has no input and
- * no state.
+ * Returns the changes of a table in each step, or in its first step the changes of a view that its
+ * reader has missed. It has no input and no state.
  */
 final class ViewScanOperator implements KeyedOperator {
   private final SharedJoinBuilds builds;
-  private final SourceOperator rows;
+  private final DeployedJob job;
+  private final JobGraph.Node node;
+  private final TaskContext context;
+  private SourceOperator rows;
 
-  ViewScanOperator(WorkerContext worker, JobGraph.Node node, TaskContext context) {
+  ViewScanOperator(DeployedJob job, JobGraph.Node node, TaskContext context) {
+    this.job = job;
+    this.node = node;
+    this.context = context;
     builds = new SharedJoinBuilds(context::createReservation);
     rows =
-        SequentialSource.concatenate(
-            node.output().viewScans().stream()
-                .filter(part -> part.stageId() == node.stage().id())
-                .<Supplier<SourceOperator>>map(part ->
-                    () ->
-                        SplitOperatorFactory.createSource(
-                            part.plan(),
-                            List.of(
-                                SplitOperatorFactory.BoundScan.ofFiles(part.plan(), part.files())),
-                            worker,
-                            builds,
-                            context,
-                            _ -> {}))
-                .toList());
+        openScans(
+            Stream.concat(
+                node.output().viewScans().stream(), selectTableScans(job.getDeploy().interval())));
+  }
+
+  /** Requires that the previous step has finished. */
+  void startInterval(CheckpointInterval interval) {
+    rows.close();
+    rows = openScans(selectTableScans(interval));
+  }
+
+  private Stream<ViewScan> selectTableScans(CheckpointInterval interval) {
+    StreamCommand.Deploy deploy = job.getDeploy();
+    return interval.tableChanges().getOrDefault(node.getSpec().outputId(), List.of()).stream()
+        .map(scan -> scan.selectShare(deploy.workerIndex(), deploy.workers().size()));
+  }
+
+  private SourceOperator openScans(Stream<ViewScan> scans) {
+    return SequentialSource.concatenate(
+        scans
+            .filter(part -> part.stageId() == node.stage().id() && !part.files().isEmpty())
+            .<Supplier<SourceOperator>>map(part ->
+                () ->
+                    SplitOperatorFactory.createSource(
+                        part.plan(),
+                        List.of(SplitOperatorFactory.BoundScan.ofFiles(part.plan(), part.files())),
+                        job.getWorker(),
+                        builds,
+                        context,
+                        _ -> {}))
+            .toList());
   }
 
   @Override

@@ -128,13 +128,13 @@ final class OutputCreator {
             Relation.Kind.MATERIALIZED_VIEW,
             logical.fields(),
             logical.modifiers(),
-            findJobId(plan));
+            findJobId(outputId, plan));
     return createOutput(
         outputId,
         null,
         plan,
         table,
-        createErrorTable(name, plan),
+        createErrorTable(name, outputId, plan),
         keyGroupCount,
         statement.options());
   }
@@ -149,7 +149,7 @@ final class OutputCreator {
         name,
         plan,
         table,
-        createErrorTable(name, plan),
+        createErrorTable(name, outputId, plan),
         getKeyGroupCount(Map.of(), plan),
         Map.of());
   }
@@ -164,7 +164,7 @@ final class OutputCreator {
             statement.options());
     StreamPlan plan = planStream(messages, target);
     // Only plain events have an order in which the last row of a key can win.
-    boolean isOrdered = plan.stages().size() == 1 && plan.listViewIds().isEmpty();
+    boolean isOrdered = plan.stages().size() == 1 && !plan.listSources().isEmpty();
     if (planner.isUpsert() && !isOrdered && !planner.hasUniqueKeys(query)) {
       plan = planStream(planner.requireUniqueKeys(messages), target);
     }
@@ -172,7 +172,7 @@ final class OutputCreator {
     String outputId = staged.getNewObjectId();
     history.startOutput(listInputs(outputId, plan));
     staged.prepareSink(topic);
-    Relation errorTable = createErrorTable(name, plan);
+    Relation errorTable = createErrorTable(name, outputId, plan);
     StreamOutput sink =
         createOutput(
             outputId,
@@ -289,19 +289,19 @@ final class OutputCreator {
     return new ViewInput(view.getId(), columnNames, plan.isAppendOnly());
   }
 
-  private Relation createErrorTable(QualifiedName name, StreamPlan plan) {
+  private Relation createErrorTable(QualifiedName name, String outputId, StreamPlan plan) {
     return createTable(
         new QualifiedName(name.schema(), getErrorTableName(name.name())),
         Relation.Kind.TABLE,
         OutputSpec.ERROR_FIELDS,
         Map.of(),
-        findJobId(plan));
+        findJobId(outputId, plan));
   }
 
   /** Returns the tables by their names in {@code plan}. */
   private Map<String, Relation> listJoinedTables(StreamPlan plan) {
     Map<String, Relation> tables = new TreeMap<>();
-    for (PlanNode.TableScan scan : plan.getTableScans()) {
+    for (PlanNode.TableScan scan : plan.listAllTableScans()) {
       if (scan.source() instanceof ScanSource.IcebergTable joined) {
         tables.put(joined.name(), findRelation(joined.name()));
       }
@@ -322,7 +322,7 @@ final class OutputCreator {
     OutputSpec spec =
         new OutputSpec(
             outputId,
-            findJobId(plan),
+            findJobId(outputId, plan),
             listSourceIds(plan),
             plan,
             createTarget(table),
@@ -386,7 +386,11 @@ final class OutputCreator {
     return master.tableStore().loadTable(requireNonNull(table.metadataLocation()));
   }
 
-  private String findJobId(StreamPlan plan) {
+  private String findJobId(String outputId, StreamPlan plan) {
+    if (plan.readsOnlyTables()) {
+      return outputId;
+    }
+
     List<String> sourceIds = listSourceIds(plan);
     return sourceIds.isEmpty()
         ? transaction

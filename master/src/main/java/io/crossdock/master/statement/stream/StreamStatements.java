@@ -25,6 +25,8 @@ import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.ParsedStatement;
@@ -207,6 +209,10 @@ final class StreamStatements {
             sql,
             jobId));
     transaction.put(StreamCatalog.SOURCES, jobId, staged.resolveOffsets(source));
+    createJob(jobId);
+  }
+
+  private void createJob(String jobId) {
     transaction.put(StreamCatalog.PROGRESS, jobId, JobProgress.INITIAL);
     master.ownership().createLease(transaction, jobId, JobKind.STREAM);
   }
@@ -291,8 +297,12 @@ final class StreamStatements {
         "source " + source.name(), spec -> spec.sourceIds().contains(source.id()), isCascade);
     Relations.dropRelation(transaction, source);
     transaction.remove(StreamCatalog.SOURCES, source.id());
-    transaction.remove(StreamCatalog.PROGRESS, source.id());
-    transaction.remove(JobLease.KEYSPACE, source.id());
+    removeJob(source.id());
+  }
+
+  private void removeJob(String jobId) {
+    transaction.remove(StreamCatalog.PROGRESS, jobId);
+    transaction.remove(JobLease.KEYSPACE, jobId);
   }
 
   /**
@@ -366,10 +376,16 @@ final class StreamStatements {
         .plan()
         .listViewIds()
         .forEach(viewId -> ViewCursor.removeCursor(transaction, output.getId(), viewId));
+    for (StreamStage stage : output.spec().plan().listStages(StageHead.TableChanges.class)) {
+      ViewCursor.removeCursor(transaction, output.getId(), ViewCursor.getTableInputId(stage));
+    }
     transaction.remove(StreamCatalog.WATERMARKS, output.getId());
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     StreamJobs.advanceEpoch(transaction, output.spec().jobId());
     StreamJobs.regroupOutputs(transaction);
+    if (output.spec().plan().readsOnlyTables()) {
+      removeJob(output.getId());
+    }
   }
 
   private void renameObject(ObjectKind kind, QualifiedName name, String newName) {
@@ -490,6 +506,9 @@ final class StreamStatements {
   }
 
   private void addOutput(StreamOutput output) {
+    if (output.spec().plan().readsOnlyTables()) {
+      createJob(output.getId());
+    }
     for (String viewId : output.spec().plan().listViewIds()) {
       ViewCursor.ofStart(transaction, viewId).storeCursor(transaction, output.getId(), viewId);
     }

@@ -1,0 +1,137 @@
+package io.crossdock.faulttests.stream;
+
+import static io.crossdock.testing.SqlAssertions.assertSqlError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Views and sinks that read the changes of tables. */
+class TableViewTest {
+  private static StreamFixture fixture;
+
+  private final Map<String, String> queries = new LinkedHashMap<>();
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = new StreamFixture("table-views", "--masters=1", "--workers=2");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void viewsFollowEveryKindOfTableChange() throws Exception {
+    fixture.createSource("live", 2, "v INTEGER");
+    fixture.executeSql(
+        "CREATE TABLE history AS SELECT v FROM generate_series(1, 1000) t (v)",
+        "CREATE TABLE labels AS SELECT k, 'label ' || k AS label FROM generate_series(0, 3) t (k)");
+    createView(
+        "united",
+        "SELECT v % 5 AS k, count(*) AS n, max(v) FROM (SELECT v FROM history WHERE v < 2000 UNION ALL SELECT v FROM live) u GROUP BY 1");
+    createView(
+        "labelled",
+        "SELECT label, n FROM (SELECT v % 5 AS k, count(*) AS n FROM live GROUP BY 1) g LEFT JOIN labels USING (k)");
+    createView(
+        "unmatched", "SELECT label FROM labels WHERE NOT EXISTS (SELECT FROM live WHERE v = k)");
+    createView("chained", "SELECT label, n FROM united JOIN labels USING (k)");
+    int value = 0;
+    for (String sql :
+        List.of(
+            "INSERT INTO history VALUES (1500), (2500), (NULL); INSERT INTO labels VALUES (4, 'new'), (4, 'new')",
+            "DELETE FROM history WHERE v = 7; UPDATE labels SET label = 'changed' WHERE k = 1",
+            "UPDATE history SET v = v + 1 WHERE v = 8; ALTER TABLE labels ADD COLUMN other INTEGER",
+            "CREATE OR REPLACE TABLE labels AS SELECT 'replaced' AS label, 1 AS k",
+            "PAUSE JOB united; INSERT OVERWRITE history VALUES (3), (4)",
+            "TRUNCATE history")) {
+      fixture.sendValues("live", value++);
+      fixture.executeSql(sql.split("; "));
+      if (sql.startsWith("PAUSE")) {
+        fixture.executeSql("CALL system.expire_snapshots('history')", "RESUME JOB united");
+      }
+      waitForEqualRows();
+    }
+    fixture.assertRefused("ALTER TABLE labels RENAME COLUMN label TO name", "2BP01");
+    fixture.assertRefused("CREATE SINK copy INTO history AS SELECT k FROM labels", "0A000");
+  }
+
+  @Test
+  void jobWithoutSourceSurvivesTheDropOfItsFirstView() throws Exception {
+    fixture.executeSql("CREATE TABLE numbers AS SELECT v FROM generate_series(1, 9) t (v)");
+    createView("total", "SELECT sum(v) AS v FROM numbers");
+    createView("quotients", "SELECT 100 / v AS v FROM numbers");
+    createView("combined", "SELECT v FROM total UNION ALL SELECT v FROM quotients");
+    waitForEqualRows();
+
+    fixture.executeSql(
+        "DROP MATERIALIZED VIEW total CASCADE", "UPDATE numbers SET v = 0 WHERE v = 1");
+    fixture.waitForRows("SELECT payload, reason FROM quotients_errors", "v=0|division by zero");
+    fixture.assertRows("SELECT count(*), max(v) FROM quotients", "8|50");
+    fixture.executeSql("DROP MATERIALIZED VIEW quotients", "DROP TABLE numbers");
+  }
+
+  @Test
+  void largeHistoryIsScannedBesideTheCheckpoints() throws Exception {
+    fixture.createSource("recent", 1, "v INTEGER");
+    fixture.executeSql(
+        "CREATE TABLE archive AS SELECT v, md5(v::text) AS padding FROM generate_series(1, 800000) t (v)");
+    createView("recent_count", "SELECT count(*) FROM recent");
+    createView(
+        "all_count",
+        "SELECT count(*), sum(v) FROM (SELECT v FROM archive UNION ALL SELECT v FROM recent) u");
+    for (int i = 0; i < 10; i++) {
+      fixture.sendValues("recent", i);
+      fixture.executeSql("INSERT INTO archive VALUES (%d)".formatted(i));
+      fixture.waitForCheckpoints("recent_count", 1);
+    }
+    waitForEqualRows();
+  }
+
+  @Test
+  void privilegesAndErasureApplyToTheTable() throws Exception {
+    fixture.createSource("visits", 1, "v INTEGER");
+    List<Path> directories = fixture.createTables("CREATE TABLE patients AS SELECT 1 AS v");
+    fixture.executeSql(
+        "CREATE ROLE analyst LOGIN PASSWORD 'analyst'",
+        "GRANT CREATE ON SCHEMA public TO analyst",
+        "GRANT SELECT ON visits TO analyst");
+    String create =
+        "CREATE MATERIALIZED VIEW people AS SELECT v FROM patients UNION ALL SELECT v FROM visits";
+    assertSqlError(() -> fixture.executeAsRole("analyst", create), "42501", create);
+    fixture.executeSql("GRANT SELECT ON patients TO analyst");
+    fixture.executeAsRole("analyst", create);
+    fixture.waitForRows("TABLE people", "1");
+
+    fixture.executeSql("DELETE FROM patients", "CALL system.expire_snapshots('patients')");
+    fixture.waitForRows("TABLE people");
+    TestCluster.waitUntil(
+        "the erased file is deleted", () -> StreamFixture.countFiles(directories, ".parquet") == 0);
+
+    fixture.executeSql("REVOKE SELECT ON patients FROM analyst", "INSERT INTO patients VALUES (2)");
+    assertThat(fixture.waitForFailure("people")).contains("permission denied");
+    fixture.assertRows("TABLE people");
+    assertSqlError(
+        () -> fixture.executeAsRole("analyst", "TABLE people_errors"), "42501", "the error table");
+  }
+
+  private void createView(String name, String query) throws Exception {
+    fixture.executeSql("CREATE MATERIALIZED VIEW %s AS %s".formatted(name, query));
+    queries.put(name, query);
+  }
+
+  private void waitForEqualRows() throws Exception {
+    for (Map.Entry<String, String> view : queries.entrySet()) {
+      fixture.waitForRows(
+          "TABLE " + view.getKey(), fixture.queryRows(view.getValue()).toArray(String[]::new));
+    }
+  }
+}

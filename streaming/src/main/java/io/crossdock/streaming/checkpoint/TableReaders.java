@@ -1,0 +1,246 @@
+package io.crossdock.streaming.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import io.crossdock.execution.operator.Resources;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.access.DependencyChecks;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.metastore.stream.RelationIndex;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.ViewCursor;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.StreamStage;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.KeyGroupId;
+import io.crossdock.protocol.stream.ViewScan;
+import io.crossdock.vector.QueryException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans, for each interval of an epoch, the scans that take each stage of table changes to the
+ * table's current version. The checkpoint that ends the interval stores that version as the stage's
+ * {@link ViewCursor}. Not thread-safe.
+ */
+final class TableReaders implements AutoCloseable {
+  /** A stage of table changes. */
+  private static final class Reader {
+    final StreamOutput output;
+    final StreamStage stage;
+    final PlanNode.TableScan scan;
+    final ViewCursor startCursor;
+
+    /** By checkpoint id, the metadata locations that are not committed yet. */
+    final NavigableMap<Long, String> pendingLocations = new TreeMap<>();
+
+    @Nullable String plannedLocation;
+
+    Reader(MetadataSnapshot start, StreamOutput output, StreamStage stage) {
+      this.output = output;
+      this.stage = stage;
+      scan = ((StageHead.TableChanges) stage.head()).scan();
+      startCursor =
+          ViewCursor.findCursor(start, output.getId(), ViewCursor.getTableInputId(stage))
+              .orElseGet(() -> new ViewCursor(null, Map.of(), false));
+      plannedLocation = startCursor.metadataLocation();
+    }
+  }
+
+  private final MetadataSnapshot start;
+  private final StreamTables tables;
+  private final List<Reader> readers = new ArrayList<>();
+  private final NavigableMap<Long, SnapshotPins.Pin> pinsByCheckpoint = new TreeMap<>();
+  private boolean isFirstInterval = true;
+
+  TableReaders(MetadataSnapshot start, StreamTables tables, List<StreamOutput> outputs) {
+    this.start = start;
+    this.tables = tables;
+    for (StreamOutput output : outputs) {
+      for (StreamStage stage : output.spec().plan().listStages(StageHead.TableChanges.class)) {
+        readers.add(new Reader(start, output, stage));
+      }
+    }
+  }
+
+  /** See {@link ViewReaders#countDeferrableBytes}. Blocks. */
+  long countDeferrableBytes(StreamOutput output) {
+    List<Reader> selected = listReaders(output);
+    if (selected.stream().anyMatch(reader -> reader.startCursor.isRecent())) {
+      return 0;
+    }
+    return selected.stream()
+        .flatMap(
+            reader -> planDifference(reader, findTable(new RelationIndex(start), reader)).stream())
+        .flatMap(scan -> scan.files().stream())
+        .mapToLong(file -> file.endOffset() - file.startOffset())
+        .sum();
+  }
+
+  /** Returns the worker index of each task. Each stage has a task on each worker. */
+  Map<KeyGroupId, Integer> assignTasks(int workerCount) {
+    Map<KeyGroupId, Integer> tasks = new LinkedHashMap<>();
+    for (Reader reader : readers) {
+      for (int i = 0; i < workerCount; i++) {
+        tasks.put(new KeyGroupId(reader.output.getId(), reader.stage.id(), i), i);
+      }
+    }
+    return tasks;
+  }
+
+  /**
+   * Returns the scans of an interval by output id, and pins their files. The outputs of {@code
+   * rewritingIds} take part only in the first interval. Blocks.
+   */
+  Map<String, List<ViewScan>> planInterval(
+      MetadataLog log, long checkpointId, Set<String> rewritingIds) {
+    if (readers.isEmpty()) {
+      return Map.of();
+    }
+    SnapshotPins.Pin pin = tables.acquirePin();
+    pinsByCheckpoint.put(checkpointId, pin);
+    MetadataSnapshot snapshot = log.readSnapshot();
+    DependencyChecks.checkOutputs(snapshot, readers.stream().map(reader -> reader.output).toList());
+    RelationIndex relations = new RelationIndex(snapshot);
+
+    Map<String, List<ViewScan>> scans = new HashMap<>();
+    List<String> locations = new ArrayList<>();
+    for (Reader reader : readers) {
+      Relation table = findTable(relations, reader);
+      String location = requireNonNull(table.metadataLocation());
+      if (isFirstInterval
+          || !(location.equals(reader.plannedLocation)
+              || rewritingIds.contains(reader.output.getId()))) {
+        scans
+            .computeIfAbsent(reader.output.getId(), _ -> new ArrayList<>())
+            .addAll(planDifference(reader, table));
+        reader.plannedLocation = location;
+        reader.pendingLocations.put(checkpointId, location);
+        locations.add(location);
+      }
+    }
+    pin.narrowTo(locations);
+    isFirstInterval = false;
+    return scans;
+  }
+
+  /**
+   * Moves the cursors of {@code outputs}, whose scans up to {@code checkpointId} the transaction
+   * commits.
+   */
+  void advanceCursors(
+      MetadataTransaction transaction,
+      long checkpointId,
+      List<StreamOutput> outputs,
+      Set<String> rewritingIds) {
+    for (StreamOutput output : outputs) {
+      for (Reader reader : listReaders(output)) {
+        Map.Entry<Long, String> version = reader.pendingLocations.floorEntry(checkpointId);
+        if (version != null) {
+          new ViewCursor(version.getValue(), Map.of(), rewritingIds.contains(output.getId()))
+              .storeCursor(transaction, output.getId(), ViewCursor.getTableInputId(reader.stage));
+        }
+      }
+    }
+  }
+
+  /**
+   * Releases the versions up to the committed {@code checkpointId}, except those of the first
+   * interval while the outputs of {@code rewritingIds} scan them.
+   */
+  void releaseVersions(long checkpointId, Set<String> rewritingIds) {
+    if (readers.isEmpty()) {
+      return;
+    }
+    for (Reader reader : readers) {
+      if (!rewritingIds.contains(reader.output.getId())) {
+        reader.pendingLocations.headMap(checkpointId, true).clear();
+      }
+    }
+    Map<Long, SnapshotPins.Pin> released =
+        pinsByCheckpoint.subMap(
+            pinsByCheckpoint.firstKey(), rewritingIds.isEmpty(), checkpointId, true);
+    Resources.closeAll(released.values());
+    released.clear();
+  }
+
+  @Override
+  public void close() {
+    Resources.closeAll(pinsByCheckpoint.values());
+  }
+
+  private List<Reader> listReaders(StreamOutput output) {
+    return readers.stream().filter(reader -> reader.output.getId().equals(output.getId())).toList();
+  }
+
+  private static Relation findTable(RelationIndex relations, Reader reader) {
+    String name = ((ScanSource.IcebergTable) reader.scan.source()).name();
+    return relations
+        .findByNameOrId(name, requireNonNull(reader.output.joinedTableIds().get(name)))
+        .filter(table -> table.metadataLocation() != null)
+        .orElseThrow(() ->
+            new OutputFailedException(
+                reader.output.getId(), "the table %s was dropped".formatted(name)));
+  }
+
+  /**
+   * A split with another deletion vector is another split, so its file is scanned with both
+   * weights.
+   */
+  private List<ViewScan> planDifference(Reader reader, Relation table) {
+    CheckpointInterval.JoinedTable current = bindScan(reader, table);
+    if (reader.plannedLocation == null) {
+      return List.of(planScan(reader, 1, current, Set.of()));
+    }
+    CheckpointInterval.JoinedTable previous =
+        bindScan(reader, table.withMetadataLocation(reader.plannedLocation));
+    // A table that has replaced another can read other fields of the same file.
+    Set<Split> unchangedSplits =
+        previous.scan().columns().equals(current.scan().columns())
+            ? Sets.intersection(Set.copyOf(previous.splits()), Set.copyOf(current.splits()))
+            : Set.of();
+    return List.of(
+        planScan(reader, -1, previous, unchangedSplits),
+        planScan(reader, 1, current, unchangedSplits));
+  }
+
+  private CheckpointInterval.JoinedTable bindScan(Reader reader, Relation table) {
+    try {
+      return tables.bindScan(reader.output.getId(), reader.scan, table);
+    } catch (QueryException e) {
+      throw new TableCommitException(reader.output.getId(), e);
+    }
+  }
+
+  /** The stage applies the filter, so that a row on which it fails goes to the error table. */
+  private static ViewScan planScan(
+      Reader reader, int weight, CheckpointInterval.JoinedTable version, Set<Split> skippedSplits) {
+    PlanNode.TableScan scan = version.scan();
+    return new ViewScan(
+        reader.stage.id(),
+        ViewDifference.addWeight(
+            PlanNode.TableScan.of(scan.scanId(), scan.source(), scan.columns()),
+            StreamPlan.findLeaf(reader.stage.transform()).getOutputColumns().getLast(),
+            weight),
+        version.splits().stream()
+            .filter(split -> !skippedSplits.contains(split))
+            .map(split -> ((Split.File) split).file())
+            .toList());
+  }
+}
