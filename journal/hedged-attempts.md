@@ -20,6 +20,8 @@ A second attempt alone was not enough:
 
 - Output that the worker committed before it froze has no replica yet, and its readers hang. The query computes it again and restarts them.
 - With S3 tables, the new attempt would ask the frozen owner's cache and wait 2 s. The master tells the workers of each new suspect.
+- An indeterminate output has its replica before its commit, but the master learned of it only from a second message. In seed 3,111 of the
+  simulation, the producer froze between the two, and the client already had rows. The commit's own list of holders now counts.
 - A long scan keeps the suspect in its layout. A pause of 300 ms would otherwise move a worker's whole share to cold caches.
 
 "Short" first meant at most one CPU-second per worker. That counts only attempts that have ended, so every query looked short at first. On
@@ -41,6 +43,5 @@ With Garage and 3 workers of one core, the slowest queries took 352, 325 and 406
 ## What still waits for failure detection
 
 - A client that reads a stored result from the frozen worker, or a large result that awaits its replica there.
-- An indeterminate output without a confirmed replica, once the client has rows: a rerun would fail the query. Seed 3,111 of the simulation
-  with a `LIMIT` and a frozen worker reaches this case, and fails because that scenario never declares the loss.
+- An indeterminate output that no peer accepted, once the client has rows: a rerun would fail the query.
 - Every query, if more than one worker in 20 is silent.

@@ -188,7 +188,7 @@ final class StageDeployment {
     return exchanges;
   }
 
-  private Replication chooseReplication() {
+  Replication chooseReplication() {
     // A rerun can reorder rows, so a partly delivered result needs its replica too.
     if (run.stage.isIndeterminate() || run.isRoot()) {
       return Replication.AWAITED;

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.exchange.Replication;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -359,6 +360,13 @@ final class StageRun {
     cancelAttempts(task);
     task.producer = attempt.worker();
     commitTask(task, report, List.of(attempt.worker().getWorker().address()));
+    if (task.hasStoredOutput() && deployment.chooseReplication() == Replication.AWAITED) {
+      // The producer can fail before its separate report of the replica, and then no rerun could
+      // replace an output whose rows the client has.
+      requireNonNull(task.output).holders().stream()
+          .filter(holder -> workers.findWorker(holder) != null)
+          .forEach(holder -> addHolder(task, holder));
+    }
     if (rowLimit != null && rowLimit.isReached()) {
       skippedTasks = tasks.stream().filter(other -> other.committed == null).toList();
       skippedTasks.forEach(this::cancelAttempts);

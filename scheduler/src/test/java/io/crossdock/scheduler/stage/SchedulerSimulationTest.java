@@ -68,6 +68,14 @@ class SchedulerSimulationTest {
   }
 
   @Test
+  void awaitedReplicaIsUsedIfItsProducerFreezesAfterTheCommit() {
+    Simulation simulation = new Simulation(3111, Faults.ONE_FREEZE);
+    simulation.hasLimits = true;
+    simulation.run(5);
+    assertThat(simulation.succeededJobCount).isPositive();
+  }
+
+  @Test
   void schedulesOnAThousandWorkers() {
     Simulation simulation = new Simulation(1, Faults.ONE_CRASH);
     simulation.run(1000);

@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.Optional;
+import io.crossdock.rpc.NodeAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.exchange.Replication;
@@ -157,7 +159,10 @@ final class SimulatedWorker extends StubWorker {
       listActiveAttempts().forEach(attempt -> steps.add(() -> advanceAttempt(attempt)));
     }
     if (!unreplicated.isEmpty()) {
-      steps.add(() -> replicateOutput(unreplicated.remove()));
+      steps.add(() -> {
+        AttemptId attempt = unreplicated.remove();
+        replicateOutput(attempt).ifPresent(holder -> reportReplica(attempt, holder));
+      });
     }
   }
 
@@ -372,12 +377,19 @@ final class SimulatedWorker extends StubWorker {
       partitionBytes[0] = 1 + simulation.random.nextLong(RandomPlans.ROW_LIMIT * 2 / 3);
       simulation.limitedRowCounts.put(id, partitionBytes[0]);
     }
-    SegmentRef output =
-        isInline
-            ? new SegmentRef(id, List.of(), null, new byte[0])
-            : SegmentRef.of(id, List.of(identity.address()));
-    WrittenFile file = new WrittenFile(id.name(), 1, 1, List.of(), List.of(), List.of());
     boolean isWrite = stage.root() instanceof PlanNode.TableWrite;
+    List<NodeAddress> holders = new ArrayList<>(List.of(identity.address()));
+    if (!isInline && !isWrite) {
+      segments.add(id);
+      if (message.replication() == Replication.AWAITED) {
+        replicateOutput(attempt).ifPresent(holders::add);
+      } else {
+        unreplicated.add(attempt);
+      }
+    }
+    SegmentRef output =
+        isInline ? new SegmentRef(id, List.of(), null, new byte[0]) : SegmentRef.of(id, holders);
+    WrittenFile file = new WrittenFile(id.name(), 1, 1, List.of(), List.of(), List.of());
     TaskFinished report =
         new TaskFinished(
             attempt,
@@ -387,14 +399,7 @@ final class SimulatedWorker extends StubWorker {
             METRICS);
     finished.put(attempt, report);
     outbox.add(report);
-    if (!isInline && !isWrite) {
-      segments.add(id);
-      if (message.replication() == Replication.AWAITED) {
-        replicateOutput(attempt);
-      } else {
-        unreplicated.add(attempt);
-      }
-    }
+    holders.stream().skip(1).forEach(holder -> reportReplica(attempt, holder));
   }
 
   private List<InputKey> listInputKeys(TaskAssignment assignment, StartStage stage) {
@@ -428,14 +433,20 @@ final class SimulatedWorker extends StubWorker {
     return keys;
   }
 
-  private void replicateOutput(AttemptId attempt) {
+  /** Returns the holder of the new replica. */
+  private Optional<NodeAddress> replicateOutput(AttemptId attempt) {
     List<SimulatedWorker> peers =
         simulation.getAliveWorkers().stream().filter(peer -> peer != this).toList();
-    if (!peers.isEmpty() && segments.contains(attempt.getOutputSegmentId())) {
-      SimulatedWorker peer = peers.get(simulation.random.nextInt(peers.size()));
-      peer.segments.add(attempt.getOutputSegmentId());
-      outbox.add(new WorkerMessage.SegmentReplicated(attempt, peer.identity.address()));
+    if (peers.isEmpty() || !segments.contains(attempt.getOutputSegmentId())) {
+      return Optional.empty();
     }
+    SimulatedWorker peer = peers.get(simulation.random.nextInt(peers.size()));
+    peer.segments.add(attempt.getOutputSegmentId());
+    return Optional.of(peer.identity.address());
+  }
+
+  private void reportReplica(AttemptId attempt, NodeAddress holder) {
+    outbox.add(new WorkerMessage.SegmentReplicated(attempt, holder));
   }
 
   @Override
