@@ -30,6 +30,10 @@ final class Handshake {
   private static final int PROOF_BYTES = 32;
   private static final int ADDRESS_BYTES = 264;
   private static final int GREETING_BYTES = 8 + NONCE_BYTES + ADDRESS_BYTES;
+
+  /** The last byte of a reserved connection's greeting. Earlier releases read it as padding. */
+  private static final byte RESERVED_MARKER = 1;
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** A refused node reconnects several times per second, so one refusal per minute is logged. */
@@ -48,7 +52,7 @@ final class Handshake {
   private byte @Nullable [] remoteGreeting;
   private volatile int wireVersion;
 
-  Handshake(String nodeSecret, NodeAddress localAddress, boolean isInitiator) {
+  Handshake(String nodeSecret, NodeAddress localAddress, boolean isInitiator, boolean isReserved) {
     this.nodeSecret = nodeSecret;
     this.isInitiator = isInitiator;
     byte[] nonce = new byte[NONCE_BYTES];
@@ -59,6 +63,7 @@ final class Handshake {
             .putInt(VersionRange.SUPPORTED.encodeRange())
             .put(nonce)
             .put(localAddress.toString().getBytes(StandardCharsets.UTF_8))
+            .put(GREETING_BYTES - 1, isReserved ? RESERVED_MARKER : 0)
             .array();
   }
 
@@ -98,6 +103,11 @@ final class Handshake {
     }
     return NodeAddress.parse(
         new String(remoteGreeting, 8 + NONCE_BYTES, ADDRESS_BYTES, StandardCharsets.UTF_8).trim());
+  }
+
+  /** Returns whether the initiator has asked for this node's reserved event loop. */
+  boolean isReservedByPeer() {
+    return remoteGreeting != null && remoteGreeting[GREETING_BYTES - 1] == RESERVED_MARKER;
   }
 
   int getWireVersion() {

@@ -3,6 +3,7 @@ package io.crossdock.rpc;
 import io.crossdock.rpc.Envelope.Kind;
 import io.crossdock.rpc.RpcException.Reason;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -32,7 +33,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
 
-  private final EventLoop eventLoop;
+  private volatile EventLoop eventLoop;
+  private final EventLoop reservedEventLoop;
   private final NodeAddress localAddress;
   private final FlowControl flowControl;
   private final Handshake handshake;
@@ -48,7 +50,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private volatile @Nullable NodeAddress remoteAddress;
   private volatile @Nullable Channel channel;
   private volatile @Nullable String closeReason;
-  private boolean authenticated;
+  private volatile boolean authenticated;
+  private boolean isChangingEventLoop;
 
   /**
    * Creates a connection; {@code remoteAddress} is null for an accepted one until its handshake
@@ -56,6 +59,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
    */
   NettyConnection(
       EventLoop eventLoop,
+      EventLoop reservedEventLoop,
       NodeAddress localAddress,
       FlowControl.Windows windows,
       Handshake handshake,
@@ -63,6 +67,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       @Nullable NodeAddress remoteAddress,
       Consumer<NettyConnection> authenticationListener) {
     this.eventLoop = eventLoop;
+    this.reservedEventLoop = reservedEventLoop;
     this.localAddress = localAddress;
     flowControl =
         new FlowControl(
@@ -277,15 +282,42 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
       input.skipBytes(input.readableBytes());
     } else if (authenticated) {
       frameReader.readFrame(input);
-    } else {
+    } else if (!isChangingEventLoop) {
       NodeAddress advertisedAddress = handshake.receive(context.channel(), input);
       if (advertisedAddress != null) {
         remoteAddress = Objects.requireNonNullElse(remoteAddress, advertisedAddress);
-        authenticated = true;
-        authenticationListener.accept(this);
-        scheduleWrite();
+        if (handshake.isReservedByPeer()) {
+          moveToReservedEventLoop(context);
+        } else {
+          authenticated = true;
+          authenticationListener.accept(this);
+          scheduleWrite();
+        }
       }
     }
+  }
+
+  /** No message is read before the move has ended, so nothing else refers to this connection. */
+  private void moveToReservedEventLoop(ChannelHandlerContext context) {
+    Channel accepted = context.channel();
+    isChangingEventLoop = true;
+    accepted
+        .deregister()
+        .addListener(_ -> {
+          eventLoop = reservedEventLoop;
+          reservedEventLoop
+              .register(accepted)
+              .addListener(_ -> {
+                authenticated = true;
+                // Decodes the messages that arrived with the handshake.
+                try {
+                  channelRead(context, Unpooled.EMPTY_BUFFER);
+                  channelReadComplete(context);
+                } catch (Exception e) {
+                  exceptionCaught(context, e);
+                }
+              });
+        });
   }
 
   private void handleMessage(Lane lane, Envelope envelope, byte[] payload) {

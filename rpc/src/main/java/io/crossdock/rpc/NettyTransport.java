@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -53,7 +54,7 @@ public final class NettyTransport implements Transport {
    */
   private static final int MAX_UNSENT_BYTES = 256 * 1024;
 
-  /** A name lookup can block for seconds, and the event loops also carry Raft and heartbeats. */
+  /** A name lookup can block for seconds, and the event loops also carry heartbeats. */
   private static final Executor NAME_RESOLVERS =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("name-resolver-", 1).daemon().factory());
@@ -61,8 +62,13 @@ public final class NettyTransport implements Transport {
   private final String nodeSecret;
   private final @Nullable SSLContext tlsContext;
   private final EventLoopGroup eventLoops;
+
+  /** Its thread starts with the first reserved connection. */
+  private final EventLoop reservedEventLoop = createEventLoops("rpc-reserved", 1).next();
+
   private final HandlerRegistry handlers = new HandlerRegistry();
   private final Map<NodeAddress, NettyConnection> connections = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, NettyConnection> reservedConnections = new ConcurrentHashMap<>();
   private final FlowControl.Windows windows =
       new FlowControl.Windows(
           new TransferWindow(System::nanoTime), new TransferWindow(System::nanoTime));
@@ -72,11 +78,7 @@ public final class NettyTransport implements Transport {
   private NettyTransport(TransportConfig config) throws IOException {
     nodeSecret = config.nodeSecret();
     tlsContext = config.tlsContext();
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            config.eventLoopCount(),
-            new EventLoopThreadFactory(),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    eventLoops = createEventLoops("rpc", config.eventLoopCount());
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
@@ -90,16 +92,18 @@ public final class NettyTransport implements Transport {
                     channel ->
                         new NettyConnection(
                             channel.eventLoop(),
+                            reservedEventLoop,
                             getLocalAddress(),
                             windows,
-                            createHandshake(false),
+                            createHandshake(false, false),
                             handlers,
                             null,
-                            this::addAcceptedConnection)))
+                            accepted -> addIfAbsent(connections, accepted))))
             .bind(config.address().host(), config.address().port())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      reservedEventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       throw new IOException(
           "cannot listen on %s: %s".formatted(config.address(), binding.cause()), binding.cause());
     }
@@ -116,6 +120,13 @@ public final class NettyTransport implements Transport {
         0,
         TransferWindow.TICK_MILLIS,
         TimeUnit.MILLISECONDS);
+  }
+
+  private static EventLoopGroup createEventLoops(String threadName, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new EventLoopThreadFactory(threadName),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   /** Binds the port. Connections wait in the listen queue until {@link #startAccepting}. */
@@ -140,11 +151,21 @@ public final class NettyTransport implements Transport {
 
   @Override
   public Connection getConnection(NodeAddress address) {
-    NettyConnection current = connections.get(address);
+    return getOrCreateConnection(address, false);
+  }
+
+  @Override
+  public Connection getReservedConnection(NodeAddress address) {
+    return getOrCreateConnection(address, true);
+  }
+
+  private Connection getOrCreateConnection(NodeAddress address, boolean isReserved) {
+    Map<NodeAddress, NettyConnection> pool = isReserved ? reservedConnections : connections;
+    NettyConnection current = pool.get(address);
     if (current != null && !current.isClosed()) {
       return current;
     }
-    return createConnection(address, this::addIfAbsent);
+    return createConnection(address, isReserved, created -> addIfAbsent(pool, created));
   }
 
   /**
@@ -152,16 +173,23 @@ public final class NettyTransport implements Transport {
    * #getConnection}, which can return an accepted one, it always verifies the peer's certificate.
    */
   public Connection openConnection(NodeAddress address) {
-    return createConnection(address, UnaryOperator.identity());
+    return createConnection(address, false, UnaryOperator.identity());
   }
 
   /** Connects a new connection, unless {@code selector} returns another one for it. */
   private Connection createConnection(
-      NodeAddress address, UnaryOperator<NettyConnection> selector) {
-    EventLoop eventLoop = eventLoops.next();
+      NodeAddress address, boolean isReserved, UnaryOperator<NettyConnection> selector) {
+    EventLoop eventLoop = isReserved ? reservedEventLoop : eventLoops.next();
     NettyConnection created =
         new NettyConnection(
-            eventLoop, localAddress, windows, createHandshake(true), handlers, address, _ -> {});
+            eventLoop,
+            reservedEventLoop,
+            localAddress,
+            windows,
+            createHandshake(true, isReserved),
+            handlers,
+            address,
+            _ -> {});
     NettyConnection selected = selector.apply(created);
     if (selected == created) {
       NAME_RESOLVERS.execute(() -> resolveAndConnect(eventLoop, created));
@@ -196,19 +224,16 @@ public final class NettyTransport implements Transport {
         });
   }
 
-  private void addAcceptedConnection(NettyConnection connection) {
-    addIfAbsent(connection);
-  }
-
-  private NettyConnection addIfAbsent(NettyConnection connection) {
+  private static NettyConnection addIfAbsent(
+      Map<NodeAddress, NettyConnection> pool, NettyConnection connection) {
     NodeAddress address = connection.getRemoteAddress();
-    connection.getCloseFuture().thenRun(() -> connections.remove(address, connection));
-    return connections.merge(
+    connection.getCloseFuture().thenRun(() -> pool.remove(address, connection));
+    return pool.merge(
         address, connection, (current, added) -> current.isClosed() ? added : current);
   }
 
-  private Handshake createHandshake(boolean isInitiator) {
-    return new Handshake(nodeSecret, localAddress, isInitiator);
+  private Handshake createHandshake(boolean isInitiator, boolean isReserved) {
+    return new Handshake(nodeSecret, localAddress, isInitiator, isReserved);
   }
 
   private static SslHandler createTlsHandler(SSLContext context, @Nullable NodeAddress target) {
@@ -282,15 +307,18 @@ public final class NettyTransport implements Transport {
   @Override
   public void close() {
     connections.values().forEach(NettyConnection::close);
-    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    reservedConnections.values().forEach(NettyConnection::close);
+    for (EventLoopGroup group : List.of(reservedEventLoop, eventLoops)) {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
   }
 
   /** Event loops decode plans recursively, so they need more than the default stack. */
   private static final class EventLoopThreadFactory extends DefaultThreadFactory {
     private static final long STACK_BYTES = 8 << 20;
 
-    EventLoopThreadFactory() {
-      super("rpc", true);
+    EventLoopThreadFactory(String threadName) {
+      super(threadName, true);
     }
 
     @Override

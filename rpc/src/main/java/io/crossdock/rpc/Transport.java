@@ -15,6 +15,12 @@ public interface Transport extends AutoCloseable {
   /** Returns the open connection to {@code address}, and starts a new one if there is none. */
   Connection getConnection(NodeAddress address);
 
+  /**
+   * Like {@link #getConnection}, but returns a second connection, which both nodes serve on a
+   * thread that no other traffic uses. It is for consensus, whose handlers must be brief.
+   */
+  Connection getReservedConnection(NodeAddress address);
+
   /** Returns whether {@link #getConnection} would return an existing connection. */
   boolean hasConnection(NodeAddress address);
 

@@ -66,13 +66,17 @@ class TlsTransportTest {
           Echo.class,
           (echo, context) -> context.reply(echo, ByteBuffer.wrap(context.getPayload())));
       server.startAccepting();
-      return client
-          .getConnection(server.getLocalAddress())
-          .request(
-              Lane.QUERY, new Echo(), Echo.class, Duration.ofSeconds(30), ByteBuffer.wrap(payload))
-          .join()
-          .payload();
+      byte[] reply = requestEcho(client.getConnection(server.getLocalAddress()), payload);
+      return requestEcho(client.getReservedConnection(server.getLocalAddress()), reply);
     }
+  }
+
+  private static byte[] requestEcho(Connection connection, byte[] payload) {
+    return connection
+        .request(
+            Lane.QUERY, new Echo(), Echo.class, Duration.ofSeconds(30), ByteBuffer.wrap(payload))
+        .join()
+        .payload();
   }
 
   /** Returns a context that presents, and trusts only, a new certificate for {@code host}. */

@@ -116,6 +116,10 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private final AtomicLong nextCallId = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
+  /** Platform threads, because sessions that plan queries can occupy every carrier thread. */
+  private final ExecutorService raftCallExecutor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("raft-call-", 1).daemon().factory());
+
   private volatile boolean closed;
 
   /**
@@ -139,7 +143,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
                 name,
                 new BatchedRequest<>(() ->
                     transport
-                        .getConnection(address)
+                        .getReservedConnection(address)
                         .request(Lane.CONTROL, new GetReadState(), ReadState.class, ATTEMPT_TIMEOUT)
                         .thenApply(Response::message)));
           }
@@ -333,7 +337,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   }
 
   private void serveCall(RaftCall call, byte[] payload, MessageContext context) {
-    executor.execute(() -> {
+    raftCallExecutor.execute(() -> {
       try {
         context.reply(call, ByteBuffer.wrap(serverRpc.serveCall(server, call.method(), payload)));
       } catch (IOException | RuntimeException e) {
@@ -588,5 +592,6 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     diskProbe.close();
     server.close();
     executor.shutdown();
+    raftCallExecutor.shutdown();
   }
 }

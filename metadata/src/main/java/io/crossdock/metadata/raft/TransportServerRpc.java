@@ -216,7 +216,7 @@ final class TransportServerRpc implements RaftServerRpc {
     }
     NodeAddress address = requireNonNull(masters.get(header.getReplyId().toStringUtf8()));
     try {
-      Connection connection = transport.getConnection(address);
+      Connection connection = transport.getReservedConnection(address);
       RaftCall call = new RaftCall(method);
       long callId = ThreadLocalRandom.current().nextLong();
       byte[] payload = request.toByteArray();

@@ -14,6 +14,7 @@ import io.crossdock.metadata.MasterConfig.StartupMode;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.TestConfigs;
+import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.TransportConfig;
@@ -26,6 +27,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -81,6 +84,30 @@ class RaftMetadataLogTest {
     List<String> survivors = List.copyOf(logs.keySet());
     incrementCounter(survivors.getFirst(), 1);
     assertThat(readCounter(survivors.getLast())).isEqualTo(61);
+  }
+
+  @Test
+  void keepsItsQuorumWhileTheSharedEventLoopsAreBlocked() throws InterruptedException {
+    NAMES.forEach(name -> incrementCounter(name, 1));
+    CountDownLatch blockedLoops = new CountDownLatch(NAMES.size());
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    for (NettyTransport transport : transports.values()) {
+      transport.registerHandler(
+          Padding.class,
+          (_, _) -> {
+            blockedLoops.countDown();
+            release.join();
+          });
+      transport.getConnection(transport.getLocalAddress()).send(Lane.CONTROL, new Padding(""));
+    }
+    try {
+      blockedLoops.await();
+      NAMES.forEach(name -> assertThat(readCounter(name)).isEqualTo(3));
+      incrementCounter(logs.get("a").findLeaderName().orElseThrow(), 1);
+      NAMES.forEach(name -> assertThat(readCounter(name)).isEqualTo(4));
+    } finally {
+      release.complete(true);
+    }
   }
 
   @Test

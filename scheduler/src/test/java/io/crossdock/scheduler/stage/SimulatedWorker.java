@@ -1,7 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.Optional;
-import io.crossdock.rpc.NodeAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.exchange.Replication;
@@ -29,6 +27,7 @@ import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.scheduler.stage.Simulation.Mechanism;
 import io.crossdock.vector.SqlState;
 import java.nio.ByteBuffer;
@@ -39,6 +38,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
