@@ -75,6 +75,10 @@ public final class StreamCatalog {
   public static final Keyspace<Watermark> WATERMARKS =
       new Keyspace<>("stream_watermarks", Watermark.class);
 
+  /** By output id, the highest {@code now()} of the outputs that have a condition on it. */
+  public static final Keyspace<Watermark> HIGHEST_CLOCKS =
+      new Keyspace<>("stream_highest_clocks", Watermark.class);
+
   private StreamCatalog() {}
 
   public static String buildStateKey(String outputId, String name) {

@@ -1,4 +1,4 @@
 package io.crossdock.metastore.stream;
 
-/** The event time, in microseconds, before which an output expects no further event. */
+/** A time that an output has reached, in microseconds. It never decreases. */
 public record Watermark(long micros) {}

@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param checkpointId the checkpoint that ends the interval
  * @param nowMicros the clock that retention uses; it never goes back within an epoch
+ * @param highestClocks by output id, for the outputs whose {@code now()} must never go back
  * @param watermarks by output id, those of the last completed checkpoint
  * @param changedTables the tables of each output that has a joined table with a new snapshot
  * @param tableChanges by output id, the scans that the workers divide in this interval
@@ -17,9 +18,11 @@ import java.util.Map;
 public record CheckpointInterval(
     long checkpointId,
     long nowMicros,
-    Map<String, Long> watermarks,
-    List<JoinedTable> changedTables,
-    Map<String, List<ViewScan>> tableChanges) {
+Map<String, Long> highestClocks, Map<String, Long> watermarks, List<JoinedTable> changedTables, Map<String, List<ViewScan>> tableChanges) {
+  public long getNowMicros(String outputId) {
+    return Math.max(nowMicros, highestClocks.getOrDefault(outputId, nowMicros));
+  }
+
   /** Returns {@link Long#MIN_VALUE} if the output has no watermark yet. */
   public long getWatermarkMicros(String outputId) {
     return watermarks.getOrDefault(outputId, Long.MIN_VALUE);

@@ -1,5 +1,9 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.metadata.Keyspace;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
@@ -14,16 +18,17 @@ import java.util.Map;
 
 /**
  * The logged watermark of each output: the lowest of its partitions that are not idle, and of the
- * views that it reads. It never decreases.
+ * views that it reads. It never decreases. Neither does the clock of an output with a time filter,
+ * which has discarded the rows that its threshold has passed.
  */
 final class Watermarks {
   private Watermarks() {}
 
-  /** Returns the known watermarks by output id. */
-  static Map<String, Long> readWatermarks(MetadataView view, List<StreamOutput> outputs) {
+  /** Returns the times of {@code keyspace} by output id. */
+  static Map<String, Long> readTimes(MetadataView view, Keyspace<Watermark> keyspace, List<StreamOutput> outputs) {
     Map<String, Long> watermarks = new HashMap<>();
     for (StreamOutput output : outputs) {
-      view.get(StreamCatalog.WATERMARKS, output.getId())
+      view.get(keyspace, output.getId())
           .ifPresent(watermark -> watermarks.put(output.getId(), watermark.micros()));
     }
     return watermarks;
@@ -46,18 +51,31 @@ final class Watermarks {
         micros =
             ViewCursor.findCursor(snapshot, output.getId(), viewId).isPresent()
                 ? Long.MIN_VALUE
-                : Math.min(micros, getWatermark(snapshot, viewId));
+                : Math.min(micros, getTime(snapshot, StreamCatalog.WATERMARKS, viewId));
       }
       // One event with a time far in the future must not make all others late.
       long limited = Math.min(micros, checkpoint.getNowMicros());
-      if (micros != Long.MAX_VALUE && limited > getWatermark(snapshot, output.getId())) {
-        transaction.put(StreamCatalog.WATERMARKS, output.getId(), new Watermark(limited));
+      if (micros != Long.MAX_VALUE) {
+        advanceTime(transaction, StreamCatalog.WATERMARKS, output.getId(), limited);
+      }
+      if (output.spec().plan().stages().stream().anyMatch(Watermarks::filtersByClock)) {
+        advanceTime(transaction, StreamCatalog.HIGHEST_CLOCKS, output.getId(), checkpoint.getNowMicros());
       }
     }
   }
 
-  private static long getWatermark(MetadataView view, String outputId) {
-    return view.get(StreamCatalog.WATERMARKS, outputId)
+  private static boolean filtersByClock(StreamStage stage) {
+    return stage.head() instanceof StageHead.Keyed(_, KeyedFunction.TimeFilter filter) && filter.threshold() != null;
+  }
+
+  private static void advanceTime(MetadataTransaction transaction, Keyspace<Watermark> keyspace, String outputId, long micros) {
+    if (micros > getTime(transaction.getSnapshot(), keyspace, outputId)) {
+      transaction.put(keyspace, outputId, new Watermark(micros));
+    }
+  }
+
+  private static long getTime(MetadataView view, Keyspace<Watermark> keyspace, String outputId) {
+    return view.get(keyspace, outputId)
         .map(Watermark::micros)
         .orElse(Long.MIN_VALUE);
   }

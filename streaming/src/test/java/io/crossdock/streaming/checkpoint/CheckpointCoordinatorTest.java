@@ -1,5 +1,14 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.vector.DataType;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamPlan;
+import java.util.ArrayList;
+import java.util.Map;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.stream.StreamStage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -34,6 +43,7 @@ class CheckpointCoordinatorTest {
   private final SimulatedTables tables = new SimulatedTables(this::injectTableFault);
   private final SimulatedWorkers workers = new SimulatedWorkers(tables, () -> 1);
   private final Queue<StreamReport> reports = new ArrayDeque<>();
+  private final List<Long> restoredViewClocks = new ArrayList<>();
   private JobHistory history = new JobHistory();
   private long nowMillis;
   private Duration clockOffset = Duration.ZERO;
@@ -166,6 +176,27 @@ class CheckpointCoordinatorTest {
     }
   }
 
+  @Test
+  void clockOfTimeFilterNeverGoesBack() {
+    Column time = new Column(0, "time", DataType.TIMESTAMPTZ);
+    KeyedFunction filter = new KeyedFunction.TimeFilter(List.of(time), time, ComparisonOperator.GREATER, KeyedFunction.TimeFilter.CLOCK);
+    StreamPlan plan = getOutput("view").spec().plan();
+    StreamStage keyed = plan.getStage(1);
+    StreamPlan filtered = new StreamPlan(List.of(plan.getStage(0),
+        new StreamStage(1, new StageHead.Keyed(keyed.getInputs(), filter), keyed.transform(), keyed.weight())), plan.context());
+    log.update(transaction -> transaction.put(StreamCatalog.OUTPUTS, "view", CheckpointSimulation.createOutput("view", filtered, Map.of(), List.of())));
+    runFor(Duration.ofMinutes(1));
+
+    clockOffset = Duration.ofDays(-1);
+    for (int masterIndex = 0; masterIndex < 2; masterIndex++) {
+      runFor(Duration.ofMinutes(6));
+      assertRetentionClockOffset(clockOffset);
+      history = new JobHistory();
+    }
+
+    assertThat(restoredViewClocks).hasSizeGreaterThan(3).isSorted();
+  }
+
   private void assertRetentionClockOffset(Duration expected) {
     long micros = log.readSnapshot().get(StreamCatalog.PROGRESS, JOB_ID).orElseThrow().nowMicros();
     assertThat(Duration.ofMillis(micros / 1000 - START_MILLIS - nowMillis))
@@ -266,6 +297,9 @@ class CheckpointCoordinatorTest {
       if (overflowsNextCommand) {
         overflowsNextCommand = false;
         throw new StackOverflowError();
+      }
+      if (command instanceof StreamCommand.Deploy deploy) {
+        restoredViewClocks.add(deploy.interval().getNowMicros("view"));
       }
       workers.handleCommand(worker, command, reports::add);
     }

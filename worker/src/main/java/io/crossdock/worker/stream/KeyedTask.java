@@ -129,7 +129,7 @@ final class KeyedTask extends StreamTask {
     CheckpointInterval interval = job.getDeploy().interval();
     KeyedOperator operator =
         KeyedOperators.createOperator(
-            stateContext, context, stored.files(), interval.checkpointId(), interval.nowMicros());
+            stateContext, context, stored.files(), interval.checkpointId(), interval.getNowMicros(id.outputId()));
     if (!stored.ranges().isEmpty()) {
       migration = new RangeMigration(stateContext, (KeyedAggregation) operator);
       stored.ranges().forEach(migration::addMigrationSteps);
@@ -256,7 +256,7 @@ final class KeyedTask extends StreamTask {
         new FinishingStep(
             aligned,
             next,
-            operator.finishStep(next.nowMicros(), next.getWatermarkMicros(id.outputId())),
+            operator.finishStep(next.getNowMicros(id.outputId()), next.getWatermarkMicros(id.outputId())),
             System.nanoTime());
     return true;
   }
