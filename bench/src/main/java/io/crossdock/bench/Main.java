@@ -1,5 +1,6 @@
 package io.crossdock.bench;
 
+import io.crossdock.bench.nexmark.NexmarkCommand;
 import io.crossdock.bench.runtime.BenchmarkException;
 import io.crossdock.bench.scenario.ScenarioCommand;
 import java.sql.SQLException;
@@ -23,6 +24,7 @@ public final class Main {
         AnalystsCommand.class,
         SqlCommand.class,
         StreamCommand.class,
+        NexmarkCommand.class,
         ScenarioCommand.class
       })
   static final class BenchCommand {}

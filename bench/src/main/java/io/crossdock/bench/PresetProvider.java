@@ -1,5 +1,6 @@
 package io.crossdock.bench;
 
+import io.crossdock.bench.nexmark.NexmarkCommand;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.bench.command.Preset;
@@ -36,6 +37,9 @@ final class PresetProvider implements IDefaultValueProvider {
     CommandSpec parent = option.command().parent();
     if (parent != null && parent.name().equals(ScenarioCommand.NAME)) {
       loadValues(values, "scenarios/" + option.command().name());
+    }
+    if (option.command().name().equals(NexmarkCommand.NAME)) {
+      loadValues(values, NexmarkCommand.NAME);
     }
     if (preset != Preset.REFERENCE) {
       loadValues(values, preset.name());

@@ -134,6 +134,10 @@ public final class ClusterOptions {
     disabledFeatures.add(name);
   }
 
+  public void addJvmOption(String option) {
+    additionalOptions.addFirst("--jvm-option=" + option);
+  }
+
   /** Sets an option of a new cluster's masters, unless {@code --cluster-option} overrides it. */
   public void addMasterSetting(String name, Object value) {
     additionalOptions.addFirst("--master-setting=" + name + "=" + value);

@@ -66,7 +66,7 @@ public record CpuAssignment(
     return cpus;
   }
 
-  static String formatCpus(List<Integer> cpus) {
+  public static String formatCpus(List<Integer> cpus) {
     return cpus.isEmpty()
         ? "none"
         : cpus.stream().map(String::valueOf).collect(Collectors.joining(","));

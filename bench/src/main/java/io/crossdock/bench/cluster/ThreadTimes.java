@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Reads the CPU time of the threads of a process from Linux's /proc. */
-final class ThreadTimes {
+public final class ThreadTimes {
+  /** The JVM option that keeps idle compiler threads, and so their times. */
+  public static final String FIXED_COMPILER_THREADS = "-XX:-UseDynamicNumberOfCompilerThreads";
+
   private static final double CLOCK_TICKS_PER_SECOND = 100;
 
   /** The index of utime among the fields of a stat file that follow the name; stime is next. */
@@ -18,6 +21,18 @@ final class ThreadTimes {
   record ThreadTime(long threadId, String poolName, double cpuSeconds) {}
 
   private ThreadTimes() {}
+
+  /**
+   * Returns the CPU time of a JVM without that of its JIT compiler, which a long run amortizes.
+   * Requires {@link #FIXED_COMPILER_THREADS}.
+   */
+  public static double readCpuSecondsWithoutCompiler(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3
+        - readThreadTimes(process.pid()).stream()
+            .filter(thread -> thread.poolName().contains("CompilerThre"))
+            .mapToDouble(ThreadTime::cpuSeconds)
+            .sum();
+  }
 
   /** Returns the threads that could be read; none if the process has ended. */
   static List<ThreadTime> readThreadTimes(long processId) {

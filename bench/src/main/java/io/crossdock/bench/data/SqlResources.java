@@ -29,7 +29,7 @@ public final class SqlResources {
     }
   }
 
-  static Map<String, String> readProperties(String resourceName) {
+  public static Map<String, String> readProperties(String resourceName) {
     Properties properties = new Properties();
     try {
       properties.load(new StringReader(readText(resourceName)));

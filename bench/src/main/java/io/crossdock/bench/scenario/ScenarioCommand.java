@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
       CheckpointCostScenario.class,
       LargeStateScenario.class,
       ManyFilesScenario.class,
-      NexmarkScenario.class,
+      
       SlowConsumerScenario.class,
       StreamHotKeyScenario.class,
       StreamRescaleScenario.class,

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Writes events to an empty topic. It is the only writer and is idempotent, so the n-th event of a
  * partition has offset n, which lets the oracle reconstruct any prefix without reading the topic.
  */
-final class EventProducer implements AutoCloseable {
+public final class EventProducer implements AutoCloseable {
   private static final double MARKER_INTERVAL_SECONDS = 0.1;
 
   /** About half of what one thread encodes and compresses on a slow core. */
@@ -81,6 +81,13 @@ final class EventProducer implements AutoCloseable {
       producers.add(
           new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()));
       producers.getLast().partitionsFor(topic);
+    }
+  }
+
+  /** Writes {@code eventCount} events as fast as possible. */
+  public static void writeBacklog(String bootstrapServers, String topic, EventSettings settings, long eventCount) throws InterruptedException {
+    try (EventProducer producer = new EventProducer(bootstrapServers, topic, settings.partitionCount())) {
+      producer.writeEvents(settings, eventCount, false, new RunClock());
     }
   }
 

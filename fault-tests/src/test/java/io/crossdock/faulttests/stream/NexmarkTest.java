@@ -2,7 +2,7 @@ package io.crossdock.faulttests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.bench.stream.Nexmark;
+import io.crossdock.bench.nexmark.Nexmark;
 import io.crossdock.testing.StreamFixture;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
-package io.crossdock.bench.stream;
+package io.crossdock.bench.nexmark;
 
+import io.crossdock.bench.data.SqlResources;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -49,12 +50,14 @@ public final class Nexmark {
   }
 
   /** Returns the queries by name, in order. */
-  public static Map<String, String> loadQueries() throws IOException {
-    String text =
-        Resources.toString(Resources.getResource("nexmark/queries.sql"), StandardCharsets.UTF_8);
+  public static Map<String, String> loadQueries() {
+    return loadQueries("nexmark/queries.sql");
+  }
+
+  static Map<String, String> loadQueries(String resourceName) {
     Map<String, String> queries = new LinkedHashMap<>();
     Pattern.compile("-- name: (\\w+)\n([^;]*);")
-        .matcher(text)
+        .matcher(SqlResources.readText(resourceName))
         .results()
         .forEach(match -> queries.put(match.group(1), match.group(2)));
     return queries;
