@@ -1,10 +1,10 @@
 package io.crossdock.bench;
 
-import io.crossdock.bench.nexmark.NexmarkCommand;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.bench.command.Preset;
 import io.crossdock.bench.data.SqlResources;
+import io.crossdock.bench.nexmark.NexmarkCommand;
 import io.crossdock.bench.scenario.ScenarioCommand;
 import java.io.IOException;
 import java.io.StringReader;

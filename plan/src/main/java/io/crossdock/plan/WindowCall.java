@@ -16,6 +16,12 @@ public record WindowCall(
     @Nullable Column filter,
     boolean ignoresNulls,
     Frame frame) {
+  /**
+   * Names the outputs of the calls that implement {@code SESSION}, by which a stream's planner
+   * finds them.
+   */
+  public static final String SESSION_OUTPUT_NAME = "$session";
+
   /** The unit of a frame's offsets. */
   public enum FrameMode {
     ROWS,

@@ -64,6 +64,12 @@ public enum FeatureFlag {
   LAG_THROTTLING,
   /** The senders of a streaming top-N drop the rows that cannot be in its result. */
   RANK_COMBINER,
+
+  /** A top-N or session reads only the needed range of a large key. See journal/large-keys.md. */
+  LARGE_KEY_RANGES,
+
+  /** A new aggregation by session stores sessions instead of events. See journal/large-keys.md. */
+  SESSION_MERGING,
   /** A lookup of stream rows skips the state files whose Bloom filter lacks the key. */
   STATE_KEY_FILTER,
 

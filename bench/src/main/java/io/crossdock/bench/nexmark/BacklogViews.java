@@ -1,22 +1,23 @@
 package io.crossdock.bench.nexmark;
 
-import java.util.ArrayList;
-import java.util.regex.Pattern;import java.util.function.DoubleSupplier;
+import static java.util.Objects.requireNonNull;
 
-import java.sql.SQLException;
 import io.crossdock.bench.cluster.ThreadTimes;
-import java.util.List;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
 import io.crossdock.bench.runtime.RunClock;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
-import static java.util.Objects.requireNonNull;
+import java.util.function.DoubleSupplier;
+import java.util.regex.Pattern;
+
 /** Views that read their topics from the start, in a schema that {@link #close} drops. */
 final class BacklogViews implements AutoCloseable {
-  private static final String DIGEST_QUERY =
-      "SELECT count(*) || ' rows, ' || coalesce(sum(translate(left(md5(r::text), 12), 'abcdef', '123456')::bigint), 0) FROM (%s) r";
 
-  private static final Pattern CREATION_PATTERN = Pattern.compile("^CREATE ((?:SOURCE|SINK|MATERIALIZED VIEW) \\w+)");
+  private static final Pattern CREATION_PATTERN =
+      Pattern.compile("^CREATE ((?:SOURCE|SINK|MATERIALIZED VIEW) \\w+)");
 
   private final SqlClient client;
   private final List<String> createdObjects = new ArrayList<>();
@@ -31,7 +32,10 @@ final class BacklogViews implements AutoCloseable {
 
   void createObject(String statement) throws SQLException {
     client.executeSql(statement);
-    CREATION_PATTERN.matcher(statement).results().forEach(match -> createdObjects.add(match.group(1)));
+    CREATION_PATTERN
+        .matcher(statement)
+        .results()
+        .forEach(match -> createdObjects.add(match.group(1)));
   }
 
   /** Creates the views together, so that they share the readers of their sources. */
@@ -46,8 +50,10 @@ final class BacklogViews implements AutoCloseable {
   }
 
   /** Starts the created views, and measures {@code processes} until every event is committed. */
-  Measurement measureViews(List<ProcessHandle> processes) throws SQLException, InterruptedException {
-    DoubleSupplier cpuSeconds = () -> processes.stream().mapToDouble(ThreadTimes::readCpuSecondsWithoutCompiler).sum();
+  Measurement measureViews(List<ProcessHandle> processes)
+      throws SQLException, InterruptedException {
+    DoubleSupplier cpuSeconds =
+        () -> processes.stream().mapToDouble(ThreadTimes::readCpuSecondsWithoutCompiler).sum();
     RunClock clock = new RunClock();
     double startCpuSeconds = cpuSeconds.getAsDouble();
     client.executeSql("COMMIT");
@@ -61,7 +67,9 @@ final class BacklogViews implements AutoCloseable {
     String isCurrent =
         "SELECT coalesce(bool_and(coalesce(committed_offset = end_offset AND checkpoint_id IS NOT NULL, false)), false)::integer FROM system.source_offsets WHERE view_name = '%s'"
             .formatted(name);
-    String failureCount = "SELECT count(*) FROM system.streams WHERE name = '%s' AND state = 'failed'".formatted(name);
+    String failureCount =
+        "SELECT count(*) FROM system.streams WHERE name = '%s' AND state = 'failed'"
+            .formatted(name);
     while (client.executeSql(isCurrent).getLong(0, 0) == 0) {
       if (client.executeSql(failureCount).getLong(0, 0) != 0) {
         throw new SQLException("the view %s has failed".formatted(name));
@@ -73,7 +81,10 @@ final class BacklogViews implements AutoCloseable {
   Check compareWithBatchQuery(String name) throws SQLException {
     String actual = computeDigest("TABLE " + name);
     String expected = computeDigest(requireNonNull(queriesByView.get(name)));
-    return Check.of(name + " equals its batch query", actual, actual.equals(expected) ? List.of() : List.of("expected " + expected));
+    return Check.of(
+        name + " equals its batch query",
+        actual,
+        actual.equals(expected) ? List.of() : List.of("expected " + expected));
   }
 
   long countRows(String name) throws SQLException {
@@ -81,7 +92,10 @@ final class BacklogViews implements AutoCloseable {
   }
 
   private String computeDigest(String query) throws SQLException {
-    return client.mapRows(DIGEST_QUERY.formatted(query), row -> row.getString(1)).getFirst();
+    String sql =
+        "SELECT count(*) || ' rows, ' || coalesce(sum(translate(left(md5(r::text), 12), 'abcdef', '123456')::bigint), 0) FROM (%s) r"
+            .formatted(query);
+    return client.mapRows(sql, row -> row.getString(1)).getFirst();
   }
 
   @Override

@@ -1,9 +1,6 @@
 package io.crossdock.bench.nexmark;
 
 import io.crossdock.bench.data.SqlResources;
-import com.google.common.io.Resources;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;

@@ -1,20 +1,32 @@
 package io.crossdock.bench.nexmark;
 
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.Quantiles;
 import io.crossdock.bench.report.Check;
+import io.crossdock.bench.report.Distribution;
+import io.crossdock.bench.report.Report;
+import io.crossdock.bench.report.ReportText;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import io.crossdock.bench.report.ReportText;
+import java.util.List;
 import java.util.Map;
-import io.crossdock.bench.report.Report;
-import io.crossdock.bench.report.Distribution;
-import static java.util.Objects.requireNonNull;import com.google.common.math.Quantiles;
 
 /** The measurements of each round, by query. */
-record NexmarkReport(long eventCount, Map<String, List<Measurement>> crossdock, Map<String, List<Measurement>> flink,
-    Map<String, Distribution> freshness, List<Check> checks) implements Report {
+record NexmarkReport(
+    long eventCount,
+    Map<String, List<Measurement>> crossdock,
+    Map<String, List<Measurement>> flink,
+    Map<String, Distribution> freshness,
+    List<Check> checks)
+    implements Report {
   NexmarkReport(long eventCount) {
-    this(eventCount, new LinkedHashMap<>(), new LinkedHashMap<>(), new LinkedHashMap<>(), new ArrayList<>());
+    this(
+        eventCount,
+        new LinkedHashMap<>(),
+        new LinkedHashMap<>(),
+        new LinkedHashMap<>(),
+        new ArrayList<>());
   }
 
   @Override
@@ -25,7 +37,11 @@ record NexmarkReport(long eventCount, Map<String, List<Measurement>> crossdock, 
       List<Double> cells = new ArrayList<>(List.of(Quantiles.median().compute(rates), rates[0]));
       if (flink.containsKey(name)) {
         double[] peerRates = listRates(flink.get(name));
-        cells.addAll(List.of(Quantiles.median().compute(peerRates), peerRates[peerRates.length - 1], computeRatio(name)));
+        cells.addAll(
+            List.of(
+                Quantiles.median().compute(peerRates),
+                peerRates[peerRates.length - 1],
+                computeRatio(name)));
       }
       text.addRow(name, cells.stream().map(ReportText::formatNumber).toList());
     });
@@ -33,7 +49,9 @@ record NexmarkReport(long eventCount, Map<String, List<Measurement>> crossdock, 
         .filter(Nexmark.loadQueries()::containsKey)
         .mapToDouble(name -> Math.log(computeRatio(name)))
         .average()
-        .ifPresent(mean -> text.addValue("Nexmark, geometric mean ratio", ReportText.formatNumber(Math.exp(mean))));
+        .ifPresent(mean ->
+            text.addValue(
+                "Nexmark, geometric mean ratio", ReportText.formatNumber(Math.exp(mean))));
     if (!freshness.isEmpty()) {
       text.addDistributionHeader("Freshness of the sink (s)");
       freshness.forEach(text::addDistribution);
@@ -47,6 +65,9 @@ record NexmarkReport(long eventCount, Map<String, List<Measurement>> crossdock, 
 
   /** Returns ascending thousands of events per CPU-second. */
   private double[] listRates(List<Measurement> rounds) {
-    return rounds.stream().mapToDouble(round -> (double) eventCount / 1000 / round.cpuSeconds()).sorted().toArray();
+    return rounds.stream()
+        .mapToDouble(round -> (double) eventCount / 1000 / round.cpuSeconds())
+        .sorted()
+        .toArray();
   }
 }

@@ -14,7 +14,6 @@ import picocli.CommandLine.Command;
       CheckpointCostScenario.class,
       LargeStateScenario.class,
       ManyFilesScenario.class,
-      
       SlowConsumerScenario.class,
       StreamHotKeyScenario.class,
       StreamRescaleScenario.class,

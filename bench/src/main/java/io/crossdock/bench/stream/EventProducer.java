@@ -85,8 +85,11 @@ public final class EventProducer implements AutoCloseable {
   }
 
   /** Writes {@code eventCount} events as fast as possible. */
-  public static void writeBacklog(String bootstrapServers, String topic, EventSettings settings, long eventCount) throws InterruptedException {
-    try (EventProducer producer = new EventProducer(bootstrapServers, topic, settings.partitionCount())) {
+  public static void writeBacklog(
+      String bootstrapServers, String topic, EventSettings settings, long eventCount)
+      throws InterruptedException {
+    try (EventProducer producer =
+        new EventProducer(bootstrapServers, topic, settings.partitionCount())) {
       producer.writeEvents(settings, eventCount, false, new RunClock());
     }
   }

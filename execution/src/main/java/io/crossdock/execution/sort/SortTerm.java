@@ -51,7 +51,10 @@ public record SortTerm(
     return isAscending ? order : -order;
   }
 
-  /** Returns a word that orders any two rows, NULL included, unless their words are equal. */
+  /**
+   * Returns a word that orders any two rows, NULL included, unless their words are equal. Stream
+   * state is sorted by it, so it must never change.
+   */
   public long computePrefix(ColumnVector vector, int row) {
     FlatVector base = vector.getBase();
     int index = vector.getBaseIndex(row);

@@ -2,13 +2,16 @@ package io.crossdock.execution.state;
 
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.sort.SortTerm;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.SortKey;
 import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A keyed operator whose state is one {@link RowStore} for each input. It buffers its input, and
@@ -36,12 +39,20 @@ abstract class BufferedOperator extends SteppedOperator {
    * Returns the layout of the next input, whose columns other than the weight are {@code columns}.
    */
   final RowLayout createLayout(List<Column> columns, int timeIndex) {
+    return createLayout(columns, timeIndex, null);
+  }
+
+  final RowLayout createLayout(List<Column> columns, int timeIndex, @Nullable SortKey order) {
     int inputIndex = stores.size();
     return new RowLayout(
         inputIndex,
         ColumnLayout.getTypes(columns),
         context.stage().getInputs().get(inputIndex).keyIndexes(),
-        timeIndex);
+        timeIndex,
+        order == null
+            ? null
+            : new SortTerm(
+                columns.indexOf(order.column()), order.isAscending(), order.nullsFirst(), false));
   }
 
   /** Registers the store of the next input. */

@@ -30,6 +30,10 @@ final class KeyVector {
     return hashes.getLong(index);
   }
 
+  long getHash(int index, StoredLayout layout) {
+    return layout.getHash(windows.getLong(index), hashes.getLong(index));
+  }
+
   boolean isBefore(int index, StateKey key) {
     return isBefore(index, key.window(), key.hash());
   }

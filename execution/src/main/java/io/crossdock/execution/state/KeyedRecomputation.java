@@ -1,45 +1,49 @@
 package io.crossdock.execution.state;
 
+import com.google.common.math.LongMath;
 import io.crossdock.execution.aggregate.AggregationTable;
 import io.crossdock.execution.hash.IdSelection;
-import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.Resources;
-import io.crossdock.execution.pipeline.OperatorChain;
-import io.crossdock.execution.stream.IsolatingPipeline;
-import io.crossdock.execution.stream.Step;
 import io.crossdock.execution.stream.StreamOperators;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.QueryException;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
 import io.crossdock.vector.ScalarValue;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a batch plan on the rows of the changed keys, before and after their changes, and emits the
- * difference. One run covers many keys. The rows of a key must fit in memory. Not thread-safe.
+ * difference. One run covers many keys. The rows of a key must fit in memory, unless it is a {@link
+ * LargeKey}. Not thread-safe.
  */
 final class KeyedRecomputation extends BufferedOperator {
+  /** Exceeds what an interval of many small keys takes. */
+  private static final long MIN_LOAD_LIMIT_BYTES = 32 << 20;
+
   private final KeyedFunction.Recomputation function;
-  private final OperatorContext operatorContext;
+
   private final List<Column> inputColumns;
   private final RowStore store;
-  private final WeightExpander expander;
+  private final RecomputedPlan plan;
+  private final @Nullable FirstRowScanner firstRows;
 
   /** Whether the stored rows are exactly the result, which then needs no second run. */
   private final boolean storesResult;
 
   private Buffers buffers;
-  private @Nullable Operator runningPlan;
 
   /**
    * The rows of one interval of keys.
@@ -57,10 +61,21 @@ final class KeyedRecomputation extends BufferedOperator {
       long nowMicros) {
     super(context, checkpointId, nowMicros);
     this.function = function;
-    this.operatorContext = operatorContext;
+
     inputColumns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
-    store = addStore(new RowStore(shared, createLayout(inputColumns, -1), manifests));
-    expander = new WeightExpander(store.layout.getWeightedTypes(), inputColumns.size());
+    KeyedFunction.Locality locality = function.locality();
+    store =
+        addStore(
+            new RowStore(
+                shared,
+                createLayout(inputColumns, -1, locality == null ? null : locality.order()),
+                manifests));
+    store.limitLoads(Math.max(MIN_LOAD_LIMIT_BYTES, operatorContext.getDirectTableBytes()));
+    plan = new RecomputedPlan(function.plan(), operatorContext, store);
+    firstRows =
+        locality instanceof KeyedFunction.FirstRows first
+            ? new FirstRowScanner(store, plan, first)
+            : null;
     storesResult = !storesAllRows() && function.plan().getOutputColumns().equals(inputColumns);
     buffers = createBuffers();
     if (manifests.isEmpty() && store.layout.keyIndexes().isEmpty()) {
@@ -70,7 +85,40 @@ final class KeyedRecomputation extends BufferedOperator {
 
   @Override
   void addApplySteps(int inputIndex, WeightedRows changes, boolean endsStep) {
-    int[] rows = changes.getSortedRows();
+    Set<Long> largeHashes = new TreeSet<>();
+    if (function.locality() != null && FeatureFlag.LARGE_KEY_RANGES.isEnabled()) {
+      LargeKey.addSearchSteps(store, changes.listKeyHashes(changes.getSortedRows()), largeHashes);
+    }
+    if (firstRows != null) {
+      firstRows.recordChanges(changes);
+    }
+    long[] hashes = changes.getHashes();
+    steps.addAction(() -> {
+      addWholeKeySteps(
+          changes,
+          largeHashes.isEmpty()
+              ? changes.getSortedRows()
+              : changes.selectSortedRows(
+                  row -> !largeHashes.contains(RowLayout.getKeyHash(hashes[row]))));
+      store.addFinishRunStep();
+      largeHashes.forEach(keyHash ->
+          steps.addAction(
+              () -> LargeKey.listKeys(store, changes, keyHash).forEach(this::addLargeKeySteps)));
+    });
+    if (storesAllRows()) {
+      steps.addAction(() -> store.addAppendStep(changes, changes.getSortedRows()));
+    } else {
+      buffers.storedChanges().addConsolidationSteps(steps);
+      addStoreSteps(buffers.storedChanges());
+    }
+    store.addFinishRunStep();
+    steps.addAction(() -> {
+      changes.clear();
+      buffers = createBuffers();
+    });
+  }
+
+  private void addWholeKeySteps(WeightedRows changes, int[] rows) {
     int[] start = {0};
     store.addLoadSteps(
         changes.listKeyHashes(rows),
@@ -80,17 +128,28 @@ final class KeyedRecomputation extends BufferedOperator {
           int end = changes.countRowsBefore(rows, endHash);
           if (start[0] < end) {
             addIntervalSteps(changes, Arrays.copyOfRange(rows, start[0], end));
+            addDifferenceSteps(true);
           }
           start[0] = end;
         });
-    if (storesAllRows()) {
-      store.addAppendStep(changes, rows);
+  }
+
+  private void addLargeKeySteps(LargeKey key) {
+    if (firstRows != null) {
+      firstRows.addScanSteps(key, false, best -> addRunSteps(best, best.getSortedRows(), -1));
+      firstRows.addScanSteps(key, true, best -> addRunSteps(best, best.getSortedRows(), 1));
+      addDifferenceSteps(false);
+    } else {
+      steps.addStep(
+          new SessionScanner(
+              key,
+              function,
+              buffers.input(),
+              changedRows -> {
+                addIntervalSteps(key.changes(), changedRows);
+                addDifferenceSteps(false);
+              }));
     }
-    store.addFinishRunStep();
-    steps.addAction(() -> {
-      changes.clear();
-      buffers = createBuffers();
-    });
   }
 
   @Override
@@ -102,7 +161,7 @@ final class KeyedRecomputation extends BufferedOperator {
 
   @Override
   public void close() {
-    Resources.closeAll(runningPlan, super::close);
+    Resources.closeAll(plan, super::close);
   }
 
   private boolean storesAllRows() {
@@ -122,8 +181,8 @@ final class KeyedRecomputation extends BufferedOperator {
    * lookup uses tells a restore that this is done.
    */
   private void addInitialResultSteps() {
-    addRunSteps(new int[0], 1);
-    addDifferenceSteps();
+    addRunSteps(buffers.input(), new int[0], 1);
+    addDifferenceSteps(true);
     WeightedRows marker = new WeightedRows(store.layout);
     marker.addRows(
         new RowBatch(
@@ -146,15 +205,14 @@ final class KeyedRecomputation extends BufferedOperator {
     if (keepsFirstResult) {
       input.clear();
     } else if (storesResult) {
-      buffers.difference().addStoredRows(input.getBatch(), storedRows, 0, storedRows.length);
+      buffers.difference().addRows(input, storedRows);
       buffers.difference().negateWeights();
     } else {
-      addRunSteps(storedRows, -1);
+      addRunSteps(input, storedRows, -1);
     }
-    steps.addAction(() -> input.addStoredRows(changes.getBatch(), addedRows, 0, addedRows.length));
+    steps.addAction(() -> input.addRows(changes, addedRows));
     input.addConsolidationSteps(steps);
-    steps.addAction(() -> addRunSteps(input.getSortedRows(), 1));
-    addDifferenceSteps();
+    steps.addAction(() -> addRunSteps(input, input.getSortedRows(), 1));
   }
 
   /** Returns those of the sorted {@code rows} whose key has no loaded row. */
@@ -178,132 +236,85 @@ final class KeyedRecomputation extends BufferedOperator {
         .toArray();
   }
 
-  private void addDifferenceSteps() {
+  /**
+   * Emits the difference. Changes of the store stay in their buffer unless they are in its order.
+   */
+  private void addDifferenceSteps(boolean isInStoreOrder) {
     WeightedRows difference = buffers.difference();
-    WeightedRows storedChanges = storesResult ? difference : buffers.storedChanges();
-    boolean projectsDifference = !storesAllRows() && !storesResult;
+    WeightedRows storedChanges =
+        storesResult && isInStoreOrder ? difference : buffers.storedChanges();
+    boolean copiesDifference = !storesAllRows() && !(storesResult && isInStoreOrder);
     difference.addConsolidationSteps(steps);
     steps.addAction(() ->
         steps.addStep(
             difference.createReadStep(
                 difference.getSortedRows(),
                 batch -> {
-                  if (projectsDifference) {
+                  if (copiesDifference) {
                     storedChanges.addChanges(batch);
                   }
                   addOutputStep(batch);
                 })));
-    if (projectsDifference) {
-      storedChanges.addConsolidationSteps(steps);
+    if (isInStoreOrder) {
+      if (copiesDifference) {
+        storedChanges.addConsolidationSteps(steps);
+      }
+      addStoreSteps(storedChanges);
     }
-    steps.addAction(() -> store.addAppendStep(storedChanges, storedChanges.getSortedRows()));
-    steps.addAction(() -> {
-      difference.clear();
-      storedChanges.clear();
-    });
+    steps.addAction(difference::clear);
+  }
+
+  /** Moves consolidated {@code rows} to the next run. */
+  private void addStoreSteps(WeightedRows rows) {
+    steps.addAction(() -> store.addAppendStep(rows, rows.getSortedRows()));
+    steps.addAction(rows::clear);
   }
 
   /**
-   * Adds the result for the sorted input {@code rows} to the difference, with {@code weight}. A run
-   * that fails is bisected, and a key that fails has no result.
+   * Adds the result for the sorted {@code rows} to the difference, with {@code weight}. A run that
+   * fails is bisected, and a key or session that fails has no result.
    */
-  private void addRunSteps(int[] rows, long weight) {
-    steps.addAction(() -> {
-      int firstResultRow = buffers.difference().getRowCount();
-      Run run = new Run(weight);
-      runningPlan = run.operator;
-      steps.addStep(
-          buffers
-              .input()
-              .createReadStep(
-                  rows, batch -> steps.addStep(expander.createStep(batch, run::addInputStep))));
-      steps.addAction(run::addFinishStep);
-      steps.addAction(() -> {
-        runningPlan = null;
-        run.operator.close();
-        if (run.failure != null) {
-          Arrays.fill(
-              buffers.difference().getWeights(),
-              firstResultRow,
-              buffers.difference().getRowCount(),
-              0);
-          addBisectionSteps(rows, weight, run.failure);
-        }
-      });
-    });
+  private void addRunSteps(WeightedRows input, int[] rows, long weight) {
+    plan.addRunSteps(
+        input,
+        rows,
+        buffers.difference(),
+        weight,
+        failure -> {
+          int[] present = Arrays.stream(rows).filter(row -> input.getWeights()[row] > 0).toArray();
+          int[] starts =
+              IntStream.range(1, present.length)
+                  .filter(i -> areIndependent(input, present[i - 1], present[i]))
+                  .toArray();
+          if (starts.length > 0) {
+            int middle = starts[starts.length / 2];
+            addRunSteps(input, Arrays.copyOf(present, middle), weight);
+            addRunSteps(input, Arrays.copyOfRange(present, middle, present.length), weight);
+          } else if (weight > 0) {
+            List<Integer> keyIndexes = store.layout.keyIndexes();
+            context
+                .sink()
+                .addRowError(
+                    StreamOperators.describeRow(
+                        keyIndexes.stream().map(inputColumns::get).toList(),
+                        keyIndexes.stream().map(input::getColumn).toList(),
+                        rows.length == 0 ? 0 : rows[0]),
+                    failure.getMessage());
+          }
+        });
   }
 
-  private void addBisectionSteps(int[] rows, long weight, QueryException failure) {
-    long[] keyHashes = buffers.input().listKeyHashes(rows);
-    if (keyHashes.length > 1) {
-      int middle = buffers.input().countRowsBefore(rows, keyHashes[keyHashes.length / 2]);
-      addRunSteps(Arrays.copyOf(rows, middle), weight);
-      addRunSteps(Arrays.copyOfRange(rows, middle, rows.length), weight);
-    } else if (weight > 0) {
-      List<Integer> keyIndexes = store.layout.keyIndexes();
-      context
-          .sink()
-          .addRowError(
-              StreamOperators.describeRow(
-                  keyIndexes.stream().map(inputColumns::get).toList(),
-                  keyIndexes.stream().map(buffers.input()::getColumn).toList(),
-                  rows.length == 0 ? 0 : rows[0]),
-              failure.getMessage());
+  /** Returns true if two adjacent rows are in different keys or sessions. */
+  private boolean areIndependent(WeightedRows input, int previousRow, int row) {
+    long[] hashes = input.getHashes();
+    if (RowLayout.getKeyHash(hashes[previousRow]) != RowLayout.getKeyHash(hashes[row])) {
+      return true;
     }
-  }
-
-  /** One execution of the plan. After a failure, it ignores its input. */
-  private final class Run {
-    private final Operator operator =
-        new OperatorChain(StreamOperators.createOperators(function.plan(), operatorContext));
-    private final long weight;
-    private @Nullable QueryException failure;
-
-    Run(long weight) {
-      this.weight = weight;
+    if (!(storesAllRows() && function.locality() instanceof KeyedFunction.Sessions sessions)) {
+      return false;
     }
-
-    void addInputStep(RowBatch rows) {
-      callOperator(() -> operator.addInput(rows));
-      addPollStep(operator::needsInput);
-    }
-
-    void addFinishStep() {
-      callOperator(operator::finishInput);
-      addPollStep(() -> false);
-    }
-
-    private void addPollStep(BooleanSupplier isIdle) {
-      steps.addStep(
-          Step.ofLoop(
-              () -> {
-                if (hasEnded() || isIdle.getAsBoolean()) {
-                  return true;
-                }
-                callOperator(() -> {
-                  RowBatch result = operator.pollOutput();
-                  if (result != null) {
-                    buffers.difference().addRows(result, weight);
-                  }
-                });
-                return false;
-              },
-              () -> hasEnded() ? null : operator.getBlockingFuture()));
-    }
-
-    private boolean hasEnded() {
-      return failure != null || operator.isFinished();
-    }
-
-    private void callOperator(Runnable call) {
-      try {
-        if (!hasEnded()) {
-          call.run();
-        }
-      } catch (QueryException e) {
-        IsolatingPipeline.checkCausedByRow(e);
-        failure = e;
-      }
-    }
+    FlatVector times = input.getColumn(inputColumns.indexOf(sessions.start()));
+    return LongMath.saturatedAdd(times.getLong(previousRow), sessions.gapMicros())
+        < times.getLong(row);
   }
 }

@@ -63,8 +63,9 @@ final class RowLookup {
   void addSteps(
       boolean keepsKeysWhole, BlockListener blockListener, LongConsumer intervalListener) {
     for (StateFile file : store.runs.listFiles()) {
-      int firstKey = countKeysBefore(RowLayout.getKeyHash(file.getFirstKey().hash()));
-      int endKey = countKeysBefore(file.getEndKey().hash());
+      int firstKey =
+          countKeysBefore(RowLayout.getKeyHash(store.layout.getHash(file.getFirstKey())));
+      int endKey = countKeysBefore(file.getSegment().maxHash() + 1);
       if (firstKey < endKey) {
         store.reader.addLoadSteps(List.of(file));
         // The filter is worth reading unless the blocks of the keys are smaller.
@@ -104,18 +105,21 @@ final class RowLookup {
       if (filter != null && !filter.mayContainKey(keyHash)) {
         continue;
       }
-      while (block + 1 < blockCount && index.getHash(block + 1) < keyHash) {
+      while (block + 1 < blockCount && index.getHash(block + 1, store.layout) < keyHash) {
         block++;
       }
       for (;
-          block < blockCount && index.getHash(block) <= (keyHash | RowLayout.ROW_HASH_MASK);
+          block < blockCount
+              && index.getHash(block, store.layout) <= (keyHash | RowLayout.ROW_HASH_MASK);
           block++) {
         blocks.numbers().appendInt(block);
-        blocks.firstHashes().appendLong(index.getHash(block));
+        blocks.firstHashes().appendLong(index.getHash(block, store.layout));
         blocks
             .lastHashes()
             .appendLong(
-                block + 1 < blockCount ? index.getHash(block + 1) : file.getSegment().maxHash());
+                block + 1 < blockCount
+                    ? index.getHash(block + 1, store.layout)
+                    : file.getSegment().maxHash());
       }
     }
     blocksByFile.put(file, blocks);
@@ -158,18 +162,23 @@ final class RowLookup {
         List.copyOf(numbersByFile.keySet()),
         numbersByFile::get,
         (file, stored) -> {
-          int count = selectRows(stored, Math.max(startHash, file.getFirstKey().hash()), endHash);
+          int count =
+              selectRows(
+                  stored,
+                  store.layout.countRowsBefore(stored, file.getFirstKey()),
+                  startHash,
+                  endHash);
           if (count > 0) {
             listener.onRows(file, stored, selectedRows, count);
           }
         });
   }
 
-  private int selectRows(RowBatch stored, long startHash, long endHash) {
+  private int selectRows(RowBatch stored, int firstRow, long startHash, long endHash) {
     long[] hashes = store.layout.getHashes(stored);
     int key = countKeysBefore(RowLayout.getKeyHash(hashes[0]));
     int count = 0;
-    for (int row = 0; row < stored.rowCount() && key < keyHashes.length; row++) {
+    for (int row = firstRow; row < stored.rowCount() && key < keyHashes.length; row++) {
       long hash = hashes[row];
       long keyHash = RowLayout.getKeyHash(hash);
       while (key + 1 < keyHashes.length && keyHashes[key] < keyHash) {

@@ -6,8 +6,10 @@ import io.crossdock.plan.stream.StateKey;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ class RowStore extends SortedStore {
   final RowLayout layout;
   private WeightedRows chunk;
   private @Nullable StateFileWriter runWriter;
+  private long maxLoadedBytes = Long.MAX_VALUE;
   private int expiryIndex;
   private long firstRetainedMicros = Long.MIN_VALUE;
 
@@ -44,12 +47,27 @@ class RowStore extends SortedStore {
     new RowLookup(this, keyHashes)
         .addSteps(
             keepsKeysWhole,
-            (_, stored, rows, count) -> buffer.addStoredRows(stored, rows, 0, count),
+            (_, stored, rows, count) -> loadRows(buffer, stored, rows, count),
             endHash -> {
               buffer.addConsolidationSteps(steps);
               steps.addAction(() -> listener.accept(endHash));
               steps.addAction(buffer::clear);
             });
+  }
+
+  /** Makes a load fail instead of exhausting the memory that other outputs use too. */
+  final void limitLoads(long maxBytes) {
+    maxLoadedBytes = maxBytes;
+  }
+
+  final void loadRows(WeightedRows buffer, RowBatch stored, int[] rows, int count) {
+    buffer.addStoredRows(stored, rows, 0, count);
+    if (buffer.getRetainedBytes() > maxLoadedBytes) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the rows that one changed partition, group or session needs exceed %d MB; use a finer key, or give the workers more memory"
+              .formatted(maxLoadedBytes >> 20));
+    }
   }
 
   /**

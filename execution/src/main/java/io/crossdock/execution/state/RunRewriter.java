@@ -8,7 +8,6 @@ import io.crossdock.vector.RowBatch;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 
 /**
  * Moves the current rows of adjacent runs into new files of the oldest of them, or discards them,
@@ -165,11 +164,7 @@ final class RunRewriter {
           heads.stream().filter(file -> file.getFirstKey().isBefore(chunkEnd)).toList();
       reader.addReadSteps(
           files,
-          file ->
-              IntStream.range(
-                      Math.max(0, countBlocksBefore(file, file.getFirstKey()) - 1),
-                      countBlocksBefore(file, chunkEnd))
-                  .toArray(),
+          file -> reader.listBlocks(file, file.getFirstKey(), chunkEnd),
           (file, stored) -> consumer.accept(stored, trimRows(file, stored, chunkEnd)));
       steps.addAction(() -> files.forEach(file -> runs.trimFile(file, chunkEnd)));
     });
@@ -181,13 +176,9 @@ final class RunRewriter {
     long blockBytes =
         Math.max(layout.getTargetBlockBytes(), file.getSegment().sizeBytes() / firstKeys.getSize());
     int block =
-        countBlocksBefore(file, file.getFirstKey().getSuccessor()) + (int) (byteCount / blockBytes);
+        firstKeys.countKeysBefore(file.getFirstKey().getSuccessor())
+            + (int) (byteCount / blockBytes);
     return block < firstKeys.getSize() ? firstKeys.getKey(block) : file.getEndKey();
-  }
-
-  /** Returns the number of blocks that start before {@code key}. */
-  private int countBlocksBefore(StateFile file, StateKey key) {
-    return reader.getBlockIndex(file).countKeysBefore(key);
   }
 
   /** Deletes the rows of a block that precede {@code end}, and selects those that were current. */
@@ -202,7 +193,7 @@ final class RunRewriter {
     int count = 0;
     for (int row = firstRow; row < endRow; row++) {
       if (file.deleteRow(locations[row])
-          && StateFileManifest.getKeyGroup(blockKeys.getHash(row), keyGroupCount)
+          && StateFileManifest.getKeyGroup(blockKeys.getHash(row, layout), keyGroupCount)
               == context.keyGroup()) {
         selectedRows[count++] = row;
       }

@@ -12,6 +12,7 @@ import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.Step;
 import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.stream.StateKey;
 import io.crossdock.storage.IoClass;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads selected blocks of the files of one store, several files at a time. Not thread-safe. */
@@ -44,6 +46,17 @@ final class StateFileReader implements AutoCloseable {
   /** Returns the first key of each block. Requires that the latest load included {@code file}. */
   KeyVector getBlockIndex(StateFile file) {
     return requireNonNull(cache.findBlockIndex(file), "the block index is not in memory");
+  }
+
+  /**
+   * Returns the blocks of a loaded file that can have keys from {@code start} to before {@code
+   * end}.
+   */
+  int[] listBlocks(StateFile file, StateKey start, StateKey end) {
+    KeyVector index = getBlockIndex(file);
+    return IntStream.range(
+            Math.max(0, index.countKeysBefore(start) - 1), index.countKeysBefore(end))
+        .toArray();
   }
 
   /** Adds the steps that load the block indexes and deletion vectors of {@code files}. */

@@ -137,8 +137,9 @@ final class StateFileWriter implements AutoCloseable {
       offset += count;
     }
     for (int row = 0; row < addedCount; row++) {
-      minHash = Math.min(minHash, hashes[row]);
-      maxHash = Math.max(maxHash, hashes[row]);
+      long hash = layout.getHash(windows.getLong(row), hashes[row]);
+      minHash = Math.min(minHash, hash);
+      maxHash = Math.max(maxHash, hash);
     }
     lastKey = new StateKey(windows.getLong(addedCount - 1), hashes[addedCount - 1]);
     rowCount += addedCount;

@@ -18,4 +18,9 @@ interface StoredLayout {
    * change.
    */
   void computeStateKeys(RowBatch stored, KeyVector output);
+
+  /** Returns the hash that selects the key group of the {@link StateKey} with these parts. */
+  default long getHash(long window, long hash) {
+    return hash;
+  }
 }

@@ -2,6 +2,7 @@ package io.crossdock.execution.state;
 
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.sort.BatchSorter;
+import io.crossdock.execution.sort.SortTerm;
 import io.crossdock.execution.stream.Step;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.stream.KeyedInput;
@@ -123,12 +124,31 @@ final class WeightedRows {
     }
     List<ColumnVector> columns = new ArrayList<>(rows.columns().subList(0, columnCount));
     columns.add(weights);
-    columns.add(
-        layout.timeIndex() < 0 ? createConstant(0, rowCount) : rows.getColumn(layout.timeIndex()));
+    columns.add(computePrefixes(rows));
     columns.add(keyHashes);
     RowBatch added = new RowBatch(columns, rowCount);
     maxAddedBytes += added.getMaxRowBytes() * rowCount;
     buffer.appendBatch(added);
+  }
+
+  private ColumnVector computePrefixes(RowBatch rows) {
+    SortTerm order = layout.order();
+    if (order == null) {
+      return layout.timeIndex() < 0
+          ? createConstant(0, rows.rowCount())
+          : rows.getColumn(layout.timeIndex());
+    }
+    LongVector prefixes = new LongVector(DataType.BIGINT);
+    prefixes.reset(rows.rowCount());
+    ColumnVector column = rows.getColumn(order.columnIndex());
+    for (int row = 0; row < rows.rowCount(); row++) {
+      prefixes.getValues()[row] = order.computePrefix(column, row);
+    }
+    return prefixes;
+  }
+
+  void addRows(WeightedRows source, int[] rows) {
+    addStoredRows(source.getBatch(), rows, 0, rows.length);
   }
 
   /** Adds rows of a stored batch, or of {@link #getBatch} of the same layout. */
@@ -211,6 +231,10 @@ final class WeightedRows {
     for (int row = 0; row < getRowCount(); row++) {
       weights[row] = -weights[row];
     }
+  }
+
+  StateKey getStateKey(int row) {
+    return layout.createKey(buffer.getColumn(columnCount + 1).getLong(row), getHashes()[row]);
   }
 
   long[] getHashes() {

@@ -4,6 +4,7 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SortKey;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,30 @@ public sealed interface KeyedFunction {
    *
    * @param plan operators with one input, over a leaf that has the input's columns. Its result for
    *     several keys is the union of those for each
+   * @param locality null if a change needs all rows of its key
    */
-  record Recomputation(PlanNode plan, StoredRows storedRows) implements KeyedFunction {}
+  record Recomputation(PlanNode plan, StoredRows storedRows, @Nullable Locality locality)
+      implements KeyedFunction {}
+
+  /** The part of a key's rows, in the order of {@link #order}, that a change needs. */
+  sealed interface Locality {
+    SortKey order();
+  }
+
+  /**
+   * The result is the first rows, and starts with their columns.
+   *
+   * @param maxCopyCount the most copies of a row that the result can have
+   */
+  record FirstRows(SortKey order, long maxCopyCount) implements Locality {}
+
+  /**
+   * A row covers the times from {@code start} to {@code gapMicros} after its ascending {@code
+   * order}. Rows that no chain of overlaps connects have separate results. With {@link
+   * StoredRows#RESULT}, the stored rows of a key do not overlap; otherwise {@code start} is the
+   * order.
+   */
+  record Sessions(Column start, SortKey order, long gapMicros) implements Locality {}
 
   /** Joins two inputs, whose columns are those of the inputs of {@code node}. */
   record Join(PlanNode.Join node) implements KeyedFunction {}

@@ -18,7 +18,10 @@ import java.util.Map;
 public record CheckpointInterval(
     long checkpointId,
     long nowMicros,
-Map<String, Long> highestClocks, Map<String, Long> watermarks, List<JoinedTable> changedTables, Map<String, List<ViewScan>> tableChanges) {
+    Map<String, Long> highestClocks,
+    Map<String, Long> watermarks,
+    List<JoinedTable> changedTables,
+    Map<String, List<ViewScan>> tableChanges) {
   public long getNowMicros(String outputId) {
     return Math.max(nowMicros, highestClocks.getOrDefault(outputId, nowMicros));
   }

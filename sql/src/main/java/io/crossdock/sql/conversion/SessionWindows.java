@@ -78,7 +78,7 @@ final class SessionWindows {
   }
 
   private Column addCall(String name, Column argument, BoundKind start, BoundKind end) {
-    Column output = context.createColumn(name, time.type());
+    Column output = context.createColumn(WindowCall.SESSION_OUTPUT_NAME, time.type());
     WindowCall.Frame frame =
         new WindowCall.Frame(
             WindowCall.FrameMode.RANGE,

@@ -17,10 +17,13 @@ import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -37,6 +40,9 @@ final class FlowPlanner {
 
   /** The scans of tables and views whose changes revise the result. The others are looked up. */
   private final Set<Integer> revisingScanIds = new HashSet<>();
+
+  /** The flows whose stages exist already, for the next visit of their node. */
+  private final Map<PlanNode, Flow> plannedFlows = new HashMap<>();
 
   private final AggregationPlanner aggregations;
   private final RecomputationPlanner recomputations;
@@ -117,6 +123,10 @@ final class FlowPlanner {
   }
 
   private Flow planNode(PlanNode node, boolean isViewResult) {
+    Flow planned = plannedFlows.remove(node);
+    if (planned != null) {
+      return planned;
+    }
     PlanNode.Aggregate aggregate = AggregationPlanner.findAggregate(node);
     if (aggregate != null) {
       return planAggregation(node, aggregate, isViewResult);
@@ -261,6 +271,15 @@ final class FlowPlanner {
   private Flow planAggregation(PlanNode root, PlanNode.Aggregate aggregate, boolean isViewResult) {
     // An accumulator refuses the arguments that must be constants and are not.
     aggregate.calls().forEach(AggregateRegistry::createAccumulator);
+    SessionAggregation sessions = SessionAggregation.findAggregation(aggregate, ids);
+    if (sessions != null && FeatureFlag.SESSION_MERGING.isEnabled()) {
+      Flow events = planNode(sessions.getInput());
+      // A time among the keys lets the other plan expire its state.
+      if (!events.isWeighted() && events.delays().listTimes(sessions.getKeys()).isEmpty()) {
+        return addOutputNodes(sessions.planSessions(events, graph), root, aggregate);
+      }
+      plannedFlows.put(sessions.getInput(), events);
+    }
     Flow input = planNode(aggregate.input());
     boolean isExpiringDistinct =
         aggregations.keepsFirstRows(aggregate, input)
@@ -276,6 +295,12 @@ final class FlowPlanner {
             ? recomputations.planDistinct(input.selectColumns(aggregate.groupKeys()))
             : recomputations.planRecomputation(
                 aggregate, aggregate.input(), input, aggregate.groupKeys());
+    return addOutputNodes(flow, root, aggregate);
+  }
+
+  /** Adds the operators up to {@code root} to the {@code groups} of {@code aggregate}. */
+  private static Flow addOutputNodes(Flow groups, PlanNode root, PlanNode.Aggregate aggregate) {
+    Flow flow = groups;
     for (PlanNode step :
         StreamPlan.listSteps(StreamPlanner.replaceNode(root, aggregate, flow.createLeaf()))) {
       flow = flow.addNode(step);
@@ -336,7 +361,14 @@ final class FlowPlanner {
       throw StreamPlanner.refuse("LIMIT and OFFSET without ORDER BY");
     }
     PlanNode input = ordered.getInputs().getFirst();
-    return recomputations.planRecomputation(limit, input, planNode(input), List.of());
+    Flow rows = planNode(input);
+    if (ordered instanceof PlanNode.TopN topN) {
+      // The first stage keeps the skipped rows too, and the second sorts only its result.
+      PlanNode resorted = StreamPlanner.replaceNode(limit, topN, topN.mapInputs(_ -> topN));
+      return recomputations.planRecomputation(
+          resorted, topN, recomputations.planTopN(topN, rows), List.of());
+    }
+    return recomputations.planRecomputation(limit, input, rows, List.of());
   }
 
   private Flow planJoin(PlanNode.Join join) {

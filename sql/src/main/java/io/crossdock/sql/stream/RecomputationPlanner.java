@@ -16,6 +16,8 @@ import io.crossdock.plan.stream.KeyedFunction.StoredRows;
 import io.crossdock.plan.stream.KeyedInput;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.rule.DistinctAggregateRewriter;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +60,8 @@ final class RecomputationPlanner {
             root,
             origin.input(),
             new PlanNode.Values(origin.input().getOutputColumns(), List.of()));
-    return createFlow(origin.rows(), makeRepeatable(plan), StoredRows.ALL)
+    return createFlow(
+            origin.rows(), makeRepeatable(plan), StoredRows.ALL, SessionPattern.findLocality(plan))
         .withDelays(origin.delays());
   }
 
@@ -68,7 +71,8 @@ final class RecomputationPlanner {
     PlanNode plan =
         new PlanNode.Aggregate(
             input.createLeaf(), input.columns(), List.of(), PlanNode.AggregateStep.SINGLE);
-    return createFlow(partitionFlow(input, input.columns(), delays), plan, StoredRows.FIRST_RESULT)
+    return createFlow(
+            partitionFlow(input, input.columns(), delays), plan, StoredRows.FIRST_RESULT, null)
         .withDelays(delays);
   }
 
@@ -77,7 +81,8 @@ final class RecomputationPlanner {
     return createFlow(
         graph.partitionFlow(input, List.of()),
         topN.mapInputs(_ -> input.createLeaf()),
-        input.isWeighted() ? StoredRows.ALL : StoredRows.RESULT);
+        input.isWeighted() ? StoredRows.ALL : StoredRows.RESULT,
+        findFirstRows(input, topN.keys(), topN.count()));
   }
 
   /**
@@ -150,8 +155,28 @@ final class RecomputationPlanner {
                     .filter(SortKey::isAscending)
                     .map(SortKey::column)
                     .toList()));
+    List<SortKey> order =
+        Plans.concatenate(
+            window.sortKeys().stream()
+                .filter(key -> !window.partitionKeys().contains(key.column()))
+                .toList(),
+            window.partitionKeys().stream().map(SortKey::ofAscending).toList());
+    boolean limitsCopies =
+        window.calls().stream()
+            .anyMatch(
+                call -> call.output().equals(condition.left()) && call.name().equals("row_number"));
+    long maxCopyCount =
+        limitsCopies
+                && condition.right()
+                    instanceof Expression.Literal(_, ScalarValue.LongValue(long maxRank))
+            ? maxRank
+            : Long.MAX_VALUE;
     Flow flow =
-        createFlow(partitionFlow(input, window.partitionKeys(), delays), plan, storedRows)
+        createFlow(
+                partitionFlow(input, window.partitionKeys(), delays),
+                plan,
+                storedRows,
+                findFirstRows(input, order, maxCopyCount))
             .withDelays(delays);
     return hasConstantRank
         ? flow.addColumns(
@@ -231,10 +256,24 @@ final class RecomputationPlanner {
     return condition.right().equals(Expression.Literal.ofLong(condition.left().type(), 1));
   }
 
-  private static Flow createFlow(KeyedInput input, PlanNode plan, StoredRows storedRows) {
+  /** A comparison of JSON can fail, which takes the result of the whole key. */
+  private static KeyedFunction.@Nullable Locality findFirstRows(
+      Flow input, List<SortKey> order, long maxCopyCount) {
+    return !input.isWeighted()
+            || order.isEmpty()
+            || order.stream().anyMatch(key -> key.column().type().containsType(DataType::isJson))
+        ? null
+        : new KeyedFunction.FirstRows(order.getFirst(), maxCopyCount);
+  }
+
+  static Flow createFlow(
+      KeyedInput input,
+      PlanNode plan,
+      StoredRows storedRows,
+      KeyedFunction.@Nullable Locality locality) {
     return Flow.ofFunction(
         List.of(input),
-        new KeyedFunction.Recomputation(plan, storedRows),
+        new KeyedFunction.Recomputation(plan, storedRows, locality),
         plan.getOutputColumns(),
         storedRows != StoredRows.FIRST_RESULT);
   }

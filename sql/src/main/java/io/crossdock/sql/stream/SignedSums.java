@@ -85,7 +85,7 @@ final class SignedSums {
     }
     Expression result = addSum(multiplyByWeight(call.arguments().getFirst()), call.filter());
     if (call.name().equals("avg")) {
-      result = FunctionRegistry.createCall("/", List.of(result, castTo(count, WIDE_INTEGER)));
+      result = divideByCount(result, count);
     }
     return new Expression.Case(
         List.of(new Expression.When(isPositive(count), result)),
@@ -144,7 +144,11 @@ final class SignedSums {
         ComparisonOperator.GREATER, count, Expression.Literal.ofLong(DataType.BIGINT, 0));
   }
 
-  private static Expression castTo(Expression value, DataType type) {
+  static Expression divideByCount(Expression sum, Expression count) {
+    return FunctionRegistry.createCall("/", List.of(sum, castTo(count, WIDE_INTEGER)));
+  }
+
+  static Expression castTo(Expression value, DataType type) {
     return value.type().equals(type) ? value : new Expression.Cast(value, type);
   }
 }

@@ -128,7 +128,8 @@ public final class CheckpointCoordinator {
   private long deadlineMillis;
   private CheckpointLog.@Nullable EpochStart start;
   private @Nullable Deployment deployment;
-  private CheckpointInterval interval = new CheckpointInterval(0, 0, Map.of(), Map.of(), List.of(), Map.of());
+  private CheckpointInterval interval =
+      new CheckpointInterval(0, 0, Map.of(), Map.of(), List.of(), Map.of());
   private @Nullable PendingCheckpoint pending;
 
   private long nextTriggerMillis;
@@ -344,7 +345,10 @@ public final class CheckpointCoordinator {
     return new CheckpointInterval(
         checkpointId,
         nowMicros,
-        Watermarks.readTimes(log.getLocalSnapshot(), StreamCatalog.HIGHEST_CLOCKS, getDeployment().outputs()), Watermarks.readTimes(log.getLocalSnapshot(), StreamCatalog.WATERMARKS, getDeployment().outputs()),
+        Watermarks.readTimes(
+            log.getLocalSnapshot(), StreamCatalog.HIGHEST_CLOCKS, getDeployment().outputs()),
+        Watermarks.readTimes(
+            log.getLocalSnapshot(), StreamCatalog.WATERMARKS, getDeployment().outputs()),
         getDeployment().joinedTables().findChangedTables(checkpointId),
         getDeployment()
             .tableReaders()

@@ -1,9 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.plan.stream.StageHead;
-import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.metadata.Keyspace;
-import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
@@ -11,6 +8,9 @@ import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.ViewCursor;
 import io.crossdock.metastore.stream.Watermark;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.StreamReport;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +25,8 @@ final class Watermarks {
   private Watermarks() {}
 
   /** Returns the times of {@code keyspace} by output id. */
-  static Map<String, Long> readTimes(MetadataView view, Keyspace<Watermark> keyspace, List<StreamOutput> outputs) {
+  static Map<String, Long> readTimes(
+      MetadataView view, Keyspace<Watermark> keyspace, List<StreamOutput> outputs) {
     Map<String, Long> watermarks = new HashMap<>();
     for (StreamOutput output : outputs) {
       view.get(keyspace, output.getId())
@@ -59,24 +60,25 @@ final class Watermarks {
         advanceTime(transaction, StreamCatalog.WATERMARKS, output.getId(), limited);
       }
       if (output.spec().plan().stages().stream().anyMatch(Watermarks::filtersByClock)) {
-        advanceTime(transaction, StreamCatalog.HIGHEST_CLOCKS, output.getId(), checkpoint.getNowMicros());
+        advanceTime(
+            transaction, StreamCatalog.HIGHEST_CLOCKS, output.getId(), checkpoint.getNowMicros());
       }
     }
   }
 
   private static boolean filtersByClock(StreamStage stage) {
-    return stage.head() instanceof StageHead.Keyed(_, KeyedFunction.TimeFilter filter) && filter.threshold() != null;
+    return stage.head() instanceof StageHead.Keyed(_, KeyedFunction.TimeFilter filter)
+        && filter.threshold() != null;
   }
 
-  private static void advanceTime(MetadataTransaction transaction, Keyspace<Watermark> keyspace, String outputId, long micros) {
+  private static void advanceTime(
+      MetadataTransaction transaction, Keyspace<Watermark> keyspace, String outputId, long micros) {
     if (micros > getTime(transaction.getSnapshot(), keyspace, outputId)) {
       transaction.put(keyspace, outputId, new Watermark(micros));
     }
   }
 
   private static long getTime(MetadataView view, Keyspace<Watermark> keyspace, String outputId) {
-    return view.get(keyspace, outputId)
-        .map(Watermark::micros)
-        .orElse(Long.MIN_VALUE);
+    return view.get(keyspace, outputId).map(Watermark::micros).orElse(Long.MIN_VALUE);
   }
 }

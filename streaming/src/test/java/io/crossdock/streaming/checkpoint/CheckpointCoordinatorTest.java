@@ -1,14 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.vector.DataType;
-import io.crossdock.plan.stream.StageHead;
-import io.crossdock.plan.stream.StreamPlan;
-import java.util.ArrayList;
-import java.util.Map;
-import io.crossdock.plan.Column;
-import io.crossdock.plan.stream.KeyedFunction;
-import io.crossdock.plan.ComparisonOperator;
-import io.crossdock.plan.stream.StreamStage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -18,17 +9,26 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.streaming.placement.JobHistory;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.lang.reflect.InvocationHandler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -179,12 +179,26 @@ class CheckpointCoordinatorTest {
   @Test
   void clockOfTimeFilterNeverGoesBack() {
     Column time = new Column(0, "time", DataType.TIMESTAMPTZ);
-    KeyedFunction filter = new KeyedFunction.TimeFilter(List.of(time), time, ComparisonOperator.GREATER, KeyedFunction.TimeFilter.CLOCK);
+    KeyedFunction filter =
+        new KeyedFunction.TimeFilter(
+            List.of(time), time, ComparisonOperator.GREATER, KeyedFunction.TimeFilter.CLOCK);
     StreamPlan plan = getOutput("view").spec().plan();
     StreamStage keyed = plan.getStage(1);
-    StreamPlan filtered = new StreamPlan(List.of(plan.getStage(0),
-        new StreamStage(1, new StageHead.Keyed(keyed.getInputs(), filter), keyed.transform(), keyed.weight())), plan.context());
-    log.update(transaction -> transaction.put(StreamCatalog.OUTPUTS, "view", CheckpointSimulation.createOutput("view", filtered, Map.of(), List.of())));
+    StreamPlan filtered =
+        new StreamPlan(
+            List.of(
+                plan.getStage(0),
+                new StreamStage(
+                    1,
+                    new StageHead.Keyed(keyed.getInputs(), filter),
+                    keyed.transform(),
+                    keyed.weight())),
+            plan.context());
+    log.update(transaction ->
+        transaction.put(
+            StreamCatalog.OUTPUTS,
+            "view",
+            CheckpointSimulation.createOutput("view", filtered, Map.of(), List.of())));
     runFor(Duration.ofMinutes(1));
 
     clockOffset = Duration.ofDays(-1);

@@ -129,7 +129,11 @@ final class KeyedTask extends StreamTask {
     CheckpointInterval interval = job.getDeploy().interval();
     KeyedOperator operator =
         KeyedOperators.createOperator(
-            stateContext, context, stored.files(), interval.checkpointId(), interval.getNowMicros(id.outputId()));
+            stateContext,
+            context,
+            stored.files(),
+            interval.checkpointId(),
+            interval.getNowMicros(id.outputId()));
     if (!stored.ranges().isEmpty()) {
       migration = new RangeMigration(stateContext, (KeyedAggregation) operator);
       stored.ranges().forEach(migration::addMigrationSteps);
@@ -256,7 +260,8 @@ final class KeyedTask extends StreamTask {
         new FinishingStep(
             aligned,
             next,
-            operator.finishStep(next.getNowMicros(id.outputId()), next.getWatermarkMicros(id.outputId())),
+            operator.finishStep(
+                next.getNowMicros(id.outputId()), next.getWatermarkMicros(id.outputId())),
             System.nanoTime());
     return true;
   }

@@ -286,7 +286,9 @@ final class StagePipeline implements AutoCloseable {
       BitSet expiredRows =
           format.canExpire()
               ? format.findExpiredRows(
-                  rows, interval.getNowMicros(getOutputId()), interval.getWatermarkMicros(getOutputId()))
+                  rows,
+                  interval.getNowMicros(getOutputId()),
+                  interval.getWatermarkMicros(getOutputId()))
               : new BitSet();
       int[] retainedRows = new int[rows.rowCount()];
       int count = 0;

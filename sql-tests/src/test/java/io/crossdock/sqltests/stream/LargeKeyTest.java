@@ -1,0 +1,123 @@
+package io.crossdock.sqltests.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.execution.testing.TestRows;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares top-N and sessions with their batch queries on keys that span many blocks. */
+class LargeKeyTest {
+  private static final String RECENT = "(SELECT * FROM x WHERE ts > now() - INTERVAL '3' HOUR)";
+  private static final String LATEST =
+      "(SELECT DISTINCT ON (v) * FROM x ORDER BY v, ts DESC, k, s, d)";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM " + RECENT + " a ORDER BY ts, k, s, v, d LIMIT 5",
+        "SELECT * FROM " + LATEST + " a ORDER BY d DESC, v LIMIT 700 OFFSET 3",
+        "SELECT s, v FROM " + LATEST + " a ORDER BY s, v LIMIT 5",
+        "SELECT DISTINCT ON (k) k, d FROM " + RECENT + " a ORDER BY k, d NULLS FIRST",
+        "SELECT * FROM (SELECT *, dense_rank() OVER (PARTITION BY k ORDER BY v / 50 DESC) AS r FROM "
+            + LATEST
+            + " a) b WHERE r <= 3",
+        "SELECT * FROM (SELECT v, rank() OVER (ORDER BY count(*) DESC) AS r FROM x GROUP BY v) b WHERE r = 1",
+        "SELECT k, window_start, window_end, count(d), avg(v) FILTER (WHERE d > 9), min(s), sum(k) FROM TABLE(SESSION(TABLE x PARTITION BY k, DESCRIPTOR(ts), INTERVAL '1' SECOND)) GROUP BY 1, 2, 3",
+        "SELECT window_end, count(*) FROM TABLE(SESSION(TABLE x, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY 1",
+        "SELECT k, window_start, count(DISTINCT s) FROM TABLE(SESSION(TABLE x PARTITION BY k, DESCRIPTOR(ts), INTERVAL '15' SECOND)) GROUP BY 1, 2",
+        "SELECT k, window_start, window_end, count(*) FROM TABLE(SESSION(TABLE "
+            + LATEST
+            + " PARTITION BY k, DESCRIPTOR(ts), INTERVAL '9' SECOND)) GROUP BY 1, 2, 3",
+        "SELECT v, window_start, window_end FROM TABLE(SESSION(TABLE "
+            + RECENT
+            + " PARTITION BY k, DESCRIPTOR(ts), INTERVAL '4' SECOND))",
+        "SELECT k, count(DISTINCT window_start) FROM TABLE(SESSION(TABLE x PARTITION BY k, DESCRIPTOR(ts), INTERVAL '4' SECOND)) GROUP BY 1"
+      })
+  void viewEqualsItsBatchQuery(String sql, @TempDir Path directory) throws IOException {
+    Random random = new Random(Long.getLong("firstSeed", 0) + sql.length());
+    try (SimulatedJob job = new SimulatedJob(directory, random)) {
+      SimulatedOutput view = job.createOutput("large", sql, SimulatedJob.VIEW);
+      for (int step = 0; step < 10; step++) {
+        long nowMicros = SimulatedJob.START_MICROS + TimeUnit.MINUTES.toMicros(30L * step);
+        List<List<Object>> events =
+            Stream.generate(() ->
+                    TestRows.createRow(
+                        nowMicros
+                            - 250_000L * random.nextInt(random.nextInt(50) == 0 ? 100_000 : 12_000),
+                        random.nextInt(4) == 0 ? null : 1L,
+                        "common prefix " + random.nextInt(1000),
+                        random.nextLong(8000),
+                        random.nextInt(100) == 0 ? null : (double) random.nextInt(3000)))
+                .limit(step % 2 == 0 ? 4000 : 6)
+                .toList();
+        if (random.nextInt(5) == 0) {
+          job.restoreCheckpoint();
+        }
+        job.commitStep(Map.of("x", events), new SimulatedOutput.StepTime(nowMicros, nowMicros));
+        IncrementalViewTest.assertSameRows(view.readRows(), job.runQuery(sql), "step " + step);
+      }
+    }
+  }
+
+  @Test
+  void onlyAViewThatNeedsItsWholeKeyFailsBeyondMemory(@TempDir Path directory) throws IOException {
+    Random random = new Random(1);
+    SimulatedOutput.StepTime time = new SimulatedOutput.StepTime(SimulatedJob.START_MICROS, 0);
+    List<List<Object>> events =
+        LongStream.range(0, 3000)
+            .mapToObj(i -> {
+              byte[] bytes = new byte[15_000];
+              random.nextBytes(bytes);
+              return TestRows.createRow(
+                  time.nowMicros() + i / 2 * 5_000_000,
+                  1L,
+                  Base64.getEncoder().encodeToString(bytes),
+                  i,
+                  0.0);
+            })
+            .toList();
+    try (SimulatedJob job = new SimulatedJob(directory, random)) {
+      SimulatedOutput top =
+          job.createOutput(
+              "top",
+              "SELECT v, s FROM " + RECENT + " a ORDER BY v DESC LIMIT 1",
+              SimulatedJob.VIEW);
+      SimulatedOutput sessions =
+          job.createOutput(
+              "sessions",
+              "SELECT count(DISTINCT s) FROM TABLE(SESSION(TABLE x, DESCRIPTOR(ts), INTERVAL '1' SECOND)) GROUP BY window_start",
+              SimulatedJob.VIEW);
+      job.commitStep(Map.of("x", events.subList(0, 2999)), time);
+      job.commitStep(Map.of("x", events.subList(2999, 3000)), time);
+
+      assertThat(top.readRows()).extracting(List::getFirst).containsExactly(2999L);
+      assertThat(sessions.readRows()).hasSize(1500).containsOnly(List.of(2L));
+
+      job.createOutput(
+          "modes", "SELECT length(mode() WITHIN GROUP (ORDER BY s)) FROM x", SimulatedJob.VIEW);
+      assertThatThrownBy(
+              () -> {
+                job.commitStep(Map.of(), time);
+                job.commitStep(Map.of("x", events.subList(0, 1)), time);
+              })
+          .isInstanceOfSatisfying(
+              QueryException.class,
+              e -> assertThat(e.getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
+    }
+  }
+}
