@@ -100,6 +100,8 @@ public final class PostgresCatalog {
       String grantee,
       String privilegeType) {}
 
+  private record ReferenceRow(long viewOid, long inputOid) {}
+
   private record SettingRow(String name, String setting) {}
 
   private final MetadataView metadata;
@@ -166,6 +168,7 @@ public final class PostgresCatalog {
                       role.groupNames().stream()
                           .map(group -> new MembershipRow(getOid(group), getOid(role.name())))));
       case "pg_catalog.crossdock_grants" -> createRows(GrantRow.class, listGrants());
+      case "pg_catalog.crossdock_view_references" -> createRows(ReferenceRow.class, listViewReferences());
       case "pg_catalog.crossdock_settings" ->
           createRows(
               SettingRow.class,
@@ -206,6 +209,17 @@ public final class PostgresCatalog {
       relationRows = listRelations().toList();
     }
     return relationRows;
+  }
+
+  private Stream<ReferenceRow> listViewReferences() {
+    return ViewReference.listReferences(metadata)
+        .filter(reference -> session.canReadDefinition(reference.viewName()))
+        .map(reference -> new ReferenceRow(getRelationOid(reference.viewName()), getRelationOid(reference.inputName())))
+        .filter(row -> row.inputOid() != 0);
+  }
+
+  private long getRelationOid(QualifiedName name) {
+    return getOid(name.schema() + '\0' + name.name());
   }
 
   private Stream<GrantRow> listGrants() {
@@ -273,7 +287,7 @@ public final class PostgresCatalog {
       QualifiedName name, String kind, long ownerOid, @Nullable String definition) {
     String schemaName = Objects.requireNonNull(name.schema());
     return new RelationRow(
-        getOid(schemaName + '\0' + name.name()),
+        getRelationOid(name),
         getOid(schemaName),
         schemaName,
         name.name(),

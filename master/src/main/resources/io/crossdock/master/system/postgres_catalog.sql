@@ -55,6 +55,17 @@ SELECT role_name, role_name, current_database(), schema_name, relation_name, pri
 FROM pg_catalog.crossdock_relations JOIN pg_catalog.crossdock_roles ON role_oid = owner_oid,
      (VALUES ('SELECT'), ('INSERT'), ('UPDATE'), ('DELETE'), ('TRUNCATE')) AS privileges(privilege_type);
 
+-- A view's rule has the OID of the view.
+CREATE VIEW pg_catalog.pg_rewrite AS
+SELECT relation_oid AS oid, '_RETURN' AS rulename, relation_oid AS ev_class, '1' AS ev_type, 'O' AS ev_enabled, true AS is_instead
+FROM pg_catalog.crossdock_relations WHERE relation_kind IN ('v', 'm') AND schema_name <> 'system';
+
+CREATE VIEW pg_catalog.pg_depend AS
+SELECT 2618::oid AS classid, objid, 0 AS objsubid, 1259::oid AS refclassid, refobjid, 0 AS refobjsubid, deptype
+FROM (SELECT oid AS objid, ev_class AS refobjid, 'i' AS deptype FROM pg_catalog.pg_rewrite
+      UNION ALL
+      SELECT view_oid, input_oid, 'n' FROM pg_catalog.crossdock_view_references) AS dependencies;
+
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 1::oid AS oid, current_database() AS datname, min(role_oid) AS datdba, 6 AS encoding, 'c' AS datlocprovider,
        'C' AS datcollate, 'C.UTF-8' AS datctype, NULL::text AS daticulocale, NULL::text AS daticurules,
@@ -135,7 +146,6 @@ CREATE TABLE pg_catalog.pg_publication (oid oid, pubname text, puballtables bool
 CREATE TABLE pg_catalog.pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
 CREATE TABLE pg_catalog.pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs smallint[]);
 CREATE TABLE pg_catalog.pg_range (rngtypid oid, rngsubtype oid, rngmultitypid oid);
-CREATE TABLE pg_catalog.pg_rewrite (oid oid, rulename text, ev_class oid);
 CREATE TABLE pg_catalog.pg_sequence (seqrelid oid, seqstart bigint, seqincrement bigint, seqmax bigint, seqmin bigint,
     seqcache bigint, seqcycle boolean);
 CREATE TABLE pg_catalog.pg_statistic_ext (oid oid, stxrelid oid, stxname text, stxnamespace oid, stxstattarget integer,

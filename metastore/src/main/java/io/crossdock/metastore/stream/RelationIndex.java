@@ -23,7 +23,7 @@ public final class RelationIndex {
     this(transaction.listWithoutCondition(Relations.KEYSPACE));
   }
 
-  private RelationIndex(Map<String, Relation> relations) {
+  public RelationIndex(Map<String, Relation> relations) {
     for (Relation relation : relations.values()) {
       relationsById.put(relation.id(), relation);
       relationsByName.put(relation.getQualifiedName(), relation);

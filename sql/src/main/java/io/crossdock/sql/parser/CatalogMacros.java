@@ -1,5 +1,6 @@
 package io.crossdock.sql.parser;
 
+import java.util.Map;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
@@ -19,6 +20,9 @@ final class CatalogMacros {
       " FROM pg_catalog.crossdock_relations WHERE relation_oid = $1)";
   private static final String RELATION_TEXT =
       "CASE WHEN is_visible THEN '' ELSE quote_ident(schema_name) || '.' END || quote_ident(relation_name)";
+
+  /** The values of {@code pg_depend.classid} and {@code refclassid}, which PostgreSQL fixes. */
+  private static final Map<String, Integer> CATALOG_TABLE_OIDS = Map.of("pg_class", 1259, "pg_rewrite", 2618);
 
   private CatalogMacros() {}
 
@@ -66,6 +70,7 @@ final class CatalogMacros {
               "pg_get_expr",
               "pg_get_indexdef",
               "pg_get_constraintdef",
+              "pg_get_partkeydef",
               "pg_get_ruledef",
               "pg_get_serial_sequence",
               "pg_get_function_result",
@@ -87,6 +92,12 @@ final class CatalogMacros {
    */
   static SqlNode expandCast(String typeName, SqlNode operand) {
     Construct construct = SyntaxNodes.findConstruct(operand);
+    if (typeName.equals("regclass") && construct instanceof Construct.Constant tableName) {
+      Integer oid = CATALOG_TABLE_OIDS.get(tableName.text().replace("pg_catalog.", ""));
+      if (oid != null) {
+        return expandDefinition(typeName, oid + "::oid", List.of());
+      }
+    }
     boolean isName =
         construct instanceof Construct.Parameter
             || new Construct.Named("pg_get_serial_sequence").equals(construct)
