@@ -290,8 +290,13 @@ public final class IcebergTable {
   }
 
   /** Includes the rows that deletion vectors mark. */
-  long countStoredRows() {
+  public long countStoredRows() {
     return getDataManifests().stream().mapToLong(Manifest::countRows).sum();
+  }
+
+  /** Returns the size of the data files. Reads every manifest. */
+  public long getSizeBytes() {
+    return streamDataFiles().mapToLong(DataFile::fileSizeInBytes).sum();
   }
 
   public long countRows() {

@@ -474,7 +474,7 @@ class ClientsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sqlalchemy2_client.py", "asyncpg_client.py"})
+  @ValueSource(strings = {"sqlalchemy2_client.py", "asyncpg_client.py", "session_client.py"})
   void servesCurrentPythonClients(String scriptName) {
     CommandResult result =
         cluster.runClient(

@@ -14,6 +14,7 @@ import io.crossdock.master.session.SessionFactory;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.system.ClusterTables;
 import io.crossdock.master.system.NodeVersions;
+import io.crossdock.master.system.SessionDirectory;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MasterConfig;
@@ -184,6 +185,7 @@ public final class MasterServer implements AutoCloseable {
             masters,
             new JobRegistry(admission, demandQueue, scheduler, recentQueries, transport),
             systemCatalog,
+            new SessionDirectory(transport, masters, log, systemCatalog),
             streams,
             segments,
             new DerivedCatalog(transport, context.membership()));

@@ -21,6 +21,13 @@ public record ParsedQuery(String sql, boolean isTableName, List<Operation> opera
   /** Keeps the columns and returns no row. */
   public record DiscardRows() implements Operation {}
 
+  /**
+   * Replaces the call of {@code pg_cancel_backend} or {@code pg_terminate_backend} that is the
+   * select item at {@code columnIndex} by its argument. The master calls the function on the
+   * result.
+   */
+  public record SignalSessions(int columnIndex, boolean isTermination) implements Operation {}
+
   public ParsedQuery(String sql) {
     this(sql, false, List.of());
   }

@@ -27,6 +27,11 @@ public interface RelationResolver {
     return Optional.empty();
   }
 
+  /** Returns the result of {@code pg_backend_pid()}, or nothing without a client connection. */
+  default Optional<Integer> findSessionId() {
+    return Optional.empty();
+  }
+
   /** Returns whether names resolve with the privileges of a role that the reader cannot act as. */
   default boolean hasOtherPrivileges() {
     return false;

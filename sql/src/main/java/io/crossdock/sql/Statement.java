@@ -117,6 +117,11 @@ public sealed interface Statement {
   record SetOptions(ObjectKind kind, QualifiedName name, Map<String, String> options)
       implements Statement {}
 
+  /** COMMENT on an object, or on its column {@code columnName}. A null {@code text} removes it. */
+  record Comment(
+      ObjectKind kind, QualifiedName name, @Nullable String columnName, @Nullable String text)
+      implements Statement {}
+
   record SwapViews(QualifiedName name, QualifiedName otherName, boolean isForced)
       implements Statement {}
 

@@ -17,7 +17,9 @@ class StreamDependencyTest {
 
       fixture.assertRows(
           "SELECT ev_class::regclass, refobjid::regclass FROM pg_rewrite JOIN pg_depend ON objid = oid WHERE deptype = 'n' ORDER BY 1, 2",
-          "open_hubs|hubs", "totals|open_hubs", "totals|scans");
+          "open_hubs|hubs",
+          "totals|open_hubs",
+          "totals|scans");
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.frontend.postgres;
 
+import io.crossdock.master.result.ClientHandle;
 import io.crossdock.master.session.Session;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -17,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One client socket: the startup exchange, then messages until the client leaves. */
-final class ClientConnection {
+final class ClientConnection implements ClientHandle {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(60);
@@ -81,6 +82,7 @@ final class ClientConnection {
       writer.beginMessage('K').putInt(connectionId).putInt(cancelKey).endMessage();
       QueryProcessor openedProcessor = new QueryProcessor(openedSession, reader, writer, drain);
       processor = openedProcessor;
+      openedSession.attachClient(this);
       openedProcessor.processMessages();
     } finally {
       server.closeSession(openedSession);
@@ -148,10 +150,39 @@ final class ClientConnection {
   }
 
   void cancelStatement(int offeredKey) {
+    if (offeredKey == cancelKey) {
+      cancelStatement();
+    }
+  }
+
+  @Override
+  public void cancelStatement() {
     QueryProcessor currentProcessor = processor;
-    if (currentProcessor != null && offeredKey == cancelKey) {
+    if (currentProcessor != null) {
       currentProcessor.cancelStatement();
     }
+  }
+
+  @Override
+  public void terminateSession() {
+    drain.setReason("terminating connection due to pg_terminate_backend");
+    drainSession(true);
+  }
+
+  @Override
+  public int getId() {
+    return connectionId;
+  }
+
+  @Override
+  public String getAddress() {
+    return socket.getInetAddress().getHostAddress();
+  }
+
+  @Override
+  public boolean isIdle() {
+    QueryProcessor currentProcessor = processor;
+    return currentProcessor == null || currentProcessor.isIdle();
   }
 
   /** Ends a login that has timed out, and the statement of a client that has disappeared. */
@@ -173,13 +204,13 @@ final class ClientConnection {
       // The write blocks if the client does not read.
       Thread.startVirtualThread(this::sendShutdownError);
     } else if (isForced) {
-      cancelStatement(cancelKey);
+      cancelStatement();
     }
   }
 
   private void sendShutdownError() {
     try {
-      writer.writeError("FATAL", SessionDrain.createShutdownError());
+      writer.writeError("FATAL", drain.createShutdownError());
       writer.flush();
     } catch (IOException exception) {
       LOGGER.debug("Connection {} ended: {}", connectionId, exception.toString());

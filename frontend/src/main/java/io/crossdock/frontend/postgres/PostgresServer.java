@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -99,7 +100,7 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   private void acceptConnections() {
-    int connectionId = 0;
+
     while (!serverSocket.isClosed()) {
       try {
         Socket socket = serverSocket.accept();
@@ -107,8 +108,9 @@ public final class PostgresServer implements AutoCloseable {
           socket.close();
           continue;
         }
+        int connectionId;
         do {
-          connectionId = connectionId == Integer.MAX_VALUE ? 1 : connectionId + 1;
+          connectionId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
         } while (connectionsById.containsKey(connectionId));
         startConnection(socket, connectionId);
       } catch (IOException exception) {

@@ -83,6 +83,10 @@ final class QueryProcessor {
    * Handles a cancel request, on any thread. One that arrives after ReadyForQuery is ignored, so
    * that it does not end an open cursor or portal.
    */
+  boolean isIdle() {
+    return isIdle;
+  }
+
   void cancelStatement() {
     if (!isIdle) {
       session.cancel();
@@ -107,7 +111,7 @@ final class QueryProcessor {
       session.failTransaction();
       if (drain.isForced()
           && QueryException.from(failure).getSqlState() == SqlState.QUERY_CANCELED) {
-        throw SessionDrain.createShutdownError();
+        throw drain.createShutdownError();
       }
       writeNotices();
       writer.writeError("ERROR", convertFailure(failure));

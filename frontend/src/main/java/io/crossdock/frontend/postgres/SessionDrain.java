@@ -4,8 +4,8 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 
 /**
- * Decides when a session of a stopping master ends, and whether the session's thread or the
- * draining thread sends its 57P01. Thread-safe.
+ * Decides when a terminated session, or one of a stopping master, ends, and whether the session's
+ * thread or the draining thread sends its 57P01. Thread-safe.
  */
 final class SessionDrain {
   private boolean isRequested;
@@ -14,9 +14,14 @@ final class SessionDrain {
   private boolean hasOpenWork;
   private boolean isTerminated;
 
-  static QueryException createShutdownError() {
-    return new QueryException(
-        SqlState.ADMIN_SHUTDOWN, "this master is shutting down; connect to another");
+  private String reason = "this master is shutting down; connect to another";
+
+  synchronized void setReason(String reason) {
+    this.reason = reason;
+  }
+
+  synchronized QueryException createShutdownError() {
+    return new QueryException(SqlState.ADMIN_SHUTDOWN, reason);
   }
 
   /**
@@ -45,7 +50,7 @@ final class SessionDrain {
    */
   synchronized boolean requestEnd(boolean isForced) {
     isRequested = true;
-    this.isForced = isForced;
+    this.isForced |= isForced;
     if (isTerminated || !isReading || !mustEnd()) {
       return false;
     }

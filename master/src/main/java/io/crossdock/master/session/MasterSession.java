@@ -1,6 +1,7 @@
 package io.crossdock.master.session;
 
 import com.google.common.collect.Sets;
+import io.crossdock.master.result.ClientHandle;
 import io.crossdock.master.result.CopyChannel;
 import io.crossdock.master.result.MaterializedResult;
 import io.crossdock.master.result.PreparedStatement;
@@ -10,6 +11,7 @@ import io.crossdock.master.statement.StatementExecutor;
 import io.crossdock.master.statement.dml.WritePlan;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.master.system.SessionDirectory;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.garbage.SnapshotPins;
@@ -106,6 +108,7 @@ final class MasterSession implements Session {
   private boolean hasUnusedQuorumRead;
 
   private @Nullable CopyChannel copyChannel;
+  private SessionDirectory.@Nullable Entry directoryEntry;
   private volatile @Nullable Cancellation currentCancellation;
 
   MasterSession(
@@ -189,6 +192,9 @@ final class MasterSession implements Session {
 
   private StatementResult executeStatement(
       ParsedStatement parsed, List<Expression.Literal> parameters) {
+    if (directoryEntry != null) {
+      directoryEntry.startStatement(getPublicText(parsed));
+    }
     checkNotFailed(parsed.statement());
     if (parsed.parameterCount() > parameters.size()) {
       throw new QueryException(
@@ -293,6 +299,14 @@ final class MasterSession implements Session {
       case Statement.ChangeRows _ -> executeRewrite(parsed, parameters);
       default -> startStatement(parsed, parameters);
     };
+  }
+
+  /** A definition can contain credentials, so only its first word is shown. */
+  private static String getPublicText(ParsedStatement parsed) {
+    return StatementExecutor.isReadOnly(parsed.statement())
+            || SqlTransaction.isTableWrite(parsed.statement())
+        ? parsed.sql()
+        : parsed.sql().split("\\W", 2)[0];
   }
 
   private StatementResult executeRewrite(
@@ -544,6 +558,27 @@ final class MasterSession implements Session {
   }
 
   @Override
+  public void attachClient(ClientHandle client) {
+    directoryEntry = services.sessions().addSession(client, user);
+    publishState();
+  }
+
+  private void publishState() {
+    if (directoryEntry != null) {
+      directoryEntry.updateState(
+          settings.getValue("application_name"),
+          switch (getTransactionStatus()) {
+            case IDLE -> "idle";
+            case IN_TRANSACTION -> "idle in transaction";
+            case FAILED -> "idle in transaction (aborted)";
+          },
+          transaction != null && transaction.changes.isExplicit()
+              ? transaction.changes.getStartTime()
+              : null);
+    }
+  }
+
+  @Override
   public void setPipelined(boolean hadArrived) {
     isPipelined = hadArrived;
   }
@@ -652,7 +687,7 @@ final class MasterSession implements Session {
 
   private <T extends @Nullable Object> T runOrFail(Supplier<T> action) {
     try {
-      return action.get();
+      return directoryEntry == null ? action.get() : directoryEntry.runAsCurrent(action);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       QueryException error = QueryException.from(e);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
@@ -660,6 +695,8 @@ final class MasterSession implements Session {
       }
       failTransaction(error);
       throw error;
+    } finally {
+      publishState();
     }
   }
 
@@ -730,6 +767,9 @@ final class MasterSession implements Session {
   @Override
   public void close() {
     closeListener.accept(this);
+    if (directoryEntry != null) {
+      directoryEntry.close();
+    }
     rollBackTransaction(new QueryException(SqlState.QUERY_CANCELED, "the session was closed"));
     temporaryTables.dropTables();
   }

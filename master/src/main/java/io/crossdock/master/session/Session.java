@@ -1,5 +1,6 @@
 package io.crossdock.master.session;
 
+import io.crossdock.master.result.ClientHandle;
 import io.crossdock.master.result.CopyChannel;
 import io.crossdock.master.result.PreparedStatement;
 import io.crossdock.master.result.ResultColumn;
@@ -46,6 +47,9 @@ public interface Session extends AutoCloseable {
    * Enables COPY FROM STDIN and COPY TO STDOUT, which use {@code channel} within {@code execute}.
    */
   void setCopyChannel(CopyChannel channel);
+
+  /** Lists the session in {@code system.sessions}, and lets other sessions signal it. */
+  void attachClient(ClientHandle client);
 
   /**
    * Declares whether the request that is processed next had arrived before the last call of {@link

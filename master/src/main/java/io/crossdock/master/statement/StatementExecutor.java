@@ -12,6 +12,7 @@ import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.authorization.StatementAuthorizer;
 import io.crossdock.master.statement.ddl.CatalogStatements;
 import io.crossdock.master.statement.ddl.ColumnStatements;
+import io.crossdock.master.statement.ddl.CommentStatements;
 import io.crossdock.master.statement.ddl.RoleStatements;
 import io.crossdock.master.statement.ddl.SecretStatements;
 import io.crossdock.master.statement.ddl.TableReplacement;
@@ -117,7 +118,8 @@ public final class StatementExecutor {
         parsed,
         query.map(planned -> planned.logical().parameterTypes()).orElse(declaredTypes),
         switch (statement) {
-          case Statement.Query _ -> query.orElseThrow().getColumns();
+          case Statement.Query select ->
+              SessionSignals.mapColumns(select, query.orElseThrow().getColumns());
           case Statement.Explain _ -> EXPLAIN_COLUMNS;
           default -> null;
         });
@@ -145,7 +147,8 @@ public final class StatementExecutor {
     TableReplacement.stageDiscardCheck(parsed.statement(), scope, transaction);
     return switch (parsed.statement()) {
       case Statement.Query query ->
-          executeQuery(parsed.sql(), query, parameters, scope, cancellation);
+          SessionSignals.sendSignals(
+              query, executeQuery(parsed.sql(), query, parameters, scope, cancellation), scope);
       case Statement.Explain explain ->
           executeExplain(parsed.sql(), explain, parameters, scope, cancellation);
       case Statement.CreateTableAs _, Statement.Insert _, Statement.ChangeRows _ ->
@@ -515,6 +518,8 @@ public final class StatementExecutor {
       }
       case Statement.CreateView create ->
           stageChange("CREATE VIEW", scope, view -> CatalogStatements.createView(create, view));
+      case Statement.Comment comment ->
+          stageChange("COMMENT", scope, view -> CommentStatements.setComment(comment, view));
       case Statement.CreateSchema create ->
           stageChange("CREATE SCHEMA", scope, view -> CatalogStatements.createSchema(create, view));
       case Statement.Drop drop when isTableOrView(drop.kind()) ->

@@ -2,10 +2,10 @@ package io.crossdock.master.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relations;
@@ -28,12 +28,15 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class PostgresCatalog {
   public static final Set<String> SCHEMA_NAMES = Set.of("pg_catalog", "information_schema");
 
-  private static final List<String> BUILT_IN_SCHEMAS =
+  static final List<String> BUILT_IN_SCHEMAS =
       Stream.concat(SCHEMA_NAMES.stream(), Stream.of(SystemCatalog.SCHEMA_NAME)).sorted().toList();
   private static final long CATALOG_SCHEMA_OID = 11;
   private static final long FIRST_OBJECT_OID = 16_384;
@@ -64,11 +67,15 @@ public final class PostgresCatalog {
     boolean canReadDefinition(QualifiedName name);
 
     Map<String, String> getSettings();
+
+    boolean canSelect(io.crossdock.metastore.catalog.Relation relation);
+
+    IcebergTable loadTable(io.crossdock.metastore.catalog.Relation table);
   }
 
   private record SchemaRow(long schemaOid, String schemaName, long ownerOid) {}
 
-  private record RelationRow(
+  record RelationRow(
       long relationOid,
       long schemaOid,
       String schemaName,
@@ -76,7 +83,19 @@ public final class PostgresCatalog {
       String relationKind,
       long ownerOid,
       boolean isVisible,
-      @Nullable String viewDefinition) {}
+      @Nullable String viewDefinition) {
+    /** Returns the values that {@code normalize_relation_name} gives for the OID and the names. */
+    List<String> listSpellings() {
+      String quotedName = QualifiedName.quoteIdentifier(relationName);
+      return List.of(
+              Long.toString(relationOid),
+              QualifiedName.quoteIdentifier(schemaName) + "." + quotedName,
+              quotedName)
+          .subList(0, isVisible ? 3 : 2);
+    }
+  }
+
+  private record SpellingRow(String spelling, long relationOid) {}
 
   private record ColumnRow(
       long relationOid,
@@ -107,6 +126,7 @@ public final class PostgresCatalog {
   private final MetadataView metadata;
   private final SystemCatalog systemCatalog;
   private final SessionView session;
+  private final ObjectAttributes attributes;
   private final Map<String, Long> oids = new HashMap<>();
   private final Map<String, Relation> baseRelations = new HashMap<>();
   private @Nullable List<RelationRow> relationRows;
@@ -115,6 +135,7 @@ public final class PostgresCatalog {
     this.metadata = metadata;
     this.systemCatalog = systemCatalog;
     this.session = session;
+    attributes = new ObjectAttributes(this, metadata, session);
   }
 
   /** Returns true if this class resolves {@code name}. Its schema precedes the search path. */
@@ -146,7 +167,28 @@ public final class PostgresCatalog {
       case "pg_catalog.crossdock_schemas" -> createRows(SchemaRow.class, listSchemas());
       case "pg_catalog.crossdock_relations" ->
           createRows(RelationRow.class, getRelationRows().stream());
-      case "pg_catalog.crossdock_columns" -> createColumnRelation();
+      case "pg_catalog.crossdock_columns" ->
+          createIndexedRows(ColumnRow.class, ScalarValue.LongValue::new, indexColumns());
+      case "pg_catalog.crossdock_comments" ->
+          createIndexedRows(
+              ObjectAttributes.CommentRow.class,
+              ScalarValue.LongValue::new,
+              attributes.indexComments());
+      case "pg_catalog.crossdock_sizes" ->
+          createIndexedRows(
+              ObjectAttributes.SizeRow.class, ScalarValue.LongValue::new, attributes.indexSizes());
+      case "pg_catalog.crossdock_privileges" ->
+          createIndexedRows(
+              EffectivePrivileges.PrivilegeRow.class,
+              ScalarValue::ofText,
+              attributes.indexPrivileges());
+      case "pg_catalog.crossdock_spellings" ->
+          createRows(
+              SpellingRow.class,
+              getRelationRows().stream()
+                  .flatMap(row ->
+                      row.listSpellings().stream()
+                          .map(spelling -> new SpellingRow(spelling, row.relationOid()))));
       case "pg_catalog.crossdock_types" ->
           createRows(PostgresType.TypeRow.class, PostgresType.listTypes());
       case "pg_catalog.crossdock_roles" ->
@@ -168,7 +210,8 @@ public final class PostgresCatalog {
                       role.groupNames().stream()
                           .map(group -> new MembershipRow(getOid(group), getOid(role.name())))));
       case "pg_catalog.crossdock_grants" -> createRows(GrantRow.class, listGrants());
-      case "pg_catalog.crossdock_view_references" -> createRows(ReferenceRow.class, listViewReferences());
+      case "pg_catalog.crossdock_view_references" ->
+          createRows(ReferenceRow.class, listViewReferences());
       case "pg_catalog.crossdock_settings" ->
           createRows(
               SettingRow.class,
@@ -178,33 +221,45 @@ public final class PostgresCatalog {
     };
   }
 
-  /** Describing a relation can read a file, so the optimizer first selects among their OIDs. */
-  private Relation createColumnRelation() {
-    Map<List<ScalarValue>, RelationRow> relations =
-        Maps.uniqueIndex(
-            getRelationRows(),
-            relation -> List.of(new ScalarValue.LongValue(relation.relationOid())));
-    return new Relation.Rows(
-        RecordColumns.getColumns(ColumnRow.class, true),
-        new CatalogRows(
-            1,
-            List.copyOf(relations.keySet()),
-            indexRows -> readColumnRows(indexRows.stream().map(relations::get).toList())));
+  private Map<Long, Supplier<Stream<ColumnRow>>> indexColumns() {
+    Map<Long, Supplier<Stream<ColumnRow>>> readers = new LinkedHashMap<>();
+    getRelationRows()
+        .forEach(relation -> readers.put(relation.relationOid(), () -> listColumns(relation)));
+    return readers;
   }
 
-  private List<List<ScalarValue>> readColumnRows(List<RelationRow> relations) {
+  /**
+   * For rows that are costly to read. The optimizer first selects among the keys, which are the
+   * first column.
+   */
+  private static <K, T extends Record> Relation createIndexedRows(
+      Class<T> rowType,
+      Function<K, ScalarValue> keyConverter,
+      Map<K, Supplier<Stream<T>>> readersByKey) {
+    Map<List<ScalarValue>, Supplier<Stream<T>>> readers = new LinkedHashMap<>();
+    readersByKey.forEach((key, reader) -> readers.put(List.of(keyConverter.apply(key)), reader));
+    return new Relation.Rows(
+        RecordColumns.getColumns(rowType, true),
+        new CatalogRows(
+            1,
+            List.copyOf(readers.keySet()),
+            indexRows -> readRows(indexRows.stream().map(readers::get).toList())));
+  }
+
+  private static <T extends Record> List<List<ScalarValue>> readRows(
+      List<Supplier<Stream<T>>> readers) {
     List<List<ScalarValue>> rows = new ArrayList<>();
-    for (int i = 0; i < relations.size(); i++) {
-      listColumns(relations.get(i)).map(RecordColumns::getValues).forEach(rows::add);
+    for (int i = 0; i < readers.size(); i++) {
+      readers.get(i).get().map(RecordColumns::getValues).forEach(rows::add);
       if (rows.size() >= CatalogMemory.MIN_QUEUED_ROW_COUNT) {
-        CatalogMemory.reserveColumnRows((long) rows.size() * relations.size() / (i + 1));
+        CatalogMemory.reserveColumnRows((long) rows.size() * readers.size() / (i + 1));
       }
       PlanningGuard.checkLimitsNow();
     }
     return rows;
   }
 
-  private List<RelationRow> getRelationRows() {
+  List<RelationRow> getRelationRows() {
     if (relationRows == null) {
       relationRows = listRelations().toList();
     }
@@ -214,11 +269,13 @@ public final class PostgresCatalog {
   private Stream<ReferenceRow> listViewReferences() {
     return ViewReference.listReferences(metadata)
         .filter(reference -> session.canReadDefinition(reference.viewName()))
-        .map(reference -> new ReferenceRow(getRelationOid(reference.viewName()), getRelationOid(reference.inputName())))
+        .map(reference ->
+            new ReferenceRow(
+                getRelationOid(reference.viewName()), getRelationOid(reference.inputName())))
         .filter(row -> row.inputOid() != 0);
   }
 
-  private long getRelationOid(QualifiedName name) {
+  long getRelationOid(QualifiedName name) {
     return getOid(name.schema() + '\0' + name.name());
   }
 
@@ -315,7 +372,7 @@ public final class PostgresCatalog {
   }
 
   /** Returns 0 for a name that is not that of a schema, a role or a relation. */
-  private long getOid(String name) {
+  long getOid(String name) {
     if (oids.isEmpty()) {
       assignOids();
     }

@@ -35,42 +35,43 @@ public final class SystemTableReader {
 
   private static final Map<String, Set<String>> PUBLIC_COLUMNS =
       Map.of(
+          "sessions",
+          Set.of("pid", "user_name", "master_name", "application_name"),
           "jobs",
-              Set.of(
-                  "job_id",
-                  "name",
-                  "kind",
-                  "state",
-                  "user_name",
-                  "submitted_at",
-                  "queue_ms",
-                  "elapsed_ms"),
+          Set.of(
+              "job_id",
+              "name",
+              "kind",
+              "state",
+              "user_name",
+              "submitted_at",
+              "queue_ms",
+              "elapsed_ms"),
           "job_runs",
-              Set.of(
-                  "job_id",
-                  "job_name",
-                  "run_number",
-                  "state",
-                  "scheduled_time",
-                  "started_at",
-                  "finished_at",
-                  "epoch",
-                  "sql_state"),
+          Set.of(
+              "job_id",
+              "job_name",
+              "run_number",
+              "state",
+              "scheduled_time",
+              "started_at",
+              "finished_at",
+              "epoch",
+              "sql_state"),
           "tables",
-              Set.of("schema_name", "name", "kind", "owner_name", "metadata_location", "job_id"),
+          Set.of("schema_name", "name", "kind", "owner_name", "metadata_location", "job_id"),
           "streams",
-              Set.of(
-                  "job_id", "schema_name", "name", "state", "user_name", "checkpoint_interval_ms"),
+          Set.of("job_id", "schema_name", "name", "state", "user_name", "checkpoint_interval_ms"),
           "checkpoints",
-              Set.of(
-                  "job_id",
-                  "checkpoint_id",
-                  "state",
-                  "completed_at",
-                  "duration_ms",
-                  "alignment_ms",
-                  "max_buffered_bytes",
-                  "snapshot_bytes"));
+          Set.of(
+              "job_id",
+              "checkpoint_id",
+              "state",
+              "completed_at",
+              "duration_ms",
+              "alignment_ms",
+              "max_buffered_bytes",
+              "snapshot_bytes"));
 
   private static final List<DataType.Field> COUNTER_COLUMNS =
       RecordColumns.getColumns(JobCounters.class, false);
@@ -182,6 +183,7 @@ public final class SystemTableReader {
           row.getValue("name").isNull()
               ? canActAsSubmitter(row)
               : access.canActAs(row.getText("user_name"));
+      case "sessions" -> canActAsSubmitter(row);
       case "job_runs" ->
           metadata
               .get(DurableJob.KEYSPACE, row.getText("job_name"))

@@ -26,6 +26,8 @@ CREATE VIEW pg_catalog.pg_type AS
 SELECT type_oid AS oid, type_name AS typname, 11::oid AS typnamespace, type_length::smallint AS typlen,
        CASE WHEN type_name = 'record' THEN 'p' ELSE 'b' END AS typtype, element_oid AS typelem, array_oid AS typarray,
        CASE WHEN element_oid = 0 THEN type_name || 'in' ELSE 'array_in' END AS typinput, ',' AS typdelim,
+       CASE WHEN element_oid <> 0 THEN 'array_' WHEN type_name ~ '^(bool|bytea|int[248]|float[48]|text|bpchar|varchar|name|oid|char)$'
+           THEN type_name ELSE type_name || '_' END || 'recv' AS typreceive,
        0::oid AS typrelid, 0::oid AS typbasetype, 0::oid AS typcollation, -1 AS typtypmod, false AS typnotnull,
        true AS typisdefined, NULL::text AS typdefault
 FROM pg_catalog.crossdock_types;
@@ -54,6 +56,29 @@ UNION ALL
 SELECT role_name, role_name, current_database(), schema_name, relation_name, privilege_type, 'YES'
 FROM pg_catalog.crossdock_relations JOIN pg_catalog.crossdock_roles ON role_oid = owner_oid,
      (VALUES ('SELECT'), ('INSERT'), ('UPDATE'), ('DELETE'), ('TRUNCATE')) AS privileges(privilege_type);
+
+CREATE VIEW information_schema.role_table_grants AS
+SELECT * FROM information_schema.table_privileges
+WHERE pg_has_role(grantor, 'USAGE') OR pg_has_role(grantee, 'USAGE');
+
+CREATE VIEW pg_catalog.pg_description AS
+SELECT object_oid AS objoid,
+       CASE catalog_name WHEN 'pg_class' THEN 'pg_class'::regclass ELSE 'pg_namespace'::regclass END AS classoid,
+       column_number AS objsubid, description
+FROM pg_catalog.crossdock_comments;
+
+CREATE VIEW pg_catalog.pg_stat_activity AS
+SELECT 1::oid AS datid, current_database() AS datname, pid, role_oid AS usesysid, user_name AS usename, application_name,
+       nullif(client_address, '<insufficient privilege>') AS client_addr, connected_at AS backend_start,
+       transaction_started_at AS xact_start, statement_started_at AS query_start,
+       nullif(state, '<insufficient privilege>') AS state, sql AS query, 'client backend' AS backend_type
+FROM system.sessions LEFT JOIN pg_catalog.crossdock_roles ON role_name = user_name;
+
+CREATE VIEW pg_catalog.pg_stat_user_tables AS
+SELECT relation_oid AS relid, schema_name AS schemaname, relation_name AS relname, row_count AS n_live_tup,
+       deleted_row_count AS n_dead_tup
+FROM pg_catalog.crossdock_relations LEFT JOIN pg_catalog.crossdock_sizes USING (relation_oid)
+WHERE relation_kind IN ('r', 'm');
 
 -- A view's rule has the OID of the view.
 CREATE VIEW pg_catalog.pg_rewrite AS
@@ -130,7 +155,6 @@ CREATE TABLE pg_catalog.pg_constraint (oid oid, conname text, connamespace oid, 
     contypid oid, conparentid oid, confrelid oid, confupdtype text, confdeltype text, condeferrable boolean,
     condeferred boolean, conkey smallint[], confkey smallint[], connoinherit boolean, conislocal boolean,
     coninhcount smallint, convalidated boolean);
-CREATE TABLE pg_catalog.pg_description (objoid oid, classoid oid, objsubid integer, description text);
 CREATE TABLE pg_catalog.pg_enum (oid oid, enumtypid oid, enumsortorder real, enumlabel text);
 CREATE TABLE pg_catalog.pg_extension (oid oid, extname text, extnamespace oid, extversion text);
 CREATE TABLE pg_catalog.pg_index (indexrelid oid, indrelid oid, indisunique boolean, indisprimary boolean,

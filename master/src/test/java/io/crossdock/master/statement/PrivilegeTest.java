@@ -80,6 +80,8 @@ class PrivilegeTest {
       DROP ROLE admin
       DROP SECRET p
       ALTER CLUSTER FINALIZE UPGRADE
+      COMMENT ON COLUMN t.id IS 'x'
+      COMMENT ON SCHEMA public IS 'x'
       ALTER TABLE t RENAME TO x
       ALTER VIEW v RENAME TO x
       ALTER SOURCE s RENAME TO x

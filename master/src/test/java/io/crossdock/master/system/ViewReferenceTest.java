@@ -13,7 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class ViewReferenceTest {
-  private static final String REFERENCES = """
+  private static final String REFERENCES =
+      """
       SELECT rule.ev_class::regclass, input.refobjid::regclass FROM pg_rewrite rule JOIN pg_depend input ON input.objid = rule.oid
       WHERE classid = 'pg_rewrite'::regclass AND refclassid = 'pg_catalog.pg_class'::regclass AND deptype = 'n' ORDER BY 1, 2
       """;
@@ -28,9 +29,12 @@ class ViewReferenceTest {
       runSql(admin, "CREATE USER ana PASSWORD 'x'");
       runSql(admin, "GRANT SELECT ON heavy TO ana");
 
-      assertThat(runSql(admin, REFERENCES)).containsExactly("heavy|parcels", "light|heavy", "light|parcels");
-      assertThat(runSql(admin, "SELECT refobjid::regclass FROM pg_depend WHERE deptype = 'i'")).containsExactlyInAnyOrder("heavy", "light");
-      assertThat(runSql(admin, "SELECT count(pg_get_partkeydef(oid)) FROM pg_class")).containsExactly("0");
+      assertThat(runSql(admin, REFERENCES))
+          .containsExactly("heavy|parcels", "light|heavy", "light|parcels");
+      assertThat(runSql(admin, "SELECT refobjid::regclass FROM pg_depend WHERE deptype = 'i'"))
+          .containsExactlyInAnyOrder("heavy", "light");
+      assertThat(runSql(admin, "SELECT count(pg_get_partkeydef(oid)) FROM pg_class"))
+          .containsExactly("0");
       try (Session user = cluster.openSession("master-1", "ana")) {
         assertThat(runSql(user, REFERENCES)).containsExactly("heavy|parcels");
       }

@@ -151,11 +151,15 @@ public final class AccessControl {
 
   /** Temporary tables use the warehouse's space, so a role needs a grant that allows it to. */
   public void checkTemporaryTables() {
-    if (!hasPrivilege(null, Grants.DATABASE_KEY, Privilege.TEMPORARY)
-        && !canCreatePermanentTables()) {
+    if (!canCreateTemporaryTables()) {
       throw createDenied(
           "permission denied to create temporary tables: TEMPORARY on the database, or CREATE on a schema, is required");
     }
+  }
+
+  public boolean canCreateTemporaryTables() {
+    return hasPrivilege(null, Grants.DATABASE_KEY, Privilege.TEMPORARY)
+        || canCreatePermanentTables();
   }
 
   private boolean canCreatePermanentTables() {
@@ -167,7 +171,8 @@ public final class AccessControl {
                     schema.ownerName(), Grants.buildSchemaKey(schema.name()), Privilege.CREATE));
   }
 
-  private boolean hasPrivilege(@Nullable String ownerName, String key, Privilege privilege) {
+  /** {@code key} is that of the object's {@link Grants}. */
+  public boolean hasPrivilege(@Nullable String ownerName, String key, Privilege privilege) {
     return canActAs(ownerName)
         || Grants.getGrants(view, key).entries().stream()
             .anyMatch(grant -> grant.privilege() == privilege && isMemberOf(grant.roleName()));

@@ -112,6 +112,7 @@ public final class Relations {
     transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
     transaction.remove(Grants.KEYSPACE, relation.id());
     transaction.remove(Grants.ORIGINS, relation.id());
+    transaction.remove(Comments.KEYSPACE, relation.id());
     transaction.remove(ViewBinding.KEYSPACE, relation.id());
     transaction.remove(LAST_REWRITES, relation.id());
     transaction.remove(LAST_ROLLBACKS, relation.id());

@@ -46,6 +46,15 @@ final class SessionFunctions {
                 values.getLast() instanceof ScalarValue.BooleanValue(boolean isOptional)
                     && isOptional);
       }
+      case "pg_backend_pid/0" ->
+          context
+              .resolver
+              .findSessionId()
+              .map(id -> Literal.ofLong(DataType.INTEGER, id))
+              .orElse(Literal.ofNull(DataType.INTEGER));
+      case "pg_cancel_backend/1", "pg_terminate_backend/1" ->
+          throw QueryException.createUnsupported(
+              name + " other than as a select item of a plain SELECT, before any *");
       case "pg_typeof/1" -> Literal.ofText(TypeName.formatType(arguments.getFirst().type()));
       case "current_role/0", "session_user/0", "user/0" ->
           context.coercions.createCall("current_user", arguments);

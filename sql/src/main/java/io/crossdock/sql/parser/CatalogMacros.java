@@ -1,11 +1,11 @@
 package io.crossdock.sql.parser;
 
-import java.util.Map;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +18,14 @@ final class CatalogMacros {
   private static final int MAX_ARGUMENT_SIZE = 100;
   private static final String RELATION_BY_OID =
       " FROM pg_catalog.crossdock_relations WHERE relation_oid = $1)";
+  private static final String COMMENT_BY_OID =
+      "(SELECT description FROM pg_catalog.crossdock_comments WHERE object_oid = $1 AND column_number = ";
   private static final String RELATION_TEXT =
       "CASE WHEN is_visible THEN '' ELSE quote_ident(schema_name) || '.' END || quote_ident(relation_name)";
 
   /** The values of {@code pg_depend.classid} and {@code refclassid}, which PostgreSQL fixes. */
-  private static final Map<String, Integer> CATALOG_TABLE_OIDS = Map.of("pg_class", 1259, "pg_rewrite", 2618);
+  private static final Map<String, Integer> CATALOG_TABLE_OIDS =
+      Map.of("pg_class", 1259, "pg_namespace", 2615, "pg_rewrite", 2618);
 
   private CatalogMacros() {}
 
@@ -40,9 +43,7 @@ final class CatalogMacros {
               || CASE WHEN $2::integer >= 4 THEN '(' || (($2::integer - 4) >> 16) || ',' || (($2::integer - 4) & 65535) || ')' ELSE '' END\
               """;
           case "to_regclass" ->
-              "(SELECT relation_oid FROM pg_catalog.crossdock_relations WHERE $1::text IN ("
-                  + RELATION_TEXT
-                  + ", quote_ident(schema_name) || '.' || quote_ident(relation_name)))";
+              "(SELECT relation_oid FROM pg_catalog.crossdock_spellings WHERE spelling = normalize_relation_name($1::text))";
           case "to_regtype" ->
               "(SELECT type_oid FROM pg_catalog.crossdock_types WHERE $1::text IN (type_name, type_sql_name))";
           case "to_regnamespace" ->
@@ -62,11 +63,8 @@ final class CatalogMacros {
               "generate_series(1, CASE WHEN $2 = 1 THEN cardinality($1) ELSE 0 END)";
           case "_pg_expandarray" ->
               "ROW(unnest($1), generate_series(1, cardinality($1)))::row(x smallint, n integer)";
-          // NULL is PostgreSQL's result for an object that does not exist, or whose size is
-          // unknown.
-          case "obj_description",
-              "shobj_description",
-              "col_description",
+          // NULL is PostgreSQL's result for an object that does not exist.
+          case "shobj_description",
               "pg_get_expr",
               "pg_get_indexdef",
               "pg_get_constraintdef",
@@ -77,10 +75,38 @@ final class CatalogMacros {
               "pg_get_function_arguments",
               "pg_get_statisticsobjdef_columns" ->
               "NULL::text";
-          case "pg_table_size" -> "NULL::bigint";
+          case "obj_description" ->
+              COMMENT_BY_OID + "0" + (arguments.size() > 1 ? " AND catalog_name = $2)" : ")");
+          case "col_description" -> COMMENT_BY_OID + "$2)";
+          case "pg_table_size", "pg_relation_size", "pg_total_relation_size" ->
+              "(SELECT size_bytes FROM pg_catalog.crossdock_sizes JOIN pg_catalog.crossdock_spellings USING (relation_oid) WHERE spelling = normalize_relation_name($1::text))";
+          case "has_table_privilege", "has_any_column_privilege" ->
+              definePrivilegeCheck("table", 2, arguments.size());
+          case "has_column_privilege" -> definePrivilegeCheck("table", 3, arguments.size());
+          case "has_schema_privilege" -> definePrivilegeCheck("schema", 2, arguments.size());
+          case "has_database_privilege" -> definePrivilegeCheck("database", 2, arguments.size());
+          case "pg_has_role" -> definePrivilegeCheck("role", 2, arguments.size());
           default -> null;
         };
     return definition == null ? null : expandDefinition(name, definition, arguments);
+  }
+
+  /** The arguments are an optional role, the object, for a column its name, and the privileges. */
+  private static String definePrivilegeCheck(
+      String objectKind, int requiredArgumentCount, int argumentCount) {
+    int objectNumber = argumentCount > requiredArgumentCount ? 2 : 1;
+    // The quoted aliases cannot hide a column of an argument.
+    return """
+    (string_to_array((SELECT "$privileges" FROM pg_catalog.crossdock_privileges AS "$access"("$role", "$kind", "$object", "$privileges")
+                      WHERE "$role" = %s::text AND "$kind" = '%s' AND "$object" = %s($%d::text)), ',')
+     && regexp_split_to_array(upper(trim($%d::text)), ' *, *'))
+    """
+        .formatted(
+            objectNumber == 2 ? "$1" : "current_user",
+            objectKind,
+            objectKind.equals("table") ? "normalize_relation_name" : "",
+            objectNumber,
+            objectNumber + requiredArgumentCount - 1);
   }
 
   static boolean isOidAlias(String typeName) {

@@ -1,6 +1,7 @@
 package io.crossdock.sql.parser;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import io.crossdock.catalog.Durations;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.plan.table.TableColumn;
@@ -185,6 +186,32 @@ final class DefinitionParser {
                   .toList()));
     }
     throw createUnsupportedAction();
+  }
+
+  Statement parseComment() throws ParseException {
+    if (cursor.acceptTokens("column")) {
+      SqlToken first = cursor.peekToken();
+      cursor.parseIdentifier();
+      while (cursor.isAt(".") && cursor.peekToken().getNext().getNext().matches(".")) {
+        cursor.readToken();
+        cursor.parseLabel();
+      }
+      QualifiedName table = TextParser.parseName(cursor.getTextFrom(first));
+      cursor.expectTokens(".");
+      return new Statement.Comment(
+          ObjectKind.TABLE, table, cursor.parseLabel(), parseCommentText());
+    }
+    ObjectKind kind = parseObjectKind("COMMENT ON");
+    return switch (kind) {
+      case TABLE, VIEW, MATERIALIZED_VIEW, SOURCE, SCHEMA ->
+          new Statement.Comment(kind, parseObjectName(kind), null, parseCommentText());
+      default -> throw QueryException.createUnsupported("COMMENT ON " + kind);
+    };
+  }
+
+  private @Nullable String parseCommentText() throws ParseException {
+    cursor.expectTokens("is");
+    return cursor.acceptTokens("null") ? null : Strings.emptyToNull(cursor.parseString());
   }
 
   private TableEdit.ColumnEdit parseColumnEdit() throws ParseException {

@@ -5,6 +5,7 @@ import static io.crossdock.sql.syntax.SyntaxNodes.createConstant;
 import static io.crossdock.sql.syntax.SyntaxNodes.createFunction;
 
 import com.google.common.primitives.Ints;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.parser.SqlToken.Category;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Construct.Constant;
@@ -379,13 +380,17 @@ final class ExpressionParser {
       if (cursor.acceptTokens("*")) {
         // Calcite spells a star as an empty name.
         names.add("");
-        return new SqlIdentifier(names, SqlParserPos.ZERO);
+        return createIdentifier(names);
       }
       names.add(cursor.parseLabel());
     }
-    return cursor.isAt("(")
-        ? functionParser.parseCall(names)
-        : new SqlIdentifier(names, SqlParserPos.ZERO);
+    return cursor.isAt("(") ? functionParser.parseCall(names) : createIdentifier(names);
+  }
+
+  /** Omits the database of {@code database.schema.table.column}. */
+  private static SqlNode createIdentifier(List<String> names) {
+    boolean hasDatabase = names.size() >= 4 && names.getFirst().equals(QualifiedName.DATABASE_NAME);
+    return new SqlIdentifier(names.subList(hasDatabase ? 1 : 0, names.size()), SqlParserPos.ZERO);
   }
 
   private SqlNode parseKeywordExpression() throws ParseException {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /** Parses statements, apart from those that {@link DefinitionParser} parses. */
@@ -24,7 +25,6 @@ final class StatementParser {
           "notify",
           "lock",
           "vacuum",
-          "comment",
           "do",
           "refresh",
           "reindex",
@@ -109,6 +109,8 @@ final class StatementParser {
       return write;
     } else if (cursor.isAt("grant") || cursor.isAt("revoke")) {
       return new AccessParser(cursor).parseGrant();
+    } else if (cursor.acceptTokens("comment", "on")) {
+      return new DefinitionParser(cursor, this).parseComment();
     } else if (cursor.acceptTokens("copy")) {
       return new CopyParser(cursor, this).parseCopy();
     } else if (cursor.acceptTokens("truncate")) {
@@ -139,7 +141,10 @@ final class StatementParser {
     if (UNSUPPORTED_COMMANDS.contains(keyword)) {
       throw QueryException.createUnsupported(Ascii.toUpperCase(keyword));
     }
-    return new Statement.Query(parseQuery());
+    SqlToken first = cursor.peekToken();
+    SqlNode tree = cursor.FullQuery();
+    return new Statement.Query(
+        SignalCalls.markSignals(new ParsedQuery(cursor.getTextFrom(first)), tree));
   }
 
   private Statement parseTruncate() throws ParseException {

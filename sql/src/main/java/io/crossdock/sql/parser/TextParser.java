@@ -67,13 +67,16 @@ public final class TextParser {
                 query.sql(), grammar -> Queries.selectAll(grammar.fromParser.parseTableName()))
             : parseQuery(query.sql());
     for (ParsedQuery.Operation operation : query.operations()) {
-      tree = applyOperation(operation, SyntaxNodes.addAlias(tree, "query"));
+      tree = applyOperation(operation, tree);
     }
     return tree;
   }
 
-  private static SqlNode applyOperation(ParsedQuery.Operation operation, SqlNode from) {
+  private static SqlNode applyOperation(ParsedQuery.Operation operation, SqlNode tree) {
+    SqlNode from = SyntaxNodes.addAlias(tree, "query");
     return switch (operation) {
+      case ParsedQuery.SignalSessions signal ->
+          SignalCalls.replaceByArgument(tree, signal.columnIndex());
       case ParsedQuery.RenameColumns(List<String> names) ->
           Queries.selectRenamed(from, SyntaxNodes.getAlias(from), names);
       case ParsedQuery.SelectColumns(List<String> names) ->

@@ -18,7 +18,7 @@ final class UnsupportedFunctions {
           json_objectagg json_populate_record json_populate_recordset json_query json_scalar
           json_serialize json_table json_value jsonb_agg_strict jsonb_insert jsonb_object
           jsonb_populate_record jsonb_populate_recordset jsonb_set_lax min_scale nextval
-          numrange parse_ident pg_input_is_valid plainto_tsquery random_normal range_agg
+          numrange pg_input_is_valid plainto_tsquery random_normal range_agg
           set_bit set_byte set_config setseed setval sind tand timeofday to_ascii to_bin to_oct
           to_tsquery to_tsvector tsrange tstzrange unistr uuidv4 uuidv7 websearch_to_tsquery
           xmlagg xmlelement xpath

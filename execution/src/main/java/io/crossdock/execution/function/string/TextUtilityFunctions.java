@@ -122,6 +122,7 @@ public final class TextUtilityFunctions {
         .addRowFunction(
             "integer -> text", row -> Integer.toHexString((int) row.getLong(0)), INFALLIBLE)
         .addRowFunction("bigint -> text", row -> Long.toHexString(row.getLong(0)), INFALLIBLE);
+    IdentifierFunctions.defineFunctions(table);
     table
         .define("quote_ident", "Quotes an identifier if necessary.")
         .addRowFunction("text -> text", row -> quoteIdentifier(row.getString(0)));

@@ -103,6 +103,7 @@ public final class StatementAuthorizer {
       }
       case Statement.Drop drop -> drop.names().forEach(name -> checkOwner(drop.kind(), name));
       case Statement.AlterColumns alter -> checkOwner(ObjectKind.TABLE, alter.table());
+      case Statement.Comment comment -> checkOwner(comment.kind(), comment.name());
       case Statement.AddColumn add -> checkOwner(add.kind(), add.name());
       case Statement.Rename rename -> {
         checkOwner(rename.kind(), rename.name());

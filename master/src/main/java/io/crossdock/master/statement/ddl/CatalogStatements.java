@@ -9,6 +9,7 @@ import io.crossdock.master.system.PostgresCatalog;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.DependencyChecks;
+import io.crossdock.metastore.catalog.Comments;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -171,6 +172,8 @@ public final class CatalogStatements {
           .transaction()
           .get(Grants.KEYSPACE, existing.id())
           .ifPresent(grants -> scope.transaction().put(Grants.KEYSPACE, view.id(), grants));
+      Comments.getComments(scope.transaction(), existing.id())
+          .storeAs(scope.transaction(), view.id());
       Relations.dropRelation(scope.transaction(), existing);
     });
     Relations.createRelation(scope.transaction(), view);
@@ -256,6 +259,7 @@ public final class CatalogStatements {
       }
       transaction.remove(Relations.SCHEMAS, name.name());
       transaction.remove(Grants.KEYSPACE, Grants.buildSchemaKey(name.name()));
+      transaction.remove(Comments.KEYSPACE, Grants.buildSchemaKey(name.name()));
     }
   }
 
@@ -264,7 +268,10 @@ public final class CatalogStatements {
     Relation relation =
         Relations.getRelation(
             scope.transaction(), scope.resolveSchema(rename.name()), rename.name().name());
-    relation.checkKind(toRelationKind(rename.kind()));
+    // As in PostgreSQL, ALTER TABLE also renames a view.
+    if (relation.kind() != Relation.Kind.VIEW) {
+      relation.checkKind(toRelationKind(rename.kind()));
+    }
     relation.checkNotMaintained();
     Relations.renameRelation(scope.transaction(), relation, rename.newName());
   }

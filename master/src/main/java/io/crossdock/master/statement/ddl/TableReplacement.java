@@ -3,6 +3,7 @@ package io.crossdock.master.statement.ddl;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
+import io.crossdock.metastore.catalog.Comments;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -109,6 +110,8 @@ public final class TableReplacement {
     transaction
         .get(Grants.KEYSPACE, replaced.id())
         .ifPresent(grants -> transaction.put(Grants.KEYSPACE, table.id(), grants));
+    new Comments(Comments.getComments(transaction, replaced.id()).description(), Map.of())
+        .storeAs(transaction, table.id());
     Relations.removeRelation(transaction, replaced);
     ReplacedTables.addPredecessor(transaction, replaced, table, Instant.now());
     return table.withOwnerName(replaced.ownerName());

@@ -3,8 +3,10 @@ package io.crossdock.master.statement.query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.master.statement.query.BoundView.MissingColumnPolicy;
 import io.crossdock.master.system.PostgresCatalog;
+import io.crossdock.master.system.SessionDirectory;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.master.system.SystemTableReader;
 import io.crossdock.metastore.access.AccessControl;
@@ -223,6 +225,22 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
   public Optional<Instant> findStatementTime() {
     hasUnversionedInput = true;
     return isStreaming() ? Optional.empty() : Optional.of(scope.statementTime());
+  }
+
+  @Override
+  public Optional<Integer> findSessionId() {
+    addUnversionedInput("pg_backend_pid");
+    return SessionDirectory.findCurrentId();
+  }
+
+  @Override
+  public IcebergTable loadTable(Relation table) {
+    return scope.loadTable(table);
+  }
+
+  @Override
+  public boolean canSelect(Relation relation) {
+    return new AccessControl(scope.transaction(), sessionUserName).canSelect(relation);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.crossdock.master.statement.query;
 
 import io.crossdock.exchange.SegmentClient;
+import io.crossdock.master.system.SessionDirectory;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.scheduler.MasterContext;
@@ -16,6 +17,7 @@ public record StatementServices(
     MasterGroup masters,
     JobRegistry jobs,
     SystemCatalog systemCatalog,
+    SessionDirectory sessions,
     StreamService streams,
     SegmentClient segments,
     DerivedCatalog derivedCatalog) {
