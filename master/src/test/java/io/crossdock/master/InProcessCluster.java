@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import io.crossdock.execution.scheduler.CpuScheduler;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -108,7 +109,7 @@ public final class InProcessCluster implements AutoCloseable {
             null,
             true,
             1L << 30,
-            null);
+            null, CpuScheduler.DEFAULT_BATCH_SHARE);
     return WorkerServer.start(config, Duration.ZERO);
   }
 

@@ -145,7 +145,7 @@ public final class WorkerServer implements AutoCloseable {
         new WorkerContext(
             config,
             transport,
-            new CpuScheduler(config.coreCount()),
+            new CpuScheduler(config.coreCount(), config.batchShare()),
             memoryPool,
             ioScheduler,
             blobStore,

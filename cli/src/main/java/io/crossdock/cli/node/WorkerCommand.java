@@ -1,5 +1,6 @@
 package io.crossdock.cli.node;
 
+import io.crossdock.execution.scheduler.CpuScheduler;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.cli.command.ByteSizeConverter;
@@ -103,6 +104,17 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "Time to run synthetic tasks before registering (default: 3).")
   private int warmUpSeconds = 3;
 
+  /**
+   * With 0.6, a long batch job takes under twice its time alone at any query load. That is not the
+   * default because queries queue once they need over 40% of the CPU time; use it where batch jobs
+   * have deadlines. See journal/cpu-scheduler.md.
+   */
+  @Option(
+      names = "--batch-share",
+      paramLabel = "FRACTION",
+      description = "CPU share of batch jobs under a lasting query load, 0.05 to 0.6 (default: 0.2).")
+  private double batchShare = CpuScheduler.DEFAULT_BATCH_SHARE;
+
   @Override
   public Integer call() throws IOException {
     long freeBytes = WorkerServer.reclaimDiskSpace(node.createDataDirectory());
@@ -125,7 +137,7 @@ public final class WorkerCommand implements Callable<Integer> {
                     Math.min(
                         freeBytes / DISK_CACHE_DIVISOR,
                         poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE)),
-                node.tls.createContext()),
+                node.tls.createContext(), batchShare),
             Duration.ofSeconds(warmUpSeconds));
     HeapExhaustionHandler.installHandler(worker);
     HeartbeatWatchdog.startWatchdog(worker);

@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * counting as the user of a core, and a further thread runs the other tasks.
  */
 public final class CpuScheduler implements AutoCloseable {
+  public static final double DEFAULT_BATCH_SHARE = 0.2;
+
   /** Each stage of a new query waits for the rest of one quantum. */
   private static final long QUANTUM_NANOS = 400_000;
 
@@ -73,8 +75,13 @@ public final class CpuScheduler implements AutoCloseable {
   private boolean isClosed;
 
   public CpuScheduler(int threadCount) {
+    this(threadCount, DEFAULT_BATCH_SHARE);
+  }
+
+  /** {@code batchShare} is the fraction of the CPU time that batch jobs get under a lasting load. */
+  public CpuScheduler(int threadCount, double batchShare) {
     coreCount = threadCount;
-    runQueue = new RunQueue<>(threadCount);
+    runQueue = new RunQueue<>(threadCount, batchShare);
     quantumMonitor =
         Thread.ofPlatform().name("quantum-monitor").daemon().unstarted(this::monitorQuanta);
     startMissingThreads();

@@ -32,7 +32,6 @@ final class RunQueue<T> {
   private static final int STREAM = WorkloadClass.STREAM.ordinal();
   private static final int INTERACTIVE = WorkloadClass.INTERACTIVE.ordinal();
   private static final int BATCH = WorkloadClass.BATCH.ordinal();
-  private static final double[] MINIMUM_SHARES = {0.25, 0.25, 0.2};
 
   /** Queries nearly always have credit, so theirs counts last. */
   private static final int[] CREDIT_ORDER = {BATCH, STREAM, INTERACTIVE};
@@ -40,7 +39,8 @@ final class RunQueue<T> {
   /** Per thread and class. They bound how long a class can run ahead, and be passed over. */
   private static final long[] MAX_CREDIT_NANOS = {5_000_000, 25_000_000, 5_000_000};
 
-  private static final long[] MAX_DEBT_NANOS = {5_000_000, 5_000_000, 1_500_000_000};
+  /** Covers a burst of heavy queries; see journal/cpu-scheduler.md. */
+  private static final double MAX_BATCH_DISPLACEMENT_NANOS = 30e9;
 
   /** By class. Streams need none, because they take turns. */
   private static final double[] OLDEST_JOB_SHARES = {0, 0.25, 0.5};
@@ -77,15 +77,19 @@ final class RunQueue<T> {
 
   private final Map<Job, ArrayDeque<T>> tasksByJob = new HashMap<>();
   private final List<PriorityQueue<Job>> jobsByClass = new ArrayList<>();
-  private final long[] creditNanos = new long[MINIMUM_SHARES.length];
-  private final long[] classCpuNanos = new long[MINIMUM_SHARES.length];
+  private final long[] creditNanos = new long[CREDIT_ORDER.length];
+  private final long[] classCpuNanos = new long[CREDIT_ORDER.length];
+  private final double[] minimumShares;
+  private final long[] maxDebtNanos;
 
   private final int threadCount;
   private long jobCount;
 
-  RunQueue(int threadCount) {
+  RunQueue(int threadCount, double batchShare) {
     this.threadCount = threadCount;
-    for (int i = 0; i < MINIMUM_SHARES.length; i++) {
+    minimumShares = new double[] {0.25, 0.25, batchShare};
+    maxDebtNanos = new long[] {5_000_000, 5_000_000, (long) (batchShare * MAX_BATCH_DISPLACEMENT_NANOS)};
+    for (int i = 0; i < minimumShares.length; i++) {
       jobsByClass.add(new PriorityQueue<>(BY_RANK));
     }
   }
@@ -174,11 +178,11 @@ final class RunQueue<T> {
       boolean earnsCredit = i == chargedClass || i == INTERACTIVE || isWaiting(i);
       boolean spendsCredit = i == chargedClass && (i != INTERACTIVE || isWaiting(STREAM));
       long change =
-          (earnsCredit ? (long) (cpuNanos * MINIMUM_SHARES[i]) : 0) - (spendsCredit ? cpuNanos : 0);
+          (earnsCredit ? (long) (cpuNanos * minimumShares[i]) : 0) - (spendsCredit ? cpuNanos : 0);
       creditNanos[i] =
           Math.clamp(
               creditNanos[i] + change,
-              -MAX_DEBT_NANOS[i] * threadCount,
+              -maxDebtNanos[i] * threadCount,
               MAX_CREDIT_NANOS[i] * threadCount);
     }
   }

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RunQueueTest {
   private static final long QUANTUM_NANOS = 2_000_000;
 
-  private final RunQueue<RunQueue.Job> queue = new RunQueue<>(4);
+  private RunQueue<RunQueue.Job> queue = new RunQueue<>(4, CpuScheduler.DEFAULT_BATCH_SHARE);
 
   @Test
   void saturatedClassesGetTheirMinimumShares() {
@@ -91,15 +91,17 @@ class RunQueueTest {
     assertThat(newJob.cpuNanos).isEqualTo(oldJob.cpuNanos);
   }
 
-  @Test
-  void batchJobThatRanAloneClaimsItsShareOnlyFromALastingLoad() {
+  @ParameterizedTest
+  @CsvSource({"0.2, 200", "0.6, 600"})
+  void batchJobThatRanAloneClaimsItsShareOnlyFromALastingLoad(double batchShare, long expectedQuantumCount) {
+    queue = new RunQueue<>(4, batchShare);
     RunQueue.Job batch = addJob(WorkloadClass.BATCH);
-    runQuanta(5000);
+    runQuanta(100_000);
     addJob(WorkloadClass.INTERACTIVE);
-    runQuanta(15_000);
-    assertThat(batch.cpuNanos / QUANTUM_NANOS).isEqualTo(5000);
+    runQuanta(60_000);
+    assertThat(batch.cpuNanos / QUANTUM_NANOS).isEqualTo(100_000);
     runQuanta(1000);
-    assertThat(batch.cpuNanos / QUANTUM_NANOS).isBetween(5195L, 5205L);
+    assertThat(batch.cpuNanos / QUANTUM_NANOS - 100_000).isBetween(expectedQuantumCount - 5, expectedQuantumCount + 5);
   }
 
   @Test
@@ -154,7 +156,7 @@ class RunQueueTest {
 
   @Test
   void startedQueryTaskPrecedesQueuedOnes() {
-    RunQueue<String> tasks = new RunQueue<>(4);
+    RunQueue<String> tasks = new RunQueue<>(4, CpuScheduler.DEFAULT_BATCH_SHARE);
     RunQueue.Job job = new RunQueue.Job(WorkloadClass.BATCH);
     tasks.addTask(job, "queued", false);
     tasks.addTask(job, "started", true);

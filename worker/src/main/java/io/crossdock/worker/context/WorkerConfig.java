@@ -1,5 +1,6 @@
 package io.crossdock.worker.context;
 
+import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.S3Config;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     host, or the worker's name in a local cluster
  * @param diskCacheBytes the limit of the copies of S3 objects in {@code dataDirectory}; 0 for none
  * @param tlsContext encrypts the connections between nodes; null for none
+ * @param batchShare the fraction of the CPU time that batch jobs get under a lasting load
  */
 public record WorkerConfig(
     String name,
@@ -32,10 +34,20 @@ public record WorkerConfig(
     @Nullable S3Config s3,
     boolean isColumnCacheEnabled,
     long diskCacheBytes,
-    @Nullable SSLContext tlsContext) {
+    @Nullable SSLContext tlsContext,
+ double batchShare) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
 
+  private static final double MIN_BATCH_SHARE = 0.05;
+
+  /** Beside saturated streams, this leaves 15% to queries. */
+  private static final double MAX_BATCH_SHARE = 0.6;
+
   public WorkerConfig {
+    if (!(batchShare >= MIN_BATCH_SHARE && batchShare <= MAX_BATCH_SHARE)) {
+      throw new IllegalArgumentException(
+          "the batch share must be between %s and %s, but is %s".formatted(MIN_BATCH_SHARE, MAX_BATCH_SHARE, batchShare));
+    }
     masters = List.copyOf(masters);
     if (masters.isEmpty()
         || coreCount < 1
@@ -73,7 +85,7 @@ public record WorkerConfig(
         s3,
         isColumnCacheEnabled,
         0,
-        null);
+        null, CpuScheduler.DEFAULT_BATCH_SHARE);
   }
 
   @Override
