@@ -5,6 +5,7 @@ import io.crossdock.exchange.SegmentMessage.ReadBlocks;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.DirectWriter;
 import io.crossdock.storage.IoScheduler;
+import io.crossdock.storage.PageCacheFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,7 +23,10 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
     SegmentContents getSegment(SegmentId id) throws IOException;
   }
 
-  /** Answers on the calling thread if every frame is in memory, and otherwise on an I/O thread. */
+  /**
+   * Answers on the calling thread if every frame is in the heap or the page cache, and otherwise on
+   * an I/O thread.
+   */
   static CompletableFuture<BlockPage> read(
       ReadBlocks request, SegmentLookup lookup, IoScheduler ioScheduler) {
     BlockPage cachedPage = new Builder(request, false).build(lookup);
@@ -40,6 +44,10 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
         request.ioClass(),
         "",
         () -> Objects.requireNonNull(new Builder(request, true).build(_ -> blob)));
+  }
+
+  private interface RangeReader {
+    boolean tryRead(long position, byte[] destination, int offset, int length) throws IOException;
   }
 
   private static final class Builder {
@@ -110,16 +118,14 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
         ByteBuffer cached = segment.readCached(index.positions()[frame], index.lengths()[frame]);
         if (cached != null) {
           buffers[frame - first] = cached;
-        } else if (mayBlock) {
-          uncachedFrames.add(frame);
         } else {
-          return Outcome.WOULD_BLOCK;
+          uncachedFrames.add(frame);
         }
       }
       if (!uncachedFrames.isEmpty()) {
         uncachedFrames.sort(Comparator.comparingLong(frame -> index.positions()[frame]));
-        try (BlobReader reader = segment.openReader()) {
-          readFrames(reader, index, uncachedFrames, buffers, first);
+        if (!tryReadFrames(segment, index, uncachedFrames, buffers, first)) {
+          return Outcome.WOULD_BLOCK;
         }
       }
       Collections.addAll(frames, buffers);
@@ -127,9 +133,31 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
       return end < rangeEnd ? Outcome.PAGE_FULL : Outcome.SEGMENT_FINISHED;
     }
 
+    private boolean tryReadFrames(
+        SegmentContents segment,
+        SegmentIndex index,
+        List<Integer> frames,
+        ByteBuffer[] buffers,
+        int firstFrame)
+        throws IOException {
+      if (!mayBlock) {
+        try (PageCacheFile file = segment.tryOpenFile()) {
+          return file != null && tryReadRuns(file::tryRead, index, frames, buffers, firstFrame);
+        }
+      }
+      try (BlobReader reader = segment.openReader()) {
+        RangeReader blockingReader =
+            (position, destination, offset, length) -> {
+              reader.readFully(position, destination, offset, length);
+              return true;
+            };
+        return tryReadRuns(blockingReader, index, frames, buffers, firstFrame);
+      }
+    }
+
     /** Reads frames in file order, with one call for each run that only padding interrupts. */
-    private static void readFrames(
-        BlobReader reader,
+    private static boolean tryReadRuns(
+        RangeReader reader,
         SegmentIndex index,
         List<Integer> frames,
         ByteBuffer[] buffers,
@@ -146,7 +174,9 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
           end = index.positions()[frames.get(runEnd)] + index.lengths()[frames.get(runEnd)];
         }
         byte[] bytes = new byte[(int) (end - start)];
-        reader.readFully(start, bytes, 0, bytes.length);
+        if (!reader.tryRead(start, bytes, 0, bytes.length)) {
+          return false;
+        }
         for (int frame : frames.subList(runFirst, runEnd)) {
           buffers[frame - firstFrame] =
               ByteBuffer.wrap(
@@ -154,6 +184,7 @@ record BlockPage(PageHeader header, List<ByteBuffer> frames) {
         }
         runFirst = runEnd;
       }
+      return true;
     }
   }
 }

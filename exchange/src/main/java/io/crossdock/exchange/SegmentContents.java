@@ -2,6 +2,7 @@ package io.crossdock.exchange;
 
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.PageCacheFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,11 @@ abstract class SegmentContents {
   abstract @Nullable ByteBuffer readCached(long position, int length);
 
   abstract BlobReader openReader() throws IOException;
+
+  /** Returns null unless the segment is a local file that can be opened without blocking. */
+  @Nullable PageCacheFile tryOpenFile() {
+    return null;
+  }
 
   final @Nullable SegmentIndex getCachedIndex() {
     return index;

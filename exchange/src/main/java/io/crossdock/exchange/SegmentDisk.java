@@ -8,6 +8,7 @@ import io.crossdock.storage.DirectWriter;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.LocalFiles;
+import io.crossdock.storage.PageCacheFile;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -154,6 +156,10 @@ final class SegmentDisk {
 
     BlobReader openReader() throws IOException {
       return localFiles.openReader(path.toString());
+    }
+
+    @Nullable PageCacheFile tryOpenFile() {
+      return PageCacheFile.tryOpen(path);
     }
 
     synchronized void delete() {

@@ -6,6 +6,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
+import io.crossdock.storage.PageCacheFile;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
@@ -369,6 +370,11 @@ final class StoredSegment extends SegmentContents {
   @Override
   BlobReader openReader() throws IOException {
     return file.openReader();
+  }
+
+  @Override
+  @Nullable PageCacheFile tryOpenFile() {
+    return file.tryOpenFile();
   }
 
   /**

@@ -1,10 +1,10 @@
 package io.crossdock.master;
 
-import io.crossdock.execution.scheduler.CpuScheduler;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.SessionFactory;
@@ -109,7 +109,8 @@ public final class InProcessCluster implements AutoCloseable {
             null,
             true,
             1L << 30,
-            null, CpuScheduler.DEFAULT_BATCH_SHARE);
+            null,
+            CpuScheduler.DEFAULT_BATCH_SHARE);
     return WorkerServer.start(config, Duration.ZERO);
   }
 

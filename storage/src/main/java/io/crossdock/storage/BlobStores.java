@@ -1,6 +1,7 @@
 package io.crossdock.storage;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -24,7 +25,13 @@ public final class BlobStores {
 
   /** Returns whether {@code location} is in an object store, and not a file path. */
   public static boolean isRemote(String location) {
-    return S3_SCHEME.matcher(location).lookingAt();
+    return !location.startsWith("/") && S3_SCHEME.matcher(location).lookingAt();
+  }
+
+  /** Returns the absolute path of a local object that is never overwritten, and otherwise null. */
+  public static @Nullable Path findImmutablePath(String location, long contentVersion) {
+    String path = location.startsWith("file:") ? location.substring("file:".length()) : location;
+    return path.startsWith("/") && !BlobInfo.isVerifiable(contentVersion) ? Path.of(path) : null;
   }
 
   /** Returns {@code location} with {@code s3://} in place of an equivalent scheme. */

@@ -29,7 +29,7 @@ final class DirectoryBlobStore implements BlobStore {
 
   private static final Pattern URL_SCHEME = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]*):/");
 
-  private static final Counter READ_BYTES = Counter.forName("file_read_bytes");
+  static final Counter READ_BYTES = Counter.forName("file_read_bytes");
 
   /** Bounds the dirty pages of one writer, which another thread's fsync may have to wait for. */
   private static final int MAX_DIRTY_BYTES = 8 << 20;
@@ -53,7 +53,8 @@ final class DirectoryBlobStore implements BlobStore {
 
   @Override
   public BlobReader openReader(String location, long contentVersion) throws IOException {
-    FileChannel channel = FileChannel.open(toPath(location), StandardOpenOption.READ);
+    Path file = toPath(location);
+    FileChannel channel = FileChannel.open(file, StandardOpenOption.READ);
     return new BlobReader() {
       @Override
       public long getSizeBytes() throws IOException {
@@ -67,6 +68,7 @@ final class DirectoryBlobStore implements BlobStore {
           throws IOException {
         LocalFiles.readFully(channel, position, destination, offset, length);
         READ_BYTES.add(length);
+        PageCacheFile.probeDirectory(file, position);
         verifyVersion();
       }
 

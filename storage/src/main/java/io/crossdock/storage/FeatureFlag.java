@@ -24,6 +24,9 @@ public enum FeatureFlag {
   /** Bulk writes bypass the page cache, so that an fsync does not wait for their writeback. */
   DIRECT_IO,
 
+  /** Task threads read the bytes that the page cache has, without an I/O thread. */
+  PAGE_CACHE_READS,
+
   /** Few bulk writes are in the device queue, and none starts during a checkpoint's write. */
   DISK_GATE,
 

@@ -1,9 +1,9 @@
 package io.crossdock.cli.node;
 
-import io.crossdock.execution.scheduler.CpuScheduler;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.cli.command.ByteSizeConverter;
+import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.worker.WorkerServer;
 import io.crossdock.worker.context.WorkerConfig;
@@ -112,7 +112,8 @@ public final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--batch-share",
       paramLabel = "FRACTION",
-      description = "CPU share of batch jobs under a lasting query load, 0.05 to 0.6 (default: 0.2).")
+      description =
+          "CPU share of batch jobs under a lasting query load, 0.05 to 0.6 (default: 0.2).")
   private double batchShare = CpuScheduler.DEFAULT_BATCH_SHARE;
 
   @Override
@@ -137,7 +138,8 @@ public final class WorkerCommand implements Callable<Integer> {
                     Math.min(
                         freeBytes / DISK_CACHE_DIVISOR,
                         poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE)),
-                node.tls.createContext(), batchShare),
+                node.tls.createContext(),
+                batchShare),
             Duration.ofSeconds(warmUpSeconds));
     HeapExhaustionHandler.installHandler(worker);
     HeartbeatWatchdog.startWatchdog(worker);

@@ -71,6 +71,17 @@ public interface BlobCache {
   /** Reads from the local disk. Returns false if a part of the range is missing or corrupt. */
   boolean tryRead(Blob blob, long position, byte[] destination, int offset, int length);
 
+  /** Returns whether the local disk has all of {@code ranges}. Never blocks. */
+  default boolean hasRanges(Blob blob, List<ByteRange> ranges) {
+    return false;
+  }
+
+  /** Like {@link #tryRead}, but also returns false instead of waiting for the disk. */
+  default boolean tryReadInline(
+      Blob blob, long position, byte[] destination, int offset, int length) {
+    return false;
+  }
+
   /** Returns null if the new file at the unique {@code location} is not worth caching. */
   @Nullable FileCopy startWriteThrough(String location, int rowGroupsPerSplit, IoClass ioClass);
 }

@@ -160,6 +160,17 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
     return disk.tryRead(blob, position, destination, offset, length);
   }
 
+  @Override
+  public boolean hasRanges(Blob blob, List<ByteRange> ranges) {
+    return disk.findMissingPages(blob, Pages.coverRanges(blob, ranges)).isEmpty();
+  }
+
+  @Override
+  public boolean tryReadInline(
+      Blob blob, long position, byte[] destination, int offset, int length) {
+    return disk.tryRead(blob, position, destination, offset, length, false);
+  }
+
   /**
    * Caches the files of streams and of tables that queries read. Other batch output is cached only
    * while no query is active, because its copies would take network and disk bandwidth from the

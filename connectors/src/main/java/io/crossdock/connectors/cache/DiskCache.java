@@ -220,6 +220,12 @@ final class DiskCache {
 
   /** Returns false if a page of the range is missing or corrupt. Blocks. */
   boolean tryRead(Blob blob, long position, byte[] destination, int offset, int length) {
+    return tryRead(blob, position, destination, offset, length, true);
+  }
+
+  /** Without {@code mayBlock}, also returns false if the kernel's page cache lacks a byte. */
+  boolean tryRead(
+      Blob blob, long position, byte[] destination, int offset, int length, boolean mayBlock) {
     if (position < 0
         || position + length > blob.sizeBytes()
         || !findMissingPages(blob, Pages.coverRange(blob, position, position + length)).isEmpty()) {
@@ -235,7 +241,11 @@ final class DiskCache {
       Extent extent = findExtent(new ExtentKey(blobHash, index));
       if (extent == null
           || !tryReadExtent(
-              extent, start, ByteBuffer.wrap(destination, offset + done, count), extentBytes)) {
+              extent,
+              start,
+              ByteBuffer.wrap(destination, offset + done, count),
+              extentBytes,
+              mayBlock)) {
         return false;
       }
       done += count;
@@ -245,11 +255,14 @@ final class DiskCache {
   }
 
   private boolean tryReadExtent(
-      Extent extent, int position, ByteBuffer destination, int extentBytes) {
+      Extent extent, int position, ByteBuffer destination, int extentBytes, boolean mayBlock) {
     ByteBuffer buffer =
         Objects.requireNonNullElseGet(
             freeBuffers.poll(), () -> ByteBuffer.allocateDirect(READ_BUFFER_BYTES));
     try {
+      if (!mayBlock) {
+        return extent.file.tryReadRange(position, destination, extentBytes, buffer);
+      }
       extent.file.readRange(position, destination, extentBytes, buffer);
       return true;
     } catch (IOException failure) {

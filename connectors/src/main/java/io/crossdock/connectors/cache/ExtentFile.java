@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
 import io.crossdock.storage.LocalFiles;
+import io.crossdock.storage.PageCacheFile;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -124,28 +125,61 @@ record ExtentFile(ExtentKey key, Path path) {
    */
   void readRange(int position, ByteBuffer destination, int extentBytes, ByteBuffer buffer)
       throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      copyPages(
+          (start, target) -> fillBuffer(channel, start, target),
+          position,
+          destination,
+          extentBytes,
+          buffer);
+    }
+    PageCacheFile.probeDirectory(path, 0);
+  }
+
+  /** Like {@link #readRange}, but returns false instead of blocking or throwing. */
+  boolean tryReadRange(int position, ByteBuffer destination, int extentBytes, ByteBuffer buffer) {
+    try (PageCacheFile file = PageCacheFile.tryOpen(path)) {
+      if (file == null) {
+        return false;
+      }
+      BufferFiller filler =
+          (start, target) -> {
+            if (!file.tryFillBuffer(start, target)) {
+              throw new IOException("the page cache lacks position " + start);
+            }
+          };
+      copyPages(filler, position, destination, extentBytes, buffer);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private interface BufferFiller {
+    void fillBuffer(long position, ByteBuffer buffer) throws IOException;
+  }
+
+  private void copyPages(
+      BufferFiller filler, int position, ByteBuffer destination, int extentBytes, ByteBuffer buffer)
+      throws IOException {
     int end = position + destination.remaining();
     int alignedEnd = Math.min(extentBytes, Math.ceilDiv(end, PAGE_BYTES) * PAGE_BYTES);
     ByteBuffer checksums = ByteBuffer.allocate(FLAG_OFFSET);
-    try (FileChannel channel = FileChannel.open(path)) {
-      fillBuffer(channel, 0, checksums);
-      for (int start = position / PAGE_BYTES * PAGE_BYTES;
-          start < end;
-          start += buffer.capacity()) {
-        buffer.clear().limit(Math.min(buffer.capacity(), alignedEnd - start));
-        fillBuffer(channel, HEADER_BYTES + start, buffer);
-        for (int offset = 0; offset < buffer.limit(); offset += PAGE_BYTES) {
-          if (computeChecksum(start, buffer, offset)
-              != checksums.getInt(getChecksumOffset(start + offset))) {
-            throw new IOException(
-                "the checksum of %s at position %d does not match".formatted(path, start + offset));
-          }
+    filler.fillBuffer(0, checksums);
+    for (int start = position / PAGE_BYTES * PAGE_BYTES; start < end; start += buffer.capacity()) {
+      buffer.clear().limit(Math.min(buffer.capacity(), alignedEnd - start));
+      filler.fillBuffer(HEADER_BYTES + start, buffer);
+      for (int offset = 0; offset < buffer.limit(); offset += PAGE_BYTES) {
+        if (computeChecksum(start, buffer, offset)
+            != checksums.getInt(getChecksumOffset(start + offset))) {
+          throw new IOException(
+              "the checksum of %s at position %d does not match".formatted(path, start + offset));
         }
-        destination.put(
-            buffer
-                .position(Math.max(0, position - start))
-                .limit(Math.min(buffer.limit(), end - start)));
       }
+      destination.put(
+          buffer
+              .position(Math.max(0, position - start))
+              .limit(Math.min(buffer.limit(), end - start)));
     }
   }
 

@@ -22,7 +22,6 @@ import io.crossdock.storage.IoScheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +65,7 @@ final class FileLoader {
   private final IoClass ioClass;
   private final String jobId;
   private final FileCache cache;
+  private final InlinePageReader inlineReader;
   private final LongAdder readBytes = new LongAdder();
   private volatile boolean isCancelled;
 
@@ -76,7 +76,9 @@ final class FileLoader {
       IoScheduler ioScheduler,
       IoClass ioClass,
       String jobId,
-      FileCache cache) {
+      FileCache cache,
+      ReadBuffers buffers) {
+    this.inlineReader = new InlinePageReader(diskCache, buffers);
     this.blobStore = blobStore;
     this.diskCache = diskCache;
     this.copyOpener = copyOpener;
@@ -251,10 +253,28 @@ final class FileLoader {
                     : failure));
   }
 
+  /** Starts to read the pages of {@code plan}, or leaves that to {@link #tryReadDeferredPages}. */
+  CompletableFuture<Void> requestPages(RowGroupPlan plan) {
+    plan.isDeferred = inlineReader.shouldDefer(plan.section.blob(), plan.getSortedRanges());
+    return plan.isDeferred ? CompletableFuture.completedFuture(null) : readPages(plan);
+  }
+
+  /** Invalidates the pages of the previous deferred plan. Only the task's thread calls it. */
+  boolean tryReadDeferredPages(RowGroupPlan plan) {
+    Map<ByteRange, PageRun> runs =
+        inlineReader.tryReadPages(plan.section.blob(), plan.getSortedRanges());
+    if (runs != null) {
+      plan.setPageRuns(runs);
+      runs.keySet().forEach(range -> readBytes.add(range.length()));
+    }
+    return runs != null;
+  }
+
   /** Reads ranges of pages. Local reads are one operation; remote requests run concurrently. */
-  CompletableFuture<Map<ByteRange, PageRun>> readPages(Section section, List<ByteRange> ranges) {
-    List<ByteRange> sorted =
-        ranges.stream().sorted(Comparator.comparingLong(ByteRange::offset)).toList();
+  CompletableFuture<Void> readPages(RowGroupPlan plan) {
+    plan.isDeferred = false;
+    Section section = plan.section;
+    List<ByteRange> sorted = plan.getSortedRanges();
     Map<ByteRange, PageRun> runs = new ConcurrentHashMap<>();
     return loadToDisk(section, sorted)
         .thenCompose(isLocal -> {
@@ -278,7 +298,7 @@ final class FileLoader {
           }
           return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
         })
-        .thenApply(_ -> runs);
+        .thenRun(() -> plan.setPageRuns(runs));
   }
 
   /** Divides sorted ranges into requests. The ranges of one request do not overlap. */
@@ -398,8 +418,13 @@ final class FileLoader {
     return readBytes.sum();
   }
 
-  /** Makes the reads that have not started fail. */
+  long getRetainedBytes() {
+    return inlineReader.getRetainedBytes();
+  }
+
+  /** Makes the reads that have not started fail, and invalidates the pages of deferred plans. */
   void cancelReads() {
+    inlineReader.close();
     isCancelled = true;
   }
 }

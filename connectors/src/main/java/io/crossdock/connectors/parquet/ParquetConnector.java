@@ -44,6 +44,7 @@ public final class ParquetConnector {
   private final AggregateCache aggregateCache;
   private final boolean isColumnCacheEnabled;
   private final long maxReadAheadBytes;
+  private final ReadBuffers readBuffers;
 
   /**
    * Footers, indexes and Bloom filters are cached even if {@code isColumnCacheEnabled} is false.
@@ -62,6 +63,7 @@ public final class ParquetConnector {
     this.cache = new FileCache(memoryPool, Ticker.systemTicker());
     this.aggregateCache = new AggregateCache(cache, memoryPool.getCapacityBytes());
     this.isColumnCacheEnabled = isColumnCacheEnabled;
+    this.readBuffers = new ReadBuffers(memoryPool.getCapacityBytes() / READ_AHEAD_POOL_DIVISOR);
     this.maxReadAheadBytes =
         Math.clamp(
             memoryPool.getCapacityBytes() / READ_AHEAD_POOL_DIVISOR, 1, MAX_READ_AHEAD_BYTES);
@@ -102,7 +104,8 @@ public final class ParquetConnector {
             ioScheduler,
             context.getIoClass(),
             context.getJobId(),
-            cache),
+            cache,
+            readBuffers),
         cache,
         settings);
   }

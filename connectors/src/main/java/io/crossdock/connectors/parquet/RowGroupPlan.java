@@ -1,10 +1,12 @@
 package io.crossdock.connectors.parquet;
 
+import com.google.common.collect.Lists;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
+import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.parquet.read.PageRun;
 import io.crossdock.parquet.read.RowSizes;
 import io.crossdock.plan.table.SplitHint;
@@ -12,6 +14,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +58,12 @@ final class RowGroupPlan {
 
   CompletableFuture<?> readiness = CompletableFuture.completedFuture(null);
 
+  /** Whether the pages are read only when the scan reaches the row group. */
+  boolean isDeferred;
+
+  private Map<LeafColumn, List<ByteRange>> rangesByLeaf = Map.of();
+  private final List<ByteRange> sortedRanges = new ArrayList<>();
+
   RowGroupPlan(ScanFile file, Section section, RowGroupMetadata rowGroup, List<FilterStep> steps) {
     this.file = file;
     this.section = section;
@@ -69,6 +78,22 @@ final class RowGroupPlan {
               rowGroup.firstRow() + (long) block * RowBatch.MAX_ROW_COUNT,
               getBlockRowCount(block)));
     }
+  }
+
+  void setPageRanges(Map<LeafColumn, List<ByteRange>> ranges) {
+    rangesByLeaf = ranges;
+    ranges.values().forEach(sortedRanges::addAll);
+    sortedRanges.sort(Comparator.comparingLong(ByteRange::offset));
+  }
+
+  List<ByteRange> getSortedRanges() {
+    return sortedRanges;
+  }
+
+  void setPageRuns(Map<ByteRange, PageRun> runs) {
+    rangesByLeaf.forEach((leaf, ranges) ->
+        pageRuns.put(
+            leaf, Lists.transform(ranges, range -> Objects.requireNonNull(runs.get(range)))));
   }
 
   /** Returns how many rows of the columns that are not cached fit in a batch once decoded. */

@@ -300,10 +300,7 @@ final class RowGroupPlanner {
       LeafColumn leaf = Objects.requireNonNull(plan.file.findLeaf(index));
       ranges.put(leaf, List.of(ByteRange.ofChunk(plan.rowGroup.getChunk(leaf))));
     }
-    return loader
-        .readPages(plan.section, ranges.values().stream().flatMap(List::stream).toList())
-        .thenAccept(runs ->
-            ranges.forEach((leaf, leafRanges) ->
-                plan.pageRuns.put(leaf, leafRanges.stream().map(runs::get).toList())));
+    plan.setPageRanges(ranges);
+    return loader.requestPages(plan);
   }
 }

@@ -71,10 +71,16 @@ final class RowGroupQueue {
   @Nullable RowGroupPlan pollRowGroup() {
     startReads(0, false);
     while (!plans.isEmpty() && plans.getFirst().readiness.isDone()) {
-      RowGroupPlan plan = plans.removeFirst();
+      RowGroupPlan plan = plans.getFirst();
       plan.readiness.join();
+      boolean isNeeded = !plan.blocks.isEmpty() && (order == null || order.mayPassBound(plan));
+      if (isNeeded && plan.isDeferred && !loader.tryReadDeferredPages(plan)) {
+        startDeferredReads();
+        continue;
+      }
+      plans.removeFirst();
       queuedBytes -= plan.readBytes;
-      if (!plan.blocks.isEmpty() && (order == null || order.mayPassBound(plan))) {
+      if (isNeeded) {
         if (!awaitsBound(plan)) {
           startReads(1, false);
         }
@@ -87,6 +93,14 @@ final class RowGroupQueue {
       startReads(0, true);
     }
     return null;
+  }
+
+  private void startDeferredReads() {
+    for (RowGroupPlan plan : plans) {
+      if (plan.readiness.isDone() && plan.isDeferred) {
+        plan.readiness = loader.readPages(plan);
+      }
+    }
   }
 
   /**

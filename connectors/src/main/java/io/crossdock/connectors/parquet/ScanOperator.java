@@ -133,7 +133,10 @@ final class ScanOperator implements SourceOperator {
 
   private void updateReservation() {
     reservation.forceResize(
-        queue.getQueuedBytes() + (plan == null ? 0 : plan.readBytes) + scanner.getRetainedBytes());
+        Math.max(
+                queue.getQueuedBytes() + (plan == null ? 0 : plan.readBytes),
+                loader.getRetainedBytes())
+            + scanner.getRetainedBytes());
   }
 
   private @Nullable RowBatch scanBlocks(RowGroupPlan current) {

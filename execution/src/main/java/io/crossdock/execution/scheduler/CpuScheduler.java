@@ -78,7 +78,9 @@ public final class CpuScheduler implements AutoCloseable {
     this(threadCount, DEFAULT_BATCH_SHARE);
   }
 
-  /** {@code batchShare} is the fraction of the CPU time that batch jobs get under a lasting load. */
+  /**
+   * {@code batchShare} is the fraction of the CPU time that batch jobs get under a lasting load.
+   */
   public CpuScheduler(int threadCount, double batchShare) {
     coreCount = threadCount;
     runQueue = new RunQueue<>(threadCount, batchShare);

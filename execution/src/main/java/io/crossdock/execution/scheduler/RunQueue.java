@@ -88,7 +88,8 @@ final class RunQueue<T> {
   RunQueue(int threadCount, double batchShare) {
     this.threadCount = threadCount;
     minimumShares = new double[] {0.25, 0.25, batchShare};
-    maxDebtNanos = new long[] {5_000_000, 5_000_000, (long) (batchShare * MAX_BATCH_DISPLACEMENT_NANOS)};
+    maxDebtNanos =
+        new long[] {5_000_000, 5_000_000, (long) (batchShare * MAX_BATCH_DISPLACEMENT_NANOS)};
     for (int i = 0; i < minimumShares.length; i++) {
       jobsByClass.add(new PriorityQueue<>(BY_RANK));
     }

@@ -93,7 +93,8 @@ class RunQueueTest {
 
   @ParameterizedTest
   @CsvSource({"0.2, 200", "0.6, 600"})
-  void batchJobThatRanAloneClaimsItsShareOnlyFromALastingLoad(double batchShare, long expectedQuantumCount) {
+  void batchJobThatRanAloneClaimsItsShareOnlyFromALastingLoad(
+      double batchShare, long expectedQuantumCount) {
     queue = new RunQueue<>(4, batchShare);
     RunQueue.Job batch = addJob(WorkloadClass.BATCH);
     runQuanta(100_000);
@@ -101,7 +102,8 @@ class RunQueueTest {
     runQuanta(60_000);
     assertThat(batch.cpuNanos / QUANTUM_NANOS).isEqualTo(100_000);
     runQuanta(1000);
-    assertThat(batch.cpuNanos / QUANTUM_NANOS - 100_000).isBetween(expectedQuantumCount - 5, expectedQuantumCount + 5);
+    assertThat(batch.cpuNanos / QUANTUM_NANOS - 100_000)
+        .isBetween(expectedQuantumCount - 5, expectedQuantumCount + 5);
   }
 
   @Test

@@ -35,7 +35,7 @@ public record WorkerConfig(
     boolean isColumnCacheEnabled,
     long diskCacheBytes,
     @Nullable SSLContext tlsContext,
- double batchShare) {
+    double batchShare) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
 
   private static final double MIN_BATCH_SHARE = 0.05;
@@ -46,7 +46,8 @@ public record WorkerConfig(
   public WorkerConfig {
     if (!(batchShare >= MIN_BATCH_SHARE && batchShare <= MAX_BATCH_SHARE)) {
       throw new IllegalArgumentException(
-          "the batch share must be between %s and %s, but is %s".formatted(MIN_BATCH_SHARE, MAX_BATCH_SHARE, batchShare));
+          "the batch share must be between %s and %s, but is %s"
+              .formatted(MIN_BATCH_SHARE, MAX_BATCH_SHARE, batchShare));
     }
     masters = List.copyOf(masters);
     if (masters.isEmpty()
@@ -85,7 +86,8 @@ public record WorkerConfig(
         s3,
         isColumnCacheEnabled,
         0,
-        null, CpuScheduler.DEFAULT_BATCH_SHARE);
+        null,
+        CpuScheduler.DEFAULT_BATCH_SHARE);
   }
 
   @Override
