@@ -127,6 +127,8 @@ final class ArchitectureTest {
     checkLibrary("org.apache.calcite..", "sql");
     checkLibrary("org.apache.iceberg..", "catalog");
     checkLibrary("org.apache.ratis..", "metadata");
+    checkLibrary("com.google.protobuf..", "connectors.schema");
+    checkLibrary("com.squareup.wire..", "connectors.schema");
     checkLibrary("software.amazon.awssdk..", "storage");
   }
 

@@ -24,7 +24,11 @@ import javax.crypto.spec.HKDFParameterSpec;
 public final class SecretCipher {
   /** The options of a source whose values are encrypted. */
   public static final List<String> SECRET_OPTIONS =
-      List.of("sasl_password", "properties.ssl.key.password", "properties.ssl.keystore.key");
+      List.of(
+          "sasl_password",
+          SourceEncoding.REGISTRY_PASSWORD,
+          "properties.ssl.key.password",
+          "properties.ssl.keystore.key");
 
   private static final byte FORMAT_VERSION = 1;
   private static final int KEY_BYTES = 32;
@@ -57,7 +61,10 @@ public final class SecretCipher {
     }
   }
 
-  /** Returns {@code source} with plaintext options, which only a Kafka client may receive. */
+  /**
+   * Returns {@code source} with plaintext options, which only a Kafka or registry client may
+   * receive.
+   */
   public SourceDefinition decryptOptions(SourceDefinition source) {
     Map<String, String> options = new LinkedHashMap<>(source.options());
     for (String optionName : SECRET_OPTIONS) {

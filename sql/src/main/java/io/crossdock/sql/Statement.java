@@ -1,6 +1,7 @@
 package io.crossdock.sql;
 
 import io.crossdock.catalog.TableEdit;
+import io.crossdock.plan.RecordField;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.vector.DataType;
@@ -20,7 +21,16 @@ public sealed interface Statement {
   record Explain(Statement statement, boolean isAnalyze) implements Statement {}
 
   record ColumnDefinition(
-      String name, DataType type, boolean isNotNull, @Nullable TypeModifier modifier) {
+      String name,
+      DataType type,
+      boolean isNotNull,
+      @Nullable TypeModifier modifier,
+      @Nullable RecordField metadata) {
+    public ColumnDefinition(
+        String name, DataType type, boolean isNotNull, @Nullable TypeModifier modifier) {
+      this(name, type, isNotNull, modifier, null);
+    }
+
     public TableColumn toTableColumn() {
       return TableColumn.of(name, type, !isNotNull).withModifier(modifier);
     }
@@ -134,6 +144,7 @@ public sealed interface Statement {
       boolean ifNotExists,
       List<ColumnDefinition> columns,
       @Nullable Watermark watermark,
+      List<String> primaryKey,
       Map<String, String> options,
       Map<String, String> secretNames)
       implements Statement {}

@@ -137,13 +137,23 @@ public final class StreamFixture implements AutoCloseable {
     }
   }
 
+  /** Like {@link #sendEvents}, for one record with a key. */
+  public void sendChange(String topic, int partition, @Nullable String key, @Nullable String value)
+      throws Exception {
+    sendRecord(new ProducerRecord<>(topic, partition, encodeJson(key), encodeJson(value)));
+  }
+
+  public void sendRecord(ProducerRecord<byte[], byte[]> record) throws Exception {
+    producer.send(record).get();
+  }
+
+  private static byte @Nullable [] encodeJson(@Nullable String json) {
+    return json == null ? null : json.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+  }
+
   public static ProducerRecord<byte[], byte[]> createRecord(
       String topic, int partition, @Nullable String event) {
-    return new ProducerRecord<>(
-        topic,
-        partition,
-        null,
-        event == null ? null : event.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    return new ProducerRecord<>(topic, partition, null, encodeJson(event));
   }
 
   /** Runs a statement that creates tables, and returns their directories. */

@@ -7,11 +7,11 @@ import java.util.Locale;
 import java.util.Map;
 
 /** Finds declared fields by name. SQL folds names to lower case, which JSON producers do not. */
-final class FieldNames {
+public final class FieldNames {
   private final Map<String, Integer> exactIndexes = new HashMap<>();
   private final Map<String, Integer> lowerCaseIndexes = new HashMap<>();
 
-  FieldNames(List<DataType.Field> fields) {
+  public FieldNames(List<DataType.Field> fields) {
     for (int i = 0; i < fields.size(); i++) {
       exactIndexes.putIfAbsent(fields.get(i).name(), i);
       lowerCaseIndexes.putIfAbsent(fields.get(i).name().toLowerCase(Locale.ROOT), i);
@@ -19,12 +19,12 @@ final class FieldNames {
   }
 
   /** Returns the index of the field, or -1. */
-  int findExact(String name) {
+  public int findExact(String name) {
     return exactIndexes.getOrDefault(name, -1);
   }
 
   /** Returns the index of the first field whose name differs at most in case, or -1. */
-  int findIgnoringCase(String name) {
+  public int findIgnoringCase(String name) {
     return lowerCaseIndexes.getOrDefault(name.toLowerCase(Locale.ROOT), -1);
   }
 }

@@ -47,6 +47,7 @@ public final class JsonDecoder {
   private int[] recordIndexes = new int[0];
   private FieldDecoder[] notNullFields = new FieldDecoder[0];
   private boolean isSource;
+  private boolean requiresDeclaredMember;
   private boolean hasDeclaredMember;
   private boolean hasSkippedMember;
   private long recordNumber;
@@ -95,6 +96,8 @@ public final class JsonDecoder {
             .map(columnName -> decoder.fields[declaredNames.indexOf(columnName)])
             .toArray(FieldDecoder[]::new);
     decoder.isSource = true;
+    // The record's key can have the columns of the primary key.
+    decoder.requiresDeclaredMember = !source.primaryKey().containsAll(declaredNames);
     return decoder;
   }
 
@@ -151,7 +154,7 @@ public final class JsonDecoder {
         return new RecordError(recordIndex, error.getSqlState(), error.getMessage());
       }
     }
-    if (isSource && hasSkippedMember && !hasDeclaredMember) {
+    if (requiresDeclaredMember && hasSkippedMember && !hasDeclaredMember) {
       return createError(recordIndex, "no field of the event is a column of the source");
     }
     for (FieldDecoder field : notNullFields) {

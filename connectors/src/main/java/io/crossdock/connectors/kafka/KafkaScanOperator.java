@@ -1,6 +1,5 @@
 package io.crossdock.connectors.kafka;
 
-import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.execution.operator.FilterProjectOperator;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
@@ -32,7 +31,7 @@ public final class KafkaScanOperator implements SourceOperator {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
   private final SourceDefinition source;
-  private final JsonDecoder decoder;
+  private final RecordDecoder decoder;
   private final Operator filter;
   private final List<Split.Kafka> pendingSplits;
   // The range that is still to be read of each partition of the current reader.
@@ -45,7 +44,7 @@ public final class KafkaScanOperator implements SourceOperator {
       PlanNode.TableScan scan, List<Split> splits, SecretCipher cipher, OperatorContext context) {
     source = cipher.decryptOptions(((ScanSource.Kafka) scan.source()).definition());
     decoder =
-        JsonDecoder.forSource(
+        new RecordDecoder(
             source, scan.columns().stream().map(column -> column.source().name()).toList());
     filter =
         new FilterProjectOperator(
@@ -83,7 +82,7 @@ public final class KafkaScanOperator implements SourceOperator {
     } else {
       openRanges.put(range.partitionId(), range.withRange(nextOffset, range.endOffset()));
     }
-    RowBatch batch = decoder.decodeRecords(chunk.getPayloads());
+    RowBatch batch = decoder.decodeChunk(chunk).rows();
     if (openRanges.isEmpty()) {
       close();
     }

@@ -1,23 +1,59 @@
 package io.crossdock.connectors.kafka;
 
+import io.crossdock.connectors.schema.SchemaRegistry;
+import io.crossdock.plan.RecordField;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.SourceEncoding;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.text.Utf8;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** Up to 4,096 consecutive committed records of one partition. It may have none. */
 public final class RecordChunk {
   // On a small heap, G1 gives an array of 512 KiB or more whole regions, which wastes memory.
   private static final int MAX_BYTES = 480 << 10;
 
+  /** The heap size of a header, apart from its name and value. */
+  private static final int HEADER_OVERHEAD_BYTES = 128;
+
+  /** What the chunks of a source contain. {@code registry} has the schemas of their records. */
+  record Layout(
+      boolean hasKeys, boolean hasHeaders, int maxRecordCount, @Nullable SchemaRegistry registry) {
+    static Layout ofSource(SourceDefinition source) {
+      SourceEncoding encoding = SourceEncoding.parseOptions(source.options());
+      return new Layout(
+          !source.primaryKey().isEmpty() || source.metadataColumns().containsValue(RecordField.KEY),
+          source.metadataColumns().containsValue(RecordField.HEADERS),
+          // An update of a primary key has two rows.
+          RowBatch.MAX_ROW_COUNT
+              / (encoding.envelope() == SourceEncoding.Envelope.DEBEZIUM ? 2 : 1),
+          encoding.registryUrl() == null
+              ? null
+              : new SchemaRegistry(encoding.registryUrl(), source));
+    }
+  }
+
   private final BytesVector payloads = new BytesVector(DataType.BYTEA);
   private final long[] offsets = new long[RowBatch.MAX_ROW_COUNT];
   private final int[] leaderEpochs = new int[RowBatch.MAX_ROW_COUNT];
+  private final long[] timestamps = new long[RowBatch.MAX_ROW_COUNT];
+  private final List<byte @Nullable []> keys = new ArrayList<>();
+  private final List<Map<String, byte @Nullable []>> headers = new ArrayList<>();
+  private Layout layout = new Layout(false, false, 0, null);
+  private long metadataBytes;
   private int partitionId;
   private LogPosition nextPosition = new LogPosition(0, -1);
   private long endOffset;
-  private long lastTimestampMillis;
 
   RecordChunk() {
     payloads.allocateData(MAX_BYTES);
@@ -57,7 +93,25 @@ public final class RecordChunk {
 
   /** Returns the timestamp of the last record, or -1. */
   public long getLastTimestampMillis() {
-    return lastTimestampMillis;
+    return getRecordCount() == 0 ? -1 : getTimestampMillis(getRecordCount() - 1);
+  }
+
+  /** Returns -1 if the record has no timestamp. */
+  long getTimestampMillis(int recordIndex) {
+    return timestamps[recordIndex];
+  }
+
+  byte @Nullable [] getKey(int recordIndex) {
+    return keys.get(recordIndex);
+  }
+
+  /** The last header of each name counts. */
+  Map<String, byte @Nullable []> getHeaders(int recordIndex) {
+    return headers.get(recordIndex);
+  }
+
+  @Nullable SchemaRegistry getRegistry() {
+    return layout.registry();
   }
 
   /** Returns true if a large record has grown the buffer, which a reused chunk would retain. */
@@ -65,23 +119,41 @@ public final class RecordChunk {
     return payloads.getDataSize() > MAX_BYTES;
   }
 
-  void reset(int newPartitionId, long newEndOffset) {
+  void reset(Layout newLayout, int newPartitionId, long newEndOffset) {
     partitionId = newPartitionId;
     endOffset = newEndOffset;
-    lastTimestampMillis = -1;
+    layout = newLayout;
+    metadataBytes = 0;
+    keys.clear();
+    headers.clear();
     payloads.clear();
   }
 
   boolean hasRoomFor(ConsumerRecord<?, ByteBuffer> record) {
     int length = record.value() == null ? 0 : record.value().remaining();
     return payloads.getSize() == 0
-        || (payloads.getSize() < offsets.length && length <= MAX_BYTES - payloads.getDataSize());
+        || (payloads.getSize() < layout.maxRecordCount()
+            && length + metadataBytes <= MAX_BYTES - payloads.getDataSize());
   }
 
-  void appendRecord(ConsumerRecord<?, ByteBuffer> record) {
+  void appendRecord(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
     offsets[payloads.getSize()] = record.offset();
     leaderEpochs[payloads.getSize()] = record.leaderEpoch().orElse(-1);
-    lastTimestampMillis = record.timestamp();
+    timestamps[payloads.getSize()] = record.timestamp();
+    if (layout.hasKeys()) {
+      metadataBytes += record.key() == null ? 0 : record.key().remaining();
+      keys.add(Utils.toNullableArray(record.key()));
+    }
+    if (layout.hasHeaders()) {
+      headers.add(new LinkedHashMap<>());
+      for (Header header : record.headers()) {
+        metadataBytes +=
+            HEADER_OVERHEAD_BYTES
+                + header.key().length()
+                + (header.value() == null ? 0 : header.value().length);
+        headers.getLast().put(Utf8.replaceNul(header.key()), header.value());
+      }
+    }
     ByteBuffer value = record.value();
     if (value == null) {
       payloads.appendNull();

@@ -2,6 +2,7 @@ package io.crossdock.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.connectors.schema.SchemaRegistry;
 import io.crossdock.kafka.KafkaClients;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
@@ -9,10 +10,12 @@ import io.crossdock.vector.QueryException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -54,6 +57,7 @@ final class TopicFetcher implements AutoCloseable {
   private final TopicReader.Assignment assignment;
   private final ChunkQueue queue;
   private final SourceDefinition source;
+  private final RecordChunk.Layout layout;
   // The position after the last published chunk of each partition.
   private final Map<TopicPartition, LogPosition> positions = new HashMap<>();
   private final Map<Integer, Long> stopOffsets;
@@ -78,6 +82,7 @@ final class TopicFetcher implements AutoCloseable {
     stopOffsets = new HashMap<>(assignment.stopOffsets());
     this.queue = queue;
     this.source = source;
+    layout = RecordChunk.Layout.ofSource(source);
     consumer = createConsumer();
   }
 
@@ -125,6 +130,9 @@ final class TopicFetcher implements AutoCloseable {
       if (!records.nextOffsets().isEmpty() && metadataObserver.isUpdated.getAndSet(false)) {
         watcher.verifyTopicId();
       }
+      if (layout.registry() != null) {
+        loadSchemas(layout.registry(), records);
+      }
       for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : records.nextOffsets().entrySet()) {
         OffsetAndMetadata next = entry.getValue();
         // A partition whose reply has no batch is listed too, without a leader epoch.
@@ -143,6 +151,22 @@ final class TopicFetcher implements AutoCloseable {
     } catch (OffsetOutOfRangeException e) {
       throw describeMissingOffsets(e);
     }
+  }
+
+  /** This thread can wait for the registry, which the decoder's thread cannot. */
+  private void loadSchemas(SchemaRegistry registry, ConsumerRecords<ByteBuffer, ByteBuffer> records)
+      throws InterruptedException {
+    boolean decodesKeys = !source.metadataColumns().keySet().containsAll(source.primaryKey());
+    Set<Integer> schemaIds = new HashSet<>();
+    long newestMillis = 0;
+    for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
+      schemaIds.add(SchemaRegistry.findSchemaId(record.value()));
+      if (decodesKeys) {
+        schemaIds.add(SchemaRegistry.findSchemaId(record.key()));
+      }
+      newestMillis = Math.max(newestMillis, record.timestamp());
+    }
+    registry.loadSchemas(schemaIds, Duration.ofMillis(System.currentTimeMillis() - newestMillis));
   }
 
   boolean hasReachedStopOffsets() {
@@ -201,14 +225,14 @@ final class TopicFetcher implements AutoCloseable {
     OptionalLong lag = consumer.currentLag(partition);
     long endOffset = lag.isPresent() ? next.nextOffset() + Math.max(0, lag.getAsLong()) : -1;
     RecordChunk chunk = queue.acquireChunk();
-    chunk.reset(partition.partition(), endOffset);
+    chunk.reset(layout, partition.partition(), endOffset);
     for (int i = 0; i < records.size() && records.get(i).offset() < stopOffset; i++) {
       if (!chunk.hasRoomFor(records.get(i))) {
         ConsumerRecord<ByteBuffer, ByteBuffer> last = records.get(i - 1);
         chunk.setNextPosition(new LogPosition(last.offset() + 1, last.leaderEpoch().orElse(-1)));
         queue.publishChunk(chunk);
         chunk = queue.acquireChunk();
-        chunk.reset(partition.partition(), endOffset);
+        chunk.reset(layout, partition.partition(), endOffset);
       }
       chunk.appendRecord(records.get(i));
     }

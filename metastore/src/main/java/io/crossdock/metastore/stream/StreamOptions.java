@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.SourceEncoding;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.KeyedInput;
 import io.crossdock.plan.stream.StreamPlan;
@@ -51,12 +52,12 @@ public final class StreamOptions {
     checkOptionNames(
         options,
         Sets.union(
-            EventFormat.listUnitOptionNames(source.columns()),
+            Sets.union(
+                EventFormat.listUnitOptionNames(source.columns()), SourceEncoding.OPTION_NAMES),
             Set.of(
                 "connector",
                 BOOTSTRAP_SERVERS,
                 TOPIC,
-                "format",
                 EventFormat.DATE_ORDER,
                 "sasl_username",
                 "sasl_password",
@@ -67,6 +68,10 @@ public final class StreamOptions {
                 CHECKPOINT_INTERVAL)));
     checkConnectionOptions("source", source);
     checkAlterableOptions(source);
+    if ((SourceEncoding.parseOptions(options).envelope() == SourceEncoding.Envelope.NONE)
+        != source.primaryKey().isEmpty()) {
+      throw createInvalid("PRIMARY KEY and envelope 'upsert' or 'debezium' require each other");
+    }
   }
 
   /** Validates the options that sources and Kafka sinks share. */
@@ -77,12 +82,7 @@ public final class StreamOptions {
         throw createInvalid("a %s requires the option %s".formatted(kindName, name));
       }
     }
-    Map.of("connector", "kafka", "format", "json")
-        .forEach((name, supportedValue) -> {
-          if (!options.getOrDefault(name, supportedValue).equalsIgnoreCase(supportedValue)) {
-            throw QueryException.createUnsupported("%s '%s'".formatted(name, options.get(name)));
-          }
-        });
+    checkOnlyValue(options, "connector", "kafka");
     if (!KafkaSettings.getTopic(source).matches("[A-Za-z0-9._-]{1,249}")) {
       throw createInvalid(
           "topic '%s' is not a Kafka topic name".formatted(KafkaSettings.getTopic(source)));
@@ -93,6 +93,14 @@ public final class StreamOptions {
       }
     }
     KafkaSettings.createClientProperties(source);
+  }
+
+  /** Throws 0A000 if the option {@code name} is set and is not {@code supportedValue}. */
+  public static void checkOnlyValue(
+      Map<String, String> options, String name, String supportedValue) {
+    if (!options.getOrDefault(name, supportedValue).equalsIgnoreCase(supportedValue)) {
+      throw QueryException.createUnsupported("%s '%s'".formatted(name, options.get(name)));
+    }
   }
 
   /** Validates the {@code changes} of {@code ALTER SOURCE}, and returns the changed source. */

@@ -8,6 +8,7 @@ import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.decorrelation.Decorrelator;
@@ -16,6 +17,7 @@ import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.decorrelation.OuterColumns;
 import io.crossdock.sql.decorrelation.PartialFunctions;
 import io.crossdock.sql.decorrelation.PlanCopier;
+import io.crossdock.sql.stream.KeyedSources;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.validation.AlgebraNodes;
 import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
@@ -134,15 +136,14 @@ final class RelationConverter {
         return plan.withNode(new PlanNode.Barrier(plan.node()));
       }
       case Relation.Scan scan -> {
+        if (scan.source() instanceof ScanSource.Kafka(SourceDefinition source)) {
+          return convertSource(scan, source);
+        }
         node =
             PlanNode.TableScan.of(
                 context.ids.createScanId(),
                 scan.source(),
                 scan.columns().stream().map(this::createScanColumn).toList());
-        if (scan.source() instanceof ScanSource.Kafka
-            && scan.columns().stream().anyMatch(column -> column.type().isChar())) {
-          return trimCharColumns(node);
-        }
       }
       case Relation.Rows rows ->
           node =
@@ -155,18 +156,32 @@ final class RelationConverter {
     return new ConvertedPlan(node, node.getOutputColumns());
   }
 
-  /** A bpchar column of an earlier release's source is a CHAR, but can have trailing spaces. */
-  private ConvertedPlan trimCharColumns(PlanNode scan) {
+  private ConvertedPlan convertSource(Relation.Scan relation, SourceDefinition source) {
+    PlanNode.TableScan scan =
+        PlanNode.TableScan.of(
+            context.ids.createScanId(),
+            relation.source(),
+            source.listScanColumns().stream()
+                .map(field -> createScanColumn(TableColumn.of(field.name(), field.type())))
+                .toList());
     PlanBuilder builder = new PlanBuilder(context, scan);
-    List<Column> fields =
-        scan.getOutputColumns().stream()
-            .map(column ->
-                column.type().isChar()
-                    ? builder.computeColumn(
-                        new Expression.Call("rtrim", List.of(column), column.type()))
-                    : column)
-            .toList();
-    return new ConvertedPlan(builder.getNode(), fields);
+    Map<String, Column> columns = new HashMap<>();
+    for (PlanNode.ScanColumn scanned : scan.columns()) {
+      Column column = scanned.column();
+      // A bpchar column of an earlier release's source is a CHAR, but can have trailing spaces.
+      columns.put(
+          scanned.source().name(),
+          column.type().isChar()
+              ? builder.computeColumn(new Expression.Call("rtrim", List.of(column), column.type()))
+              : column);
+    }
+    return new ConvertedPlan(
+        source.primaryKey().isEmpty()
+            ? builder.getNode()
+            : KeyedSources.selectCurrentRows(builder.getNode(), columns, source, context.ids),
+        relation.columns().stream()
+            .map(column -> Objects.requireNonNull(columns.get(column.name())))
+            .toList());
   }
 
   private PlanNode.ScanColumn createScanColumn(TableColumn source) {

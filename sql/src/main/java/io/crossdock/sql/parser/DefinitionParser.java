@@ -4,6 +4,8 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.crossdock.catalog.Durations;
 import io.crossdock.catalog.TableEdit;
+import io.crossdock.plan.RecordField;
+import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.ParsedQuery;
@@ -254,7 +256,13 @@ final class DefinitionParser {
     }
     cursor.acceptTokens("column");
     cursor.refuseTokens("if", "not", "exists");
-    return kind == ObjectKind.SOURCE ? parseExternalColumn() : parseColumn();
+    List<List<String>> primaryKeys = new ArrayList<>();
+    ColumnDefinition column =
+        kind == ObjectKind.SOURCE ? parseSourceColumn(primaryKeys) : parseColumn();
+    if (!primaryKeys.isEmpty()) {
+      throw QueryException.createUnsupported("adding a PRIMARY KEY column");
+    }
+    return column;
   }
 
   private QueryException createUnsupportedAction() throws ParseException {
@@ -314,21 +322,31 @@ final class DefinitionParser {
       throws ParseException {
     List<ColumnDefinition> columns = new ArrayList<>();
     Statement.Watermark watermark = null;
+    List<List<String>> primaryKeys = new ArrayList<>();
     cursor.expectTokens("(");
     do {
       if (watermark == null && cursor.acceptTokens("watermark", "for")) {
         watermark = parseWatermark();
+      } else if (cursor.acceptTokens("primary", "key")) {
+        primaryKeys.add(cursor.parseParenthesizedList(cursor::parseIdentifier));
+        cursor.acceptTokens("not", "enforced");
       } else {
-        columns.add(parseExternalColumn());
+        columns.add(parseSourceColumn(primaryKeys));
       }
     } while (cursor.acceptTokens(","));
     cursor.expectTokens(")");
+    if (primaryKeys.size() > 1) {
+      throw new QueryException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for source \"%s\" are not allowed".formatted(name.name()));
+    }
     SecretOptions options = parseSecretOptions();
     return new Statement.CreateSource(
         name,
         ifNotExists,
         validateColumns(columns),
         watermark,
+        primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst(),
         options.values(),
         options.secretNames());
   }
@@ -374,15 +392,20 @@ final class DefinitionParser {
   }
 
   List<ColumnDefinition> parseExternalColumns() throws ParseException {
-    return validateColumns(cursor.parseList(this::parseExternalColumn));
+    return validateColumns(cursor.parseList(() -> checkExternalColumn(parseColumn())));
   }
 
   private ColumnDefinition parseColumn() throws ParseException {
+    ColumnDefinition column = parseTypedColumn();
+    CONSTRAINT_KEYWORDS.forEach(this::refuseConstraint);
+    return column;
+  }
+
+  private ColumnDefinition parseTypedColumn() throws ParseException {
     CONSTRAINT_KEYWORDS.stream().filter(Keywords::isReserved).forEach(this::refuseConstraint);
     String name = cursor.parseIdentifier();
     TypeName type = cursor.expressionParser.typeParser.parseType();
     boolean isNotNull = !cursor.acceptTokens("null") && cursor.acceptTokens("not", "null");
-    CONSTRAINT_KEYWORDS.forEach(this::refuseConstraint);
     return new ColumnDefinition(name, type.type(), isNotNull, findModifier(type));
   }
 
@@ -391,9 +414,27 @@ final class DefinitionParser {
     return type.restrictsValues() ? new TypeModifier(type.name(), type.modifier()) : null;
   }
 
-  /** Parses a column of a source or file, whose values are read but not stored. */
-  private ColumnDefinition parseExternalColumn() throws ParseException {
-    ColumnDefinition column = parseColumn();
+  /** Adds the column to {@code primaryKeys} if it has that constraint. */
+  private ColumnDefinition parseSourceColumn(List<List<String>> primaryKeys) throws ParseException {
+    ColumnDefinition column = checkExternalColumn(parseTypedColumn());
+    RecordField metadata = null;
+    if (cursor.acceptTokens("metadata")) {
+      String fieldName = cursor.acceptTokens("from") ? cursor.parseString() : column.name();
+      metadata = TextFormat.parseChoice(Map.of("METADATA", fieldName), "METADATA", RecordField.KEY);
+      cursor.acceptTokens("virtual");
+    }
+    if (cursor.acceptTokens("primary", "key")) {
+      primaryKeys.add(List.of(column.name()));
+      cursor.acceptTokens("not", "enforced");
+    }
+    boolean isNotNull = cursor.acceptTokens("not", "null") || column.isNotNull();
+    CONSTRAINT_KEYWORDS.forEach(this::refuseConstraint);
+    return new ColumnDefinition(
+        column.name(), column.type(), isNotNull, column.modifier(), metadata);
+  }
+
+  /** Checks a column of a source or file, whose values are read but not stored. */
+  private static ColumnDefinition checkExternalColumn(ColumnDefinition column) {
     if (column.modifier() != null && column.type().equals(DataType.TEXT)) {
       throw QueryException.createUnsupported(
           "the length of column \"%s\" of a source or file; declare it as TEXT"

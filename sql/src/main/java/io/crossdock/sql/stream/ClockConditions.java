@@ -97,7 +97,8 @@ final class ClockConditions {
   /** Returns {@code node} over only the events whose time, in UTC, is within the retention. */
   static PlanNode addRetentionFilters(PlanNode node, long retentionMicros) {
     if (!(node instanceof PlanNode.TableScan scan
-        && scan.source() instanceof ScanSource.Kafka(SourceDefinition source))) {
+        && scan.source() instanceof ScanSource.Kafka(SourceDefinition source)
+        && source.primaryKey().isEmpty())) {
       return node.mapInputs(input -> addRetentionFilters(input, retentionMicros));
     }
     Column time =

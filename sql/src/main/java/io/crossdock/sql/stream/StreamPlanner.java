@@ -25,8 +25,7 @@ public final class StreamPlanner {
    * Plans a stream.
    *
    * @param optimizer folds, pushes down and prunes a logical plan, and extracts its join keys
-   * @param views returns the view that a scan reads, or null for a table. A query that reads a
-   *     source joins views as it does tables
+   * @param views returns the view that a scan reads, or null for a table
    */
   public static StreamPlan planStream(
       PlanNode query,
@@ -37,9 +36,9 @@ public final class StreamPlanner {
       Function<PlanNode.TableScan, @Nullable ViewInput> views) {
     StreamPlan plan = planStages(query, optimizer, context, ids, target, views, false);
     if (target.retentionMicros() > 0 && !expiresByWindow(plan)) {
-      if (plan.listSources().isEmpty()) {
+      if (plan.listSources().stream().noneMatch(source -> source.primaryKey().isEmpty())) {
         throw QueryException.createUnsupported(
-            "retention on a view that reads no source and is not one aggregation by window_start or window_end");
+            "retention on a view that reads no source of events and is not one aggregation by window_start or window_end");
       }
       plan =
           planStages(
@@ -89,7 +88,7 @@ public final class StreamPlanner {
     PlanNode root = optimizer.apply(checked);
     StageGraph graph = new StageGraph();
     FlowPlanner planner = new FlowPlanner(graph, ids, target, views, expiresEvents);
-    if (!readsSource) {
+    if (!readsSource || scans.stream().anyMatch(KeyedSources::isKeyed)) {
       planner.enableChanges(root);
     }
     if (!planner.isStream(root)) {

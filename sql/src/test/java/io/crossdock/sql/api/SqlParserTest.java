@@ -46,6 +46,7 @@ class SqlParserTest {
                     new Statement.ColumnDefinition(
                         "Time", DataType.TIMESTAMP, false, new TypeModifier("timestamp", 3))),
                 new Statement.Watermark("Time", 5_000_000),
+                List.of(),
                 Map.of("connector", "kafka", "properties.x", "3"),
                 Map.of()));
   }

@@ -33,8 +33,7 @@ class TopicInspectorTest {
                 "events",
                 "bootstrap_servers",
                 "127.0.0.1:" + brokers.getLast().getLocalPort());
-        sources.put(
-            "job-" + index, new SourceDefinition("events", List.of(), null, 0, options, List.of()));
+        sources.put("job-" + index, new SourceDefinition("events", List.of(), null, 0, options));
       }
       FutureTask<?> request =
           new FutureTask<>(

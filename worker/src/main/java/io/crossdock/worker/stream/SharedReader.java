@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.connectors.kafka.RecordChunk;
+import io.crossdock.connectors.kafka.RecordDecoder;
 import io.crossdock.connectors.kafka.TopicReader;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.plan.EventFormat;
@@ -59,7 +60,7 @@ final class SharedReader implements AutoCloseable {
 
   /** The outputs for which the same source columns are declared, and their decoder. */
   private record DecodingGroup(
-      List<EventPipeline> pipelines, List<String> columnNames, JsonDecoder decoder) {}
+      List<EventPipeline> pipelines, List<String> columnNames, RecordDecoder decoder) {}
 
   private final List<EventPipeline> pipelines;
   private final List<String> outputIds;
@@ -176,7 +177,7 @@ final class SharedReader implements AutoCloseable {
                 members.stream().flatMap(pipeline -> pipeline.getColumnNames().stream()))
             .distinct()
             .toList();
-    return new DecodingGroup(members, columnNames, JsonDecoder.forSource(declared, columnNames));
+    return new DecodingGroup(members, columnNames, new RecordDecoder(declared, columnNames));
   }
 
   List<EventPipeline> getPipelines() {
@@ -202,17 +203,16 @@ final class SharedReader implements AutoCloseable {
   }
 
   private Events decodeChunk(DecodingGroup group, RecordChunk chunk) {
-    JsonDecoder decoder = group.decoder();
-    RowBatch rows = decoder.decodeRecords(chunk.getPayloads());
+    RecordDecoder.DecodedChunk decoded = group.decoder().decodeChunk(chunk);
 
     return new Events(
         group.pipelines(),
         reader.getTopicId(),
         chunk,
         group.columnNames(),
-        rows,
-        decoder.getRecordIndexes(),
-        decoder.getErrors());
+        decoded.rows(),
+        decoded.recordIndexes(),
+        decoded.errors());
   }
 
   @Nullable CompletableFuture<?> getBlockingFuture() {

@@ -80,6 +80,7 @@ public final class SecretStatements {
                   create.ifNotExists(),
                   create.columns(),
                   create.watermark(),
+                  create.primaryKey(),
                   addCiphertexts(create.options(), create.secretNames(), view),
                   Map.of());
           case Statement.CreateKafkaSink create ->

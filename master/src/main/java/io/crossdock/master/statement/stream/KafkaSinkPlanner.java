@@ -11,6 +11,7 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.SourceEncoding;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.TopicTarget;
@@ -60,6 +61,7 @@ final class KafkaSinkPlanner {
             PROGRESS_TOPIC,
             MAX_MESSAGE_BYTES));
     connection = new SourceDefinition(name.toString(), List.of(), null, 0, options);
+    StreamOptions.checkOnlyValue(options, SourceEncoding.FORMAT, "json");
     StreamOptions.checkConnectionOptions("Kafka sink", connection);
     if (!options.getOrDefault("format", "json").equalsIgnoreCase("json")) {
       throw QueryException.createUnsupported(

@@ -21,7 +21,6 @@ import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.ViewCursor;
-import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
@@ -34,10 +33,8 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.streaming.checkpoint.FailedJoins;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
-import io.crossdock.vector.TypeKind;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -159,42 +156,7 @@ final class StreamStatements {
     if (!claimName(name, create.ifNotExists())) {
       return;
     }
-    List<DataType.Field> columns =
-        create.columns().stream()
-            .map(column -> new DataType.Field(column.name(), column.type()))
-            .toList();
-    Statement.Watermark watermark = create.watermark();
-    if (watermark != null) {
-      DataType type =
-          columns.stream()
-              .filter(column -> column.name().equals(watermark.columnName()))
-              .findFirst()
-              .orElseThrow(() ->
-                  new QueryException(
-                      SqlState.UNDEFINED_COLUMN,
-                      "column \"%s\" of the WATERMARK clause does not exist"
-                          .formatted(watermark.columnName())))
-              .type();
-      if (type.kind() != TypeKind.TIMESTAMP && type.kind() != TypeKind.TIMESTAMPTZ) {
-        throw new QueryException(
-            SqlState.DATATYPE_MISMATCH,
-            "column \"%s\" of the WATERMARK clause has type %s, not a timestamp type"
-                .formatted(watermark.columnName(), type));
-      }
-    }
-    SourceDefinition source =
-        new SourceDefinition(
-            name.toString(),
-            columns,
-            watermark == null ? null : watermark.columnName(),
-            watermark == null ? 0 : watermark.delayMicros(),
-            create.options(),
-            create.columns().stream()
-                .filter(Statement.ColumnDefinition::isNotNull)
-                .map(Statement.ColumnDefinition::name)
-                .toList());
-    StreamOptions.checkSourceOptions(source);
-    source = source.withOptions(EventFormat.addUnitCheck(source.options()));
+    SourceDefinition source = SourceDeclarations.createDefinition(name, create, context);
     String jobId = staged.getNewObjectId();
     Relations.createRelation(
         transaction,
@@ -245,16 +207,7 @@ final class StreamStatements {
   private void addSourceColumn(QualifiedName name, Statement.ColumnDefinition column) {
     String sourceId = getRelation(name, ObjectKind.SOURCE).id();
     SourceDefinition source = transaction.get(StreamCatalog.SOURCES, sourceId).orElseThrow();
-    if (source.columns().stream().anyMatch(existing -> existing.name().equals(column.name()))) {
-      throw new QueryException(
-          SqlState.DUPLICATE_COLUMN,
-          "column \"%s\" specified more than once".formatted(column.name()));
-    }
-    StreamJobs.updateSource(
-        transaction,
-        sourceId,
-        source.withAddedColumn(
-            new DataType.Field(column.name(), column.type()), column.isNotNull()));
+    StreamJobs.updateSource(transaction, sourceId, SourceDeclarations.addColumn(source, column));
   }
 
   private void setSourceOptions(QualifiedName name, Map<String, String> changes) {

@@ -1,0 +1,218 @@
+package io.crossdock.connectors.kafka;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Maps;
+import io.crossdock.connectors.json.JsonDecoder;
+import io.crossdock.connectors.json.JsonDecoder.RecordError;
+import io.crossdock.plan.RecordField;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.SourceEncoding;
+import io.crossdock.plan.stream.KafkaSettings;
+import io.crossdock.vector.BooleanVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the records of a source to the rows of its scan. Which records are valid does not depend
+ * on the returned columns. Not thread-safe.
+ */
+public final class RecordDecoder {
+  private static final Map<DataType.Field, RecordField> CHANGE_FIELDS =
+      Map.of(
+          SourceDefinition.PARTITION,
+          RecordField.PARTITION,
+          SourceDefinition.OFFSET,
+          RecordField.OFFSET,
+          SourceDefinition.TIMESTAMP,
+          RecordField.TIMESTAMP);
+
+  /**
+   * The result for a chunk, valid until the next one is decoded.
+   *
+   * @param recordIndexes the index in the chunk of each row, in ascending order
+   */
+  public record DecodedChunk(RowBatch rows, int[] recordIndexes, List<RecordError> errors) {}
+
+  private interface ColumnWriter {
+    void appendValue(RecordChunk chunk, int recordIndex, boolean isDeletion, FlatVector output);
+  }
+
+  /** Null unless each value is the JSON of a whole row. */
+  private final @Nullable JsonDecoder plainDecoder;
+
+  private final SourceDefinition source;
+  private final RecordMessages messages;
+  private final List<MetadataColumn> metadataColumns;
+
+  /** For each column of the keys, its index in the new rows. */
+  private final int[] keyIndexes;
+
+  private final List<ColumnWriter> writers = new ArrayList<>();
+  private final List<FlatVector> outputs = new ArrayList<>();
+  private final int[] recordIndexes = new int[RowBatch.MAX_ROW_COUNT];
+  private int rowCount;
+
+  /** {@code columnNames} are among {@link SourceDefinition#listScanColumns}. */
+  public RecordDecoder(SourceDefinition source, List<String> columnNames) {
+    this.source = source;
+    boolean isPlain =
+        source.metadataColumns().isEmpty()
+            && source.primaryKey().isEmpty()
+            && SourceEncoding.parseOptions(source.options()).registryUrl() == null;
+    plainDecoder = isPlain ? JsonDecoder.forSource(source, columnNames) : null;
+    messages = new RecordMessages(source, columnNames);
+    keyIndexes =
+        messages.getKeys().getColumnNames().stream()
+            .mapToInt(messages.getNewRows().getColumnNames()::indexOf)
+            .toArray();
+    Map<String, DataType.Field> columns =
+        Maps.uniqueIndex(source.listScanColumns(), DataType.Field::name);
+    metadataColumns =
+        source.metadataColumns().entrySet().stream()
+            .map(entry ->
+                createMetadataColumn(requireNonNull(columns.get(entry.getKey())), entry.getValue()))
+            .toList();
+    for (String name : columnNames) {
+      DataType.Field column = requireNonNull(columns.get(name));
+      writers.add(createWriter(column));
+      outputs.add(FlatVector.create(column.type()));
+    }
+  }
+
+  public DecodedChunk decodeChunk(RecordChunk chunk) {
+    if (plainDecoder != null) {
+      RowBatch rows = plainDecoder.decodeRecords(chunk.getPayloads());
+      return new DecodedChunk(rows, plainDecoder.getRecordIndexes(), plainDecoder.getErrors());
+    }
+    messages.decodeChunk(chunk);
+    outputs.forEach(FlatVector::clear);
+    rowCount = 0;
+    List<RecordError> errors = new ArrayList<>();
+    for (int i = 0; i < chunk.getRecordCount(); i++) {
+      String error = findError(chunk, i);
+      if (error == null) {
+        boolean hasRow = messages.getNewRows().hasRow(i);
+        if (!hasRow || changesKey(i)) {
+          appendRow(chunk, i, true);
+        }
+        if (hasRow) {
+          appendRow(chunk, i, false);
+        }
+      } else if (!messages.isRedundantTombstone(i)) {
+        errors.add(new RecordError(i, SqlState.INVALID_TEXT_REPRESENTATION, error));
+      }
+    }
+    return new DecodedChunk(new RowBatch(outputs, rowCount), recordIndexes, errors);
+  }
+
+  private @Nullable String findError(RecordChunk chunk, int recordIndex) {
+    String valueError = messages.getNewRows().getError(recordIndex);
+    boolean hasRow = messages.getNewRows().hasRow(recordIndex);
+    if (valueError != null || (!hasRow && source.primaryKey().isEmpty())) {
+      return requireNonNullElse(valueError, "the record has no value");
+    }
+    for (MetadataColumn column : metadataColumns) {
+      String error = column.findError(chunk, recordIndex);
+      if (error != null && (hasRow || source.primaryKey().contains(column.column().name()))) {
+        return error;
+      }
+    }
+    return findKeyError(recordIndex);
+  }
+
+  private @Nullable String findKeyError(int recordIndex) {
+    MessageColumns keys = messages.getKeys();
+    MessageColumns newRows = messages.getNewRows();
+    for (int i = 0; i < keyIndexes.length; i++) {
+      boolean isInRow = newRows.hasValue(recordIndex, keyIndexes[i]);
+      if (keys.hasValue(recordIndex, i)) {
+        // A tombstone with this key would not delete the row.
+        if (isInRow && !keys.hasEqualValue(recordIndex, i, newRows, keyIndexes[i])) {
+          return "the record's key and value differ in the PRIMARY KEY column \"%s\""
+              .formatted(keys.getColumnNames().get(i));
+        }
+      } else if (newRows.hasRow(recordIndex)
+          ? !isInRow
+          : !messages.getOldKeys().hasValue(recordIndex, i)) {
+        String keyError = keys.getError(recordIndex);
+        return keyError == null
+            ? "the PRIMARY KEY column \"%s\" is missing or null"
+                .formatted(keys.getColumnNames().get(i))
+            : "the record's key is invalid: " + keyError;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Debezium splits an update into a deletion and an insertion only if it changes the record's key.
+   */
+  private boolean changesKey(int recordIndex) {
+    MessageColumns oldKeys = messages.getOldKeys();
+    boolean isChanged = false;
+    for (int i = 0; i < keyIndexes.length; i++) {
+      if (!oldKeys.hasValue(recordIndex, i)
+          || !messages.getNewRows().hasValue(recordIndex, keyIndexes[i])) {
+        return false;
+      }
+      isChanged |= !oldKeys.hasEqualValue(recordIndex, i, messages.getNewRows(), keyIndexes[i]);
+    }
+    return isChanged;
+  }
+
+  private void appendRow(RecordChunk chunk, int recordIndex, boolean isDeletion) {
+    for (int i = 0; i < writers.size(); i++) {
+      writers.get(i).appendValue(chunk, recordIndex, isDeletion, outputs.get(i));
+    }
+    recordIndexes[rowCount++] = recordIndex;
+  }
+
+  private ColumnWriter createWriter(DataType.Field column) {
+    boolean isDeclared = source.columns().contains(column);
+    RecordField field =
+        isDeclared ? source.metadataColumns().get(column.name()) : CHANGE_FIELDS.get(column);
+    if (field != null) {
+      MetadataColumn metadata = createMetadataColumn(column, field);
+      return (chunk, recordIndex, _, output) -> metadata.appendValue(chunk, recordIndex, output);
+    }
+    if (!isDeclared) {
+      return (_, _, isDeletion, output) -> ((BooleanVector) output).appendBoolean(isDeletion);
+    }
+
+    MessageColumns newRows = messages.getNewRows();
+    MessageColumns keys = messages.getKeys();
+    int valueIndex = newRows.getColumnNames().indexOf(column.name());
+    int keyIndex = keys.getColumnNames().indexOf(column.name());
+    return (_, recordIndex, isDeletion, output) -> {
+      if (!isDeletion && newRows.hasValue(recordIndex, valueIndex)) {
+        newRows.appendValue(recordIndex, valueIndex, output);
+      } else if (keyIndex < 0) {
+        output.appendNull();
+      } else if (keys.hasValue(recordIndex, keyIndex)
+          && !(isDeletion && newRows.hasRow(recordIndex))) {
+        keys.appendValue(recordIndex, keyIndex, output);
+      } else {
+        messages.getOldKeys().appendValue(recordIndex, keyIndex, output);
+      }
+    };
+  }
+
+  private MetadataColumn createMetadataColumn(DataType.Field column, RecordField field) {
+    String name = column.name();
+    return new MetadataColumn(
+        column,
+        field,
+        name.equals(source.eventTimeColumn())
+            || source.notNullColumns().contains(name)
+            || source.primaryKey().contains(name),
+        KafkaSettings.getTopic(source));
+  }
+}

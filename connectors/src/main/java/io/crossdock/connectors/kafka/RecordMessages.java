@@ -1,0 +1,172 @@
+package io.crossdock.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crossdock.connectors.schema.ConnectJson;
+import io.crossdock.connectors.schema.MessageJson;
+import io.crossdock.connectors.schema.SchemaRegistry;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.SourceEncoding;
+import io.crossdock.plan.SourceEncoding.Envelope;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Splits each record of a chunk into its key, its new row and its old row, by the source's format
+ * and envelope. Not thread-safe.
+ */
+final class RecordMessages {
+  private final Envelope envelope;
+  private final boolean hasSingleKeyColumn;
+  private final MessageColumns newRows;
+  private final MessageColumns keys;
+  private final MessageColumns oldKeys;
+  private final ConnectJson valueJson = new ConnectJson();
+  private final ConnectJson keyJson = new ConnectJson();
+  private final BitSet tombstones = new BitSet();
+
+  RecordMessages(SourceDefinition source, List<String> columnNames) {
+    envelope = SourceEncoding.parseOptions(source.options()).envelope();
+    hasSingleKeyColumn = source.primaryKey().size() == 1;
+    MessageJson formatter = new MessageJson(envelope == Envelope.DEBEZIUM);
+    List<DataType.Field> columns =
+        source.columns().stream()
+            .filter(column -> !source.metadataColumns().containsKey(column.name()))
+            .toList();
+    List<DataType.Field> keyColumns =
+        columns.stream().filter(column -> source.primaryKey().contains(column.name())).toList();
+    newRows =
+        new MessageColumns(
+            source,
+            columns,
+            name -> columnNames.contains(name) || source.primaryKey().contains(name),
+            formatter);
+    keys = new MessageColumns(source, keyColumns, _ -> true, formatter);
+    oldKeys = new MessageColumns(source, keyColumns, _ -> true, formatter);
+  }
+
+  /** A record that has neither a new row nor an error here is a deletion. */
+  MessageColumns getNewRows() {
+    return newRows;
+  }
+
+  /** Returns the primary key as each record's key has it. */
+  MessageColumns getKeys() {
+    return keys;
+  }
+
+  /** Returns the primary key as Debezium's old row has it. */
+  MessageColumns getOldKeys() {
+    return oldKeys;
+  }
+
+  /** Debezium's tombstone repeats the deletion that precedes it. */
+  boolean isRedundantTombstone(int recordIndex) {
+    return envelope == Envelope.DEBEZIUM && tombstones.get(recordIndex);
+  }
+
+  void decodeChunk(RecordChunk chunk) {
+    List.of(newRows, keys, oldKeys).forEach(MessageColumns::clearMessages);
+    tombstones.clear();
+    if (envelope == Envelope.NONE && chunk.getRegistry() == null) {
+      newRows.decodeJson(chunk.getPayloads(), chunk.getRecordCount());
+      return;
+    }
+    for (int i = 0; i < chunk.getRecordCount(); i++) {
+      try {
+        readValue(chunk, i);
+      } catch (QueryException e) {
+        newRows.setError(i, e);
+      }
+      try {
+        readKey(chunk, i);
+      } catch (QueryException e) {
+        keys.setError(i, e);
+      }
+    }
+    List.of(newRows, keys, oldKeys)
+        .forEach(columns -> columns.decodeMessages(chunk.getRecordCount()));
+  }
+
+  private void readValue(RecordChunk chunk, int recordIndex) {
+    Object value = null;
+    if (!chunk.getPayloads().isNull(recordIndex)) {
+      byte[] message = chunk.getPayloads().getBytes(recordIndex);
+      SchemaRegistry registry = chunk.getRegistry();
+      if (registry == null && envelope == Envelope.UPSERT && !valueJson.isWrapped(message)) {
+        newRows.setJson(recordIndex, message);
+        return;
+      }
+      value = registry == null ? valueJson.decodeMessage(message) : registry.decodeMessage(message);
+    }
+
+    if (value == null) {
+      tombstones.set(recordIndex);
+    } else if (envelope != Envelope.DEBEZIUM) {
+      newRows.setValue(recordIndex, value);
+    } else if (value instanceof Map<?, ?> change && change.get("op") instanceof String operation) {
+      readChange(recordIndex, operation, change);
+    } else {
+      throw MessageJson.createInvalid(
+          "the value is not a Debezium envelope, because it has no field \"op\"");
+    }
+  }
+
+  private void readChange(int recordIndex, String operation, Map<?, ?> change) {
+    if (change.get("before") instanceof Map<?, ?> oldRow) {
+      oldKeys.setValue(recordIndex, oldRow);
+    }
+    switch (operation) {
+      case "c", "r", "u" -> {
+        Object newRow = change.get("after");
+        if (newRow == null) {
+          throw MessageJson.createInvalid(
+              "the Debezium operation \"%s\" has no row in \"after\"".formatted(operation));
+        }
+        newRows.setValue(recordIndex, newRow);
+      }
+      case "d" -> {}
+      case "t" ->
+          throw MessageJson.createInvalid(
+              "the table was truncated, which deletes no row of the source");
+      default ->
+          throw MessageJson.createInvalid(
+              "the Debezium operation \"%s\" is not c, r, u or d".formatted(operation));
+    }
+  }
+
+  /** A key has fields, or is the value of the primary key's only column. */
+  private void readKey(RecordChunk chunk, int recordIndex) {
+    byte[] key = keys.getColumnNames().isEmpty() ? null : chunk.getKey(recordIndex);
+    if (key == null) {
+      return;
+    }
+    SchemaRegistry registry = chunk.getRegistry();
+    boolean hasPrefix = SchemaRegistry.findSchemaId(ByteBuffer.wrap(key)) > 0;
+    int firstByte = key.length == 0 ? -1 : key[0];
+    Object value;
+    if (hasPrefix && registry != null) {
+      value = registry.decodeMessage(key);
+    } else if (firstByte == '{' && envelope == Envelope.UPSERT && !keyJson.isWrapped(key)) {
+      keys.setJson(recordIndex, key);
+      return;
+    } else if (hasPrefix || firstByte == '{' || firstByte == '"') {
+      value = keyJson.decodeMessage(key);
+    } else if (MetadataColumn.isText(key)) {
+      value = new String(key, UTF_8);
+    } else {
+      throw MessageJson.createInvalid(
+          "it is binary; make a BYTEA column with METADATA FROM 'key' the primary key");
+    }
+
+    if (value instanceof Map) {
+      keys.setValue(recordIndex, value);
+    } else if (value != null && hasSingleKeyColumn) {
+      keys.setValue(recordIndex, Map.of(keys.getColumnNames().getFirst(), value));
+    }
+  }
+}

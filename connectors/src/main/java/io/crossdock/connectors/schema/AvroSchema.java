@@ -1,0 +1,167 @@
+package io.crossdock.connectors.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Ints;
+import io.crossdock.vector.text.JsonScanner;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads Avro by the writer's schema. The library's datum reader is not used, because it allocates
+ * what a damaged message claims to contain, and nests without limit.
+ */
+final class AvroSchema implements MessageSchema {
+  /** An element of an array can take no bytes. */
+  private static final int MAX_VALUES_PER_BYTE = 64;
+
+  private final Schema rootSchema;
+
+  /** Each of {@code texts} follows those that it refers to, and the last one is the schema. */
+  AvroSchema(List<String> texts) {
+    Schema.Parser parser =
+        new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+    rootSchema = texts.stream().distinct().map(parser::parse).toList().getLast();
+  }
+
+  @Override
+  public @Nullable Object decodeMessage(byte[] message, int start) throws IOException {
+    try {
+      Reader reader = new Reader(message, start);
+      Object value = reader.readValue(rootSchema, 0);
+      if (!reader.decoder.isEnd()) {
+        throw new IOException("bytes follow its end");
+      }
+      return value;
+    } catch (AvroRuntimeException | UnsupportedOperationException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private static final class Reader {
+    final BinaryDecoder decoder;
+    private final int messageBytes;
+    private long valueCount;
+
+    Reader(byte[] message, int start) {
+      decoder = DecoderFactory.get().binaryDecoder(message, start, message.length - start, null);
+      messageBytes = message.length;
+    }
+
+    @Nullable Object readValue(Schema schema, int depth) throws IOException {
+      if (depth > JsonScanner.MAX_DEPTH
+          || ++valueCount > (long) MAX_VALUES_PER_BYTE * messageBytes) {
+        throw new IOException(
+            "it has more than %d levels, or %d values per byte"
+                .formatted(JsonScanner.MAX_DEPTH, MAX_VALUES_PER_BYTE));
+      }
+      Object value =
+          switch (schema.getType()) {
+            case NULL -> null;
+            case BOOLEAN -> decoder.readBoolean();
+            case INT -> decoder.readInt();
+            case LONG -> decoder.readLong();
+            case FLOAT -> decoder.readFloat();
+            case DOUBLE -> decoder.readDouble();
+            case STRING -> readString();
+            case BYTES -> readBytes(decoder.readLong());
+            case FIXED -> readBytes(schema.getFixedSize());
+            case ENUM -> readChoice(schema.getEnumSymbols());
+            case UNION -> readValue(readChoice(schema.getTypes()), depth);
+            case ARRAY -> readArray(schema.getElementType(), depth + 1);
+            case MAP -> readMap(schema.getValueType(), depth + 1);
+            case RECORD -> readRecord(schema, depth + 1);
+          };
+      if (!schema.hasProps()) {
+        return value;
+      }
+      String logicalType = schema.getProp("logicalType");
+      return LogicalTypes.applyType(
+          logicalType == null ? schema.getProp("connect.name") : logicalType,
+          value instanceof byte[] ? getScale(schema) : 0,
+          value);
+    }
+
+    private static int getScale(Schema schema) {
+      Object scale = schema.getObjectProp("scale");
+      if (scale == null
+          && schema.getObjectProp("connect.parameters") instanceof Map<?, ?> parameters) {
+        scale = parameters.get("scale");
+      }
+      return requireNonNullElse(Ints.tryParse(String.valueOf(scale)), 0);
+    }
+
+    /** A field also has the names of its aliases, so a column outlasts a rename. */
+    private Map<String, @Nullable Object> readRecord(Schema schema, int depth) throws IOException {
+      Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+      for (Schema.Field field : schema.getFields()) {
+        Object value = readValue(field.schema(), depth);
+        fields.put(field.name(), value);
+        for (String alias : field.aliases()) {
+          if (schema.getField(alias) == null) {
+            fields.put(alias, value);
+          }
+        }
+      }
+      return fields;
+    }
+
+    private List<@Nullable Object> readArray(Schema elementSchema, int depth) throws IOException {
+      List<@Nullable Object> elements = new ArrayList<>();
+      for (long count = decoder.readArrayStart(); count > 0; count = decoder.arrayNext()) {
+        for (long i = 0; i < count; i++) {
+          elements.add(readValue(elementSchema, depth));
+        }
+      }
+      return elements;
+    }
+
+    private Map<String, @Nullable Object> readMap(Schema valueSchema, int depth)
+        throws IOException {
+      Map<String, @Nullable Object> entries = new LinkedHashMap<>();
+      for (long count = decoder.readMapStart(); count > 0; count = decoder.mapNext()) {
+        for (long i = 0; i < count; i++) {
+          entries.put(readString(), readValue(valueSchema, depth));
+        }
+      }
+      return entries;
+    }
+
+    private <T> T readChoice(List<T> choices) throws IOException {
+      int index = decoder.readInt();
+      if (index < 0 || index >= choices.size()) {
+        throw new IOException("a union or enum has no index " + index);
+      }
+      return choices.get(index);
+    }
+
+    private String readString() throws IOException {
+      byte[] bytes = readBytes(decoder.readLong());
+      String text = new String(bytes, UTF_8);
+      if (text.indexOf(0xFFFD) >= 0 && !Arrays.equals(bytes, text.getBytes(UTF_8))) {
+        throw new IOException("a string is not UTF-8");
+      }
+      return text;
+    }
+
+    private byte[] readBytes(long length) throws IOException {
+      if (length < 0 || length > messageBytes) {
+        throw new IOException("a value has the length " + length);
+      }
+      byte[] bytes = new byte[(int) length];
+      decoder.readFixed(bytes);
+      return bytes;
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package io.crossdock.connectors.schema;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed schema of a registry. Thread-safe. */
+interface MessageSchema {
+  /** Returns the {@linkplain MessageJson message value} of the bytes from {@code start} on. */
+  @Nullable Object decodeMessage(byte[] message, int start) throws IOException;
+}

@@ -1,0 +1,184 @@
+package io.crossdock.connectors.schema;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.protobuf.AnyProto;
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DurationProto;
+import com.google.protobuf.EmptyProto;
+import com.google.protobuf.FieldMaskProto;
+import com.google.protobuf.StructProto;
+import com.google.protobuf.TimestampProto;
+import com.google.protobuf.WrappersProto;
+import com.squareup.wire.Syntax;
+import com.squareup.wire.schema.Field;
+import com.squareup.wire.schema.Location;
+import com.squareup.wire.schema.ProtoType;
+import com.squareup.wire.schema.internal.parser.EnumElement;
+import com.squareup.wire.schema.internal.parser.FieldElement;
+import com.squareup.wire.schema.internal.parser.MessageElement;
+import com.squareup.wire.schema.internal.parser.OneOfElement;
+import com.squareup.wire.schema.internal.parser.ProtoFileElement;
+import com.squareup.wire.schema.internal.parser.ProtoParser;
+import com.squareup.wire.schema.internal.parser.TypeElement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Converts the text of .proto files to descriptors. It omits the options, services and extensions,
+ * which do not affect decoding. Not thread-safe.
+ */
+final class ProtoFiles {
+  private static final Pattern MAP_TYPE = Pattern.compile("map<\\s*(\\w+)\\s*,\\s*([\\w.]+)\\s*>");
+
+  /**
+   * A registry lists no reference for these imports, nor for those of {@link #BUILT_IN_MESSAGES}.
+   */
+  private static final List<FileDescriptor> WELL_KNOWN_FILES =
+      List.of(
+          AnyProto.getDescriptor(),
+          DurationProto.getDescriptor(),
+          EmptyProto.getDescriptor(),
+          FieldMaskProto.getDescriptor(),
+          StructProto.getDescriptor(),
+          TimestampProto.getDescriptor(),
+          WrappersProto.getDescriptor());
+
+  private static final Map<String, String> BUILT_IN_MESSAGES =
+      Map.of(
+          "confluent/type/decimal.proto",
+              "package confluent.type; message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }",
+          "google/type/date.proto",
+              "package google.type; message Date { int32 year = 1; int32 month = 2; int32 day = 3; }",
+          "google/type/timeofday.proto",
+              "package google.type; message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; }",
+          "google/type/latlng.proto",
+              "package google.type; message LatLng { double latitude = 1; double longitude = 2; }",
+          "google/type/money.proto",
+              "package google.type; message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }");
+
+  private final Map<String, FileDescriptor> filesByName =
+      new HashMap<>(Maps.uniqueIndex(WELL_KNOWN_FILES, FileDescriptor::getName));
+
+  /** Adds a file after those that it imports. A type of any other import becomes a placeholder. */
+  FileDescriptor addFile(String name, String text) throws DescriptorValidationException {
+    ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
+    boolean isProto3 = parsed.getSyntax() == Syntax.PROTO_3;
+    FileDescriptorProto.Builder file =
+        FileDescriptorProto.newBuilder()
+            .setName(name)
+            .setPackage(requireNonNullElse(parsed.getPackageName(), ""))
+            .setSyntax(isProto3 ? "proto3" : "proto2");
+    List<FileDescriptor> dependencies = new ArrayList<>();
+    for (String imported :
+        Iterables.concat(parsed.getPublicImports(), parsed.getImports(), parsed.getWeakImports())) {
+      if (!filesByName.containsKey(imported) && BUILT_IN_MESSAGES.containsKey(imported)) {
+        addFile(imported, "syntax = \"proto3\"; " + BUILT_IN_MESSAGES.get(imported));
+      }
+      if (filesByName.containsKey(imported)) {
+        if (parsed.getPublicImports().contains(imported)) {
+          file.addPublicDependency(dependencies.size());
+        }
+        file.addDependency(imported);
+        dependencies.add(filesByName.get(imported));
+      }
+    }
+    DescriptorProto.Builder types = convertTypes(parsed.getTypes(), isProto3);
+    file.addAllMessageType(types.getNestedTypeList()).addAllEnumType(types.getEnumTypeList());
+    FileDescriptor descriptor =
+        FileDescriptor.buildFrom(file.build(), dependencies.toArray(FileDescriptor[]::new), true);
+    filesByName.put(name, descriptor);
+    return descriptor;
+  }
+
+  /** Returns a message whose nested types are {@code types}. */
+  private static DescriptorProto.Builder convertTypes(List<TypeElement> types, boolean isProto3) {
+    DescriptorProto.Builder parent = DescriptorProto.newBuilder();
+    for (TypeElement type : types) {
+      if (type instanceof EnumElement enumeration) {
+        EnumDescriptorProto.Builder converted = parent.addEnumTypeBuilder().setName(type.getName());
+        enumeration
+            .getConstants()
+            .forEach(constant ->
+                converted
+                    .addValueBuilder()
+                    .setName(constant.getName())
+                    .setNumber(constant.getTag()));
+      } else {
+        parent.addNestedType(convertMessage((MessageElement) type, isProto3));
+      }
+    }
+    return parent;
+  }
+
+  private static DescriptorProto.Builder convertMessage(MessageElement element, boolean isProto3) {
+    if (!element.getGroups().isEmpty()) {
+      throw new IllegalArgumentException(
+          "message %s has a group, which is not supported".formatted(element.getName()));
+    }
+    DescriptorProto.Builder message =
+        convertTypes(element.getNestedTypes(), isProto3).setName(element.getName());
+    for (OneOfElement oneOf : element.getOneOfs()) {
+      oneOf
+          .getFields()
+          .forEach(
+              field -> convertField(message, field).setOneofIndex(message.getOneofDeclCount()));
+      message.addOneofDeclBuilder().setName(oneOf.getName());
+    }
+    for (FieldElement field : element.getFields()) {
+      FieldDescriptorProto.Builder converted = convertField(message, field);
+      if (field.getLabel() == Field.Label.REPEATED) {
+        converted.setLabel(FieldDescriptorProto.Label.LABEL_REPEATED);
+      } else if (isProto3 && field.getLabel() == Field.Label.OPTIONAL) {
+        converted.setProto3Optional(true).setOneofIndex(message.getOneofDeclCount());
+        message.addOneofDeclBuilder().setName("_" + field.getName());
+      }
+    }
+    return message;
+  }
+
+  private static FieldDescriptorProto.Builder convertField(
+      DescriptorProto.Builder message, FieldElement field) {
+    Matcher map = MAP_TYPE.matcher(field.getType());
+    if (!map.matches()) {
+      FieldDescriptorProto.Builder converted =
+          addField(message, field.getName(), field.getTag(), field.getType());
+      return field.getDefaultValue() == null
+          ? converted
+          : converted.setDefaultValue(field.getDefaultValue());
+    }
+    DescriptorProto.Builder entry =
+        message.addNestedTypeBuilder().setName(field.getName() + "_Entry");
+    entry.getOptionsBuilder().setMapEntry(true);
+    addField(entry, "key", 1, map.group(1));
+    addField(entry, "value", 2, map.group(2));
+    return addField(message, field.getName(), field.getTag(), entry.getName())
+        .setLabel(FieldDescriptorProto.Label.LABEL_REPEATED);
+  }
+
+  private static FieldDescriptorProto.Builder addField(
+      DescriptorProto.Builder message, String name, int number, String typeName) {
+    FieldDescriptorProto.Builder field =
+        message
+            .addFieldBuilder()
+            .setName(name)
+            .setNumber(number)
+            .setLabel(FieldDescriptorProto.Label.LABEL_OPTIONAL);
+    return ProtoType.get(typeName).isScalar()
+        ? field.setType(
+            FieldDescriptorProto.Type.valueOf("TYPE_" + typeName.toUpperCase(Locale.ROOT)))
+        : field.setTypeName(typeName);
+  }
+}

@@ -1,0 +1,235 @@
+package io.crossdock.connectors.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Suppliers;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.SourceEncoding;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/**
+ * The schemas that one reader has loaded from a registry with Confluent's REST API. One thread
+ * loads them, and any thread can decode.
+ */
+public final class SchemaRegistry {
+  /** A zero byte and the schema id. */
+  static final int PREFIX_BYTES = 1 + Integer.BYTES;
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A replica of the registry can lack a schema that was registered this recently. */
+  private static final Duration REPLICATION_DELAY = Duration.ofSeconds(5);
+
+  private static final int MAX_RESPONSE_BYTES = 16 << 20;
+  private static final int MAX_REFERENCE_COUNT = 256;
+  private static final int SCHEMA_NOT_FOUND = 40403;
+  private static final Supplier<HttpClient> CLIENT =
+      Suppliers.memoize(() -> HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build());
+
+  private record Response(String path, int statusCode, JsonNode body) {
+    JsonNode requireBody() throws IOException {
+      if (statusCode != HttpURLConnection.HTTP_OK) {
+        throw new IOException("GET %s returned HTTP status %d".formatted(path, statusCode));
+      }
+      return body;
+    }
+  }
+
+  private final String url;
+  private final SourceDefinition source;
+  private final Map<Integer, MessageSchema> schemasById = new ConcurrentHashMap<>();
+
+  /** The options of {@code source} are decrypted. */
+  public SchemaRegistry(String url, SourceDefinition source) {
+    this.url = url;
+    this.source = source;
+  }
+
+  /** Returns a number that is not positive unless {@code message} has a registry's prefix. */
+  public static int findSchemaId(@Nullable ByteBuffer message) {
+    return message != null
+            && message.remaining() >= PREFIX_BYTES
+            && message.get(message.position()) == 0
+        ? message.getInt(message.position() + 1)
+        : 0;
+  }
+
+  /**
+   * Loads those of {@code schemaIds} that exist. Blocks.
+   *
+   * @param recordAge that of the newest record with one of the ids
+   * @throws QueryException with SQLSTATE 58000 unless the registry returns each schema or confirms
+   *     that it has none
+   */
+  public void loadSchemas(Set<Integer> schemaIds, Duration recordAge) throws InterruptedException {
+    Duration delay =
+        recordAge.isNegative() ? REPLICATION_DELAY : REPLICATION_DELAY.minus(recordAge);
+    boolean hasSubjects = false;
+    for (int schemaId : schemaIds) {
+      try {
+        if (schemaId <= 0 || schemasById.containsKey(schemaId) || tryLoadSchema(schemaId)) {
+          continue;
+        }
+        // A registry that has lost its data must not invalidate every record.
+        if (!hasSubjects && sendRequest("/subjects").requireBody().isEmpty()) {
+          throw new IOException("the registry has no subjects");
+        }
+        hasSubjects = true;
+        if (delay.isPositive()) {
+          Thread.sleep(delay);
+          delay = Duration.ZERO;
+          tryLoadSchema(schemaId);
+        }
+      } catch (IOException | DescriptorValidationException | RuntimeException e) {
+        throw new QueryException(
+            SqlState.SYSTEM_ERROR,
+            "cannot load schema %d of source \"%s\" from the schema registry %s: %s"
+                .formatted(schemaId, source.name(), url, e.getMessage()),
+            e);
+      }
+    }
+  }
+
+  /**
+   * Returns the {@linkplain MessageJson message value}. Requires a call of {@link #loadSchemas}
+   * with the message's id.
+   */
+  public @Nullable Object decodeMessage(byte[] message) {
+    int schemaId = findSchemaId(ByteBuffer.wrap(message));
+    MessageSchema schema = schemasById.get(schemaId);
+    if (schema == null) {
+      throw MessageJson.createInvalid(
+          schemaId > 0
+              ? "the schema registry has no schema " + schemaId
+              : "the message does not start with a zero byte and a schema id");
+    }
+    try {
+      return schema.decodeMessage(message, PREFIX_BYTES);
+    } catch (IOException e) {
+      throw new QueryException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the message does not match schema %d: %s"
+              .formatted(schemaId, e instanceof EOFException ? "it is truncated" : e.getMessage()),
+          e);
+    }
+  }
+
+  /** Returns false if the registry has no such schema. */
+  private boolean tryLoadSchema(int schemaId)
+      throws IOException, InterruptedException, DescriptorValidationException {
+    Response response = sendRequest("/schemas/ids/" + schemaId);
+    if (response.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
+        && response.body().path("error_code").asInt(0) == SCHEMA_NOT_FOUND) {
+      return false;
+    }
+    Map<String, String> textsByName = new LinkedHashMap<>();
+    collectTexts("schema " + schemaId, response.requireBody(), new HashSet<>(), textsByName);
+    String type =
+        response.body().hasNonNull("schemaType")
+            ? response.body().path("schemaType").asString()
+            : "AVRO";
+    schemasById.put(
+        schemaId,
+        switch (type) {
+          case "AVRO" -> new AvroSchema(List.copyOf(textsByName.values()));
+          case "PROTOBUF" -> new ProtobufSchema(textsByName);
+          case "JSON" -> (message, start) -> MessageJson.parseJson(message, start, message.length);
+          default -> throw new IOException("its type %s is not supported".formatted(type));
+        });
+    return true;
+  }
+
+  /** Adds the text of {@code schema} after those of its references. */
+  private void collectTexts(
+      String name, JsonNode schema, Set<String> visitedNames, Map<String, String> textsByName)
+      throws IOException, InterruptedException {
+    if (!schema.path("schema").isString()) {
+      throw new IOException("the response for %s has no schema".formatted(name));
+    }
+    if (visitedNames.size() > MAX_REFERENCE_COUNT) {
+      throw new IOException("it has more than %d references".formatted(MAX_REFERENCE_COUNT));
+    }
+    for (JsonNode reference : schema.path("references")) {
+      String referenceName = reference.path("name").asString();
+      if (visitedNames.add(referenceName)) {
+        String path =
+            "/subjects/%s/versions/%d?deleted=true"
+                .formatted(
+                    URLEncoder.encode(reference.path("subject").asString(), UTF_8)
+                        .replace("+", "%20"),
+                    reference.path("version").asInt());
+        collectTexts(referenceName, sendRequest(path).requireBody(), visitedNames, textsByName);
+      }
+    }
+    textsByName.put(name, schema.path("schema").asString());
+  }
+
+  private Response sendRequest(String path) throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url + path))
+            .header("Accept", "application/vnd.schemaregistry.v1+json, application/json");
+    String userName = source.options().get(SourceEncoding.REGISTRY_USERNAME);
+    if (userName != null) {
+      String credentials = userName + ":" + source.options().get(SourceEncoding.REGISTRY_PASSWORD);
+      request.header(
+          "Authorization",
+          "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)));
+    }
+
+    // The timeout of a request would not cover its response's body.
+    CompletableFuture<HttpResponse<byte[]>> future =
+        CLIENT
+            .get()
+            .sendAsync(
+                request.build(),
+                HttpResponse.BodyHandlers.limiting(
+                    HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
+    try {
+      HttpResponse<byte[]> response = future.get(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+      return new Response(path, response.statusCode(), parseBody(response.body()));
+    } catch (ExecutionException e) {
+      throw new IOException(String.valueOf(e.getCause()), e);
+    } catch (TimeoutException e) {
+      throw new IOException("no response within %d s".formatted(REQUEST_TIMEOUT.toSeconds()), e);
+    } finally {
+      future.cancel(true);
+    }
+  }
+
+  /** The error page of a proxy is not JSON. */
+  private static JsonNode parseBody(byte[] body) {
+    try {
+      return MessageJson.MAPPER.readTree(body);
+    } catch (JacksonException _) {
+      return MissingNode.getInstance();
+    }
+  }
+}

@@ -1,0 +1,246 @@
+package io.crossdock.faulttests.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Sources with metadata columns, a primary key or an envelope. */
+class ChangeSourceTest {
+  private static final String UPSERT = "envelope = 'upsert'";
+  private static final String DEBEZIUM = "envelope = 'debezium'";
+
+  private static StreamFixture fixture;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = new StreamFixture("change-sources", "--masters=1", "--workers=2");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void metadataColumnsHaveThePartsOfTheRecord() throws Exception {
+    MirroredSource source =
+        new MirroredSource(
+            fixture,
+            "parts",
+            """
+            v INTEGER, k TEXT METADATA FROM 'key', at TIMESTAMP METADATA FROM 'timestamp', "partition" INTEGER METADATA VIRTUAL,
+            o BIGINT METADATA FROM 'offset', h MAP(TEXT, TEXT) METADATA FROM 'headers', j JSONB METADATA FROM 'headers', WATERMARK FOR at AS at
+            """);
+    long nowMillis = System.currentTimeMillis();
+    ProducerRecord<byte[], byte[]> record =
+        new ProducerRecord<>(
+            "parts",
+            1,
+            nowMillis,
+            "é".getBytes(UTF_8),
+            "{\"v\": 1, \"o\": \"text\"}".getBytes(UTF_8));
+    record
+        .headers()
+        .add("a", "first".getBytes(UTF_8))
+        .add("a", "last".getBytes(UTF_8))
+        .add("b", null);
+    fixture.sendRecord(record);
+    fixture.sendRecord(new ProducerRecord<>("parts", 1, new byte[] {0, 1}, record.value()));
+    fixture.sendChange("parts", 1, "k", null);
+    fixture.sendRecord(new ProducerRecord<>("parts", 1, nowMillis + 7, null, record.value()));
+
+    source.assertRows(
+        "v, k, (extract(epoch FROM at) * 1000)::bigint - %d, \"partition\", o, h['a'], j"
+            .formatted(nowMillis),
+        "1|é|0|1|0|last|{\"a\": \"last\", \"b\": null}",
+        "1|null|7|1|3|null|{}");
+    source.assertErrors("is not text", "has no value");
+    fixture.executeSql("ALTER SOURCE parts ADD COLUMN t TEXT METADATA FROM 'topic'");
+    fixture.assertRows("SELECT DISTINCT t FROM parts", "parts");
+  }
+
+  @Test
+  void upsertSourceHasTheLastValueOfEachKey() throws Exception {
+    MirroredSource source =
+        new MirroredSource(fixture, "states", "id BIGINT PRIMARY KEY, v TEXT NOT NULL", UPSERT);
+    source.sendChange("1", "{'v': 'old'}");
+    source.sendChange("{'id': 0}", "{'id': 0, 'v': 'deleted'}");
+    source.sendChange(null, "{'id': 3, 'v': 'old'}");
+    source.assertRows("*", "1|old", "0|deleted", "3|old");
+
+    source.sendChange(
+        "'1'", "{'schema': {'type': 'struct', 'optional': false}, 'payload': {'v': 'new'}}");
+    source.sendChange("{'schema': {'type': 'int64', 'optional': false}, 'payload': 0}", null);
+    source.sendChange("9", null);
+    source.sendChange("1", "{'id': 4, 'v': 'other key'}");
+    source.sendChange("1", "{}");
+    source.sendChange("x", null);
+    source.sendChange(null, "{'v': 'no key'}");
+    // The key moves to a partition with lower offsets, in which the timestamps then decrease.
+    long nowMillis = System.currentTimeMillis();
+    fixture.sendRecord(
+        new ProducerRecord<>("states", 1, nowMillis + 9000, "3".getBytes(UTF_8), (byte[]) null));
+    fixture.sendRecord(
+        new ProducerRecord<>(
+            "states",
+            1,
+            nowMillis + 5000,
+            "3".getBytes(UTF_8),
+            "{\"v\": \"moved\"}".getBytes(UTF_8)));
+
+    source.assertRows("*", "1|new", "3|moved");
+    source.assertErrors("key and value differ", "NOT NULL", "key is invalid", "missing or null");
+    fixture.assertRows("SELECT id FROM states WHERE v = 'old'");
+    fixture.assertRows("SELECT id FROM states WHERE 3 / id = 1", "3");
+  }
+
+  @Test
+  void debeziumSourceAppliesSnapshotsDuplicatesAndKeyChanges() throws Exception {
+    MirroredSource source =
+        new MirroredSource(
+            fixture, "changes", "id BIGINT, day DATE, PRIMARY KEY (id) NOT ENFORCED", DEBEZIUM);
+    for (int repetition = 0; repetition < 2; repetition++) {
+      source.sendChange("{'id': 1}", "{'op': 'r', 'after': {'id': 1, 'day': 1}}");
+      source.sendChange("{'id': 1}", "{'op': 'u', 'before': null, 'after': {'id': 1, 'day': 2}}");
+      source.sendChange("{'id': 2}", "{'op': 'c', 'after': {'id': 2}}");
+      source.sendChange("{'id': 2}", "{'op': 'd', 'before': {'id': 2, 'day': ''}, 'after': null}");
+      source.sendChange("{'id': 2}", null);
+      source.sendChange("{'other': 1}", "{'op': 'c', 'after': {'id': 3}}");
+      source.sendChange("{'other': 1}", "{'op': 'u', 'before': {'id': 3}, 'after': {'id': 4}}");
+      source.assertRows("*", "1|1970-01-03", "4|null");
+    }
+    source.sendChange("{'other': 1}", "{'op': 'd', 'before': {'id': 4}}");
+    source.sendChange("{'other': 1}", null);
+    source.sendChange(null, "{'op': 't'}");
+    source.sendChange("{'id': 1}", "{'id': 1}");
+    source.sendChange(
+        "{'id': 1}", "{'op': 'u', 'after': {'id': 1, 'day': '__debezium_unavailable_value'}}");
+    source.assertRows("*", "1|1970-01-03");
+    source.assertErrors("truncated", "not a Debezium envelope", "REPLICA IDENTITY FULL");
+  }
+
+  @Test
+  void schemaWrapperDefinesDecimalsAndTimes() throws Exception {
+    MirroredSource source =
+        new MirroredSource(
+            fixture,
+            "typed",
+            "id INTEGER PRIMARY KEY, price NUMERIC(10, 2), ratio NUMERIC, at TIMESTAMP, until TIMESTAMP, t TIME, gap INTERVAL, doc JSONB, data BYTEA",
+            DEBEZIUM);
+    source.sendChange(
+        "1",
+        """
+        {'schema': {'type': 'struct', 'optional': false, 'fields': [{'field': 'after', 'type': 'struct', 'fields': [
+          {'field': 'price', 'type': 'bytes', 'name': 'org.apache.kafka.connect.data.Decimal', 'parameters': {'scale': '2'}},
+          {'field': 'ratio', 'type': 'struct', 'name': 'io.debezium.data.VariableScaleDecimal', 'fields': [{'field': 'value', 'type': 'bytes'}]},
+          {'field': 'at', 'type': 'int64', 'name': 'io.debezium.time.MicroTimestamp'},
+          {'field': 'until', 'type': 'int64', 'name': 'io.debezium.time.Timestamp'},
+          {'field': 't', 'type': 'int32', 'name': 'io.debezium.time.Time'},
+          {'field': 'gap', 'type': 'int64', 'name': 'io.debezium.time.MicroDuration'},
+          {'field': 'doc', 'type': 'string', 'name': 'io.debezium.data.Json'}, {'field': 'data', 'type': 'bytes'}]}]},
+         'payload': {'op': 'c', 'after': {'price': '+x4=', 'ratio': {'scale': 3, 'value': 'BOI='}, 'at': -1, 'until': 1500,
+          't': 3600500, 'gap': -60000000, 'doc': '[1]', 'data': 'AP8='}}}
+        """);
+    source.assertRows(
+        "*",
+        "1|-12.50|1.250|1969-12-31 23:59:59.999999|1970-01-01 00:00:01.5|01:00:00.5|-00:01:00|[1]|\\x00ff");
+  }
+
+  @Test
+  void refusesInconsistentDefinitions() {
+    Map.of(
+            "id BIGINT, PRIMARY KEY (other)",
+            "42703",
+            "id BIGINT, PRIMARY KEY (id, id)",
+            "42701",
+            "id BIGINT PRIMARY KEY, PRIMARY KEY (id)",
+            "42P16",
+            "id JSONB PRIMARY KEY",
+            "0A000",
+            "id BIGINT",
+            "22023",
+            "id INTEGER METADATA FROM 'offset' PRIMARY KEY",
+            "42804",
+            "id TEXT METADATA FROM 'other' PRIMARY KEY",
+            "22023")
+        .forEach((columns, code) ->
+            fixture.assertRefused(
+                fixture.formatCreateSource("refused", "refused", columns, UPSERT), code));
+    Map.of(
+            "envelope = 'none'",
+            "22023",
+            "envelope = 'other'",
+            "22023",
+            UPSERT + ", format = 'csv'",
+            "0A000",
+            UPSERT + ", format = 'avro'",
+            "22023",
+            UPSERT + ", schema_registry_url = 'http://user:password@127.0.0.1'",
+            "22023",
+            UPSERT + ", schema_registry_username = 'user', schema_registry_password = 'text'",
+            "22023")
+        .forEach((options, code) ->
+            fixture.assertRefused(
+                fixture.formatCreateSource("refused", "refused", "id BIGINT PRIMARY KEY", options),
+                code));
+  }
+
+  @Test
+  void exampleRaisesAndWithdrawsOverdueAlerts() throws Exception {
+    fixture.createTopic("orders", 1);
+    fixture.createTopic("scans", 1);
+    SinkTopic alerts = new SinkTopic(fixture, "overdue_alerts", 1);
+    fixture.executeSql(
+        Files.readString(Path.of("../examples/overdue_alerts.sql"))
+            .replace(":'bootstrap_servers'", "'" + fixture.getCluster().getBootstrapServers() + "'")
+            .split(";\n"));
+    fixture.executeSql("INSERT INTO customers VALUES (7, 'a@example.com')");
+
+    // Shipment 4 becomes overdue without an event.
+    Instant earlier = Instant.now().minus(Duration.ofHours(3));
+    String scan = "{'event_id': %1$d, 'shipment_id': %1$d, 'status': '%2$s', 'scan_time': '%3$s'}";
+    fixture.sendEvents(
+        "scans",
+        0,
+        scan.formatted(2, "loaded", earlier),
+        scan.formatted(2, "loaded", earlier),
+        scan.formatted(3, "delivered", earlier),
+        scan.formatted(4, "loaded", earlier.plus(Duration.ofHours(1)).plusSeconds(6)));
+    for (int id = 1; id <= 4; id++) {
+      fixture.sendChange(
+          "orders",
+          0,
+          "{'shipment_id': %d}".formatted(id),
+          "{'op': 'c', 'after': {'shipment_id': %d, 'customer_id': 7, 'order_time': '%s'}}"
+              .formatted(id, earlier));
+    }
+    String alert = "{\"shipment_id\":%d,\"email\":\"%s@example.com\",\"scan_count\":%d}";
+    TestCluster.waitUntil(
+        "three shipments are overdue",
+        () ->
+            Set.copyOf(alerts.readLatestValues())
+                .equals(
+                    Set.of(
+                        alert.formatted(1, "a", 0),
+                        alert.formatted(2, "a", 1),
+                        alert.formatted(4, "a", 1))));
+
+    fixture.sendChange("orders", 0, "{'shipment_id': 1}", "{'op': 'd'}");
+    fixture.sendEvents("scans", 0, scan.formatted(2, "arrived", Instant.now()));
+    fixture.executeSql("UPDATE customers SET email = 'b@example.com'");
+    TestCluster.waitUntil(
+        "one shipment is overdue",
+        () -> Set.copyOf(alerts.readLatestValues()).equals(Set.of(alert.formatted(4, "b", 1))));
+  }
+}

@@ -1,0 +1,53 @@
+package io.crossdock.faulttests.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.testing.StreamFixture;
+import java.util.List;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** A topic with two partitions, its source, and a view of all rows of the source. */
+final class MirroredSource {
+  private final StreamFixture fixture;
+  private final String name;
+
+  MirroredSource(StreamFixture fixture, String name, String columns, String... options)
+      throws Exception {
+    this.fixture = fixture;
+    this.name = name;
+    fixture.createTopic(name, 2);
+    fixture.executeSql(
+        fixture.formatCreateSource(name, name, columns, options),
+        "CREATE MATERIALIZED VIEW %1$s_view AS TABLE %1$s".formatted(name));
+  }
+
+  void sendChange(@Nullable String key, @Nullable String value) throws Exception {
+    fixture.sendChange(name, 0, key, value);
+  }
+
+  void sendBytes(byte @Nullable [] key, byte @Nullable [] value) throws Exception {
+    fixture.sendRecord(new ProducerRecord<>(name, 0, key, value));
+  }
+
+  /** Checks both the source and the view. */
+  void assertRows(String selectList, String... expectedRows) throws Exception {
+    fixture.waitUntilCommitted(name + "_view");
+    for (String relation : List.of(name, name + "_view")) {
+      assertThat(fixture.queryRows("SELECT %s FROM %s".formatted(selectList, relation)))
+          .as("%s, with the errors %s", relation, listErrors())
+          .containsExactlyInAnyOrder(expectedRows);
+    }
+  }
+
+  /** Checks a part of each reason in the error table, in the order of the offsets. */
+  void assertErrors(String... expectedParts) throws Exception {
+    assertThat(listErrors())
+        .zipSatisfy(List.of(expectedParts), (reason, part) -> assertThat(reason).contains(part));
+  }
+
+  private List<String> listErrors() throws Exception {
+    return fixture.queryRows(
+        "SELECT reason FROM %s_view_errors ORDER BY \"offset\"".formatted(name));
+  }
+}

@@ -1,0 +1,102 @@
+package io.crossdock.faulttests.stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The read requests of Confluent's REST API, for the user "reader" with the password "p:ss". */
+final class MockSchemaRegistry implements AutoCloseable {
+  /** A status code and a body that replace every response. */
+  record Fault(int statusCode, String body) {}
+
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+  private final Map<String, String> bodiesByPath =
+      new ConcurrentHashMap<>(Map.of("/subjects", "[\"events-value\"]"));
+  private volatile @Nullable Fault fault;
+  private int lastSchemaId;
+
+  MockSchemaRegistry() throws IOException {
+    server.createContext("/", this::handleRequest);
+    server.start();
+  }
+
+  String getUrl() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  /** Returns the schema's id. Each reference has the name of its subject. */
+  int registerSchema(String subject, String type, String text, String... references) {
+    Map<String, Object> body =
+        new HashMap<>(
+            Map.of(
+                "schema",
+                text.replace('\'', '"'),
+                "references",
+                Stream.of(references)
+                    .map(name -> Map.of("name", name, "subject", name, "version", 1))
+                    .toList()));
+    if (!type.equals("AVRO")) {
+      body.put("schemaType", type);
+    }
+    for (String path :
+        List.of("/schemas/ids/" + ++lastSchemaId, "/subjects/" + subject + "/versions/1")) {
+      bodiesByPath.put(path, JsonMapper.shared().writeValueAsString(body));
+    }
+    return lastSchemaId;
+  }
+
+  void setFault(@Nullable Fault newFault) {
+    fault = newFault;
+  }
+
+  static byte[] addPrefix(int schemaId, byte[] message) {
+    return ByteBuffer.allocate(5 + message.length)
+        .put((byte) 0)
+        .putInt(schemaId)
+        .put(message)
+        .array();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    Fault current = fault;
+    String body = bodiesByPath.get(exchange.getRequestURI().getPath());
+    String expectedAuthorization =
+        "Basic " + Base64.getEncoder().encodeToString("reader:p:ss".getBytes(UTF_8));
+    if (current != null) {
+      sendResponse(exchange, current.statusCode(), current.body());
+    } else if (!expectedAuthorization.equals(
+        exchange.getRequestHeaders().getFirst("Authorization"))) {
+      sendResponse(exchange, 401, "{\"error_code\": 401}");
+    } else {
+      sendResponse(
+          exchange, body == null ? 404 : 200, body == null ? "{\"error_code\": 40403}" : body);
+    }
+  }
+
+  private static void sendResponse(HttpExchange exchange, int statusCode, String body)
+      throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(statusCode, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+}

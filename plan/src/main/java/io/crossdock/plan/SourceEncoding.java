@@ -1,0 +1,80 @@
+package io.crossdock.plan;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The options of a source that decide how a record becomes a row.
+ *
+ * @param registryUrl without a trailing slash; null if the records are JSON
+ */
+public record SourceEncoding(Envelope envelope, @Nullable String registryUrl) {
+  public static final String FORMAT = "format";
+  public static final String ENVELOPE = "envelope";
+  public static final String REGISTRY_URL = "schema_registry_url";
+  public static final String REGISTRY_USERNAME = "schema_registry_username";
+  public static final String REGISTRY_PASSWORD = "schema_registry_password";
+  public static final Set<String> OPTION_NAMES =
+      Set.of(FORMAT, ENVELOPE, REGISTRY_URL, REGISTRY_USERNAME, REGISTRY_PASSWORD);
+
+  /** What a record's value is. */
+  public enum Envelope {
+    /** An event. */
+    NONE,
+    /** The new row of a key. */
+    UPSERT,
+    /** An operation with the old and the new row. */
+    DEBEZIUM
+  }
+
+  /** Validates and reads the options of a source. */
+  public static SourceEncoding parseOptions(Map<String, String> options) {
+    String format = options.getOrDefault(FORMAT, "json").toLowerCase(Locale.ROOT);
+    if (!Set.of("json", "avro", "protobuf").contains(format)) {
+      throw QueryException.createUnsupported(
+          "format '%s'; the formats are 'json', 'avro' and 'protobuf', each with envelope 'none', 'upsert' or 'debezium'"
+              .formatted(format));
+    }
+    String url = options.containsKey(REGISTRY_URL) ? normalizeUrl(options.get(REGISTRY_URL)) : null;
+    if (url == null && !format.equals("json")) {
+      throw createInvalid("format '%s' requires the option %s".formatted(format, REGISTRY_URL));
+    }
+    if (options.containsKey(REGISTRY_USERNAME) != options.containsKey(REGISTRY_PASSWORD)) {
+      throw createInvalid(
+          "the options %s and %s require each other"
+              .formatted(REGISTRY_USERNAME, REGISTRY_PASSWORD));
+    }
+    return new SourceEncoding(
+        TextFormat.parseChoice(options, ENVELOPE, Envelope.NONE),
+        format.equals("json") ? null : url);
+  }
+
+  /** The error does not quote {@code url}, which can contain a password. */
+  private static String normalizeUrl(String url) {
+    boolean isValid;
+    try {
+      isValid =
+          url.matches("(?i)https?://[^@?#,]+")
+              && new URI(url).getHost() != null
+              && new URI(url).getPort() <= 0xFFFF;
+    } catch (URISyntaxException _) {
+      isValid = false;
+    }
+    if (!isValid) {
+      throw createInvalid(
+          "%s is not one http or https URL without credentials and without a query"
+              .formatted(REGISTRY_URL));
+    }
+    return url.replaceFirst("/+$", "");
+  }
+
+  private static QueryException createInvalid(String message) {
+    return new QueryException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}
