@@ -179,6 +179,8 @@ public final class MasterServer implements AutoCloseable {
             segments.markUnavailable(worker.address());
           }
         });
+    DerivedCatalog derivedCatalog =
+        new DerivedCatalog(context, scheduler, masters::getPeerConnections);
     StatementServices services =
         new StatementServices(
             context,
@@ -188,7 +190,7 @@ public final class MasterServer implements AutoCloseable {
             new SessionDirectory(transport, masters, log, systemCatalog),
             streams,
             segments,
-            new DerivedCatalog(transport, context.membership()));
+            derivedCatalog);
     DurableJobManager durableJobs = new DurableJobManager(services, scheduler, admission);
     sessionFactory = new MasterSessionFactory(services, this::waitForLeader);
 
@@ -223,6 +225,7 @@ public final class MasterServer implements AutoCloseable {
             initializer,
             schedulerTimer,
             uuidUpgrade,
+            derivedCatalog,
             overload,
             durableJobs,
             streams,

@@ -29,14 +29,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Compares queries that read sorted copies and key indexes with the same queries on the tables'
- * files.
+ * Compares queries that read bucketed copies, sorted copies and key indexes with the same queries
+ * on the tables' files.
  */
 @Timeout(300)
 final class DerivedDataTest {
   private static final long SEED = Long.getLong("crossdock.seed", 1);
   private static final String COPY_COUNTER = "sorted_copy_read_bytes";
-  private static final String COPY_OPEN_COUNTER = "sorted_copy_open_count";
+  private static final String BUCKET_COUNTER = "bucketed_copy_read_bytes";
   private static final String INDEX_COUNTER = "key_index_search_count";
   private static final String JOIN =
       "SELECT count(*), count(s.id), count(p.id), sum(s.amount * p.weight), max(p.owner), max(CAST(p.due AS text)) FROM scans s FULL JOIN parcels p ON s.id = p.id";
@@ -53,7 +53,7 @@ final class DerivedDataTest {
     cluster = new InProcessCluster(directory, 1, 3);
     derived = openDerivedSession("admin");
     reference = cluster.openSession("master-1");
-    runSql(reference, "SET disabled_rewrites = 'partition_cache, sorted_copies, key_indexes'");
+    runSql(reference, "SET disabled_rewrites = 'bucketed_copies, sorted_copies, key_indexes'");
     runSql(reference, "CREATE TABLE scans (id bigint, amount integer, depot text)");
     runSql(
         reference,
@@ -79,7 +79,7 @@ final class DerivedDataTest {
 
   private Session openDerivedSession(String userName) {
     Session session = cluster.openSession("master-1", userName);
-    runSql(session, "SET disabled_rewrites = 'partition_cache'; SET size_estimate_factor = 100");
+    runSql(session, "SET size_estimate_factor = 100");
     return session;
   }
 
@@ -129,11 +129,11 @@ final class DerivedDataTest {
 
   private void compareQueries(Random random) {
     int id = random.nextInt(80_000);
-    compareUntilUsed(JOIN, COPY_OPEN_COUNTER);
+    compareUntilUsed(JOIN, BUCKET_COUNTER);
     compareUntilUsed(
         "SELECT sum(r * weight), count(legs[2]), sum(legs[1]) FROM (SELECT weight, legs, rank() OVER (PARTITION BY id ORDER BY weight) AS r FROM parcels WHERE id >= %d) t"
             .formatted(id),
-        COPY_OPEN_COUNTER);
+        BUCKET_COUNTER);
     for (String condition :
         List.of(
             "owner = 'owner-%1$d'",
@@ -160,7 +160,7 @@ final class DerivedDataTest {
 
   @Test
   void transactionsRolesAndRewritesSeeTheirOwnRows() {
-    compareUntilUsed(JOIN, COPY_OPEN_COUNTER);
+    compareUntilUsed(JOIN, BUCKET_COUNTER);
     compareUntilUsed(LOOKUP, INDEX_COUNTER);
     runSql(derived, "BEGIN; DELETE FROM parcels WHERE owner = 'owner-4242'");
     assertThat(runSql(derived, LOOKUP)).isEmpty();
@@ -174,14 +174,14 @@ final class DerivedDataTest {
     assertThat(runSql(analyst, JOIN)).isEqualTo(runSql(reference, JOIN));
     assertThat(runSql(analyst, LOOKUP)).hasSize(1);
     runSql(reference, "INSERT OVERWRITE parcels SELECT * FROM parcels");
-    compareUntilUsed(JOIN, COPY_OPEN_COUNTER);
+    compareUntilUsed(JOIN, BUCKET_COUNTER);
     compareResults(LOOKUP);
   }
 
   @Test
   void damagedEntriesAreReplaced() throws IOException {
     compareUntilUsed(LOOKUP, INDEX_COUNTER);
-    compareUntilUsed(JOIN, COPY_OPEN_COUNTER);
+    compareUntilUsed(JOIN, BUCKET_COUNTER);
     List<Path> damagedFiles = listEntryFiles();
     for (Path file : damagedFiles) {
       byte[] bytes = Files.readAllBytes(file);

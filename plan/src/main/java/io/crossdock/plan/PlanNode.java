@@ -40,6 +40,13 @@ public sealed interface PlanNode {
           .column();
     }
 
+    /** Returns whether the scan reads only stored columns of a table, as derived data has them. */
+    public boolean readsOnlyStoredColumns() {
+      return source instanceof ScanSource.IcebergTable table
+          && !table.readsRewrittenFiles()
+          && columns.stream().noneMatch(column -> column.source().isMetadata());
+    }
+
     /** Returns a logical scan of all of {@code columns}. */
     public static TableScan of(int scanId, ScanSource source, List<ScanColumn> columns) {
       return new TableScan(

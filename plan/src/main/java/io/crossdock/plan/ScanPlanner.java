@@ -1,7 +1,6 @@
 package io.crossdock.plan;
 
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the metadata of scans. Calls can block on I/O. */
@@ -35,19 +34,4 @@ public interface ScanPlanner {
   default @Nullable FileBuckets findFileBuckets(PlanNode.TableScan scan, Column key) {
     return null;
   }
-
-  /**
-   * Returns, by file path, the quantiles of {@code key} from its minimum to its maximum, for the
-   * files whose scanned columns have a copy sorted by it.
-   */
-  default Map<String, long[]> findSortedCopies(PlanNode.TableScan scan, Column key) {
-    return Map.of();
-  }
-
-  /**
-   * Records that this execution gains from copies of the scan's files sorted by {@code key}.
-   *
-   * @param gainRatio the saved cost, divided by the cost of building the copies
-   */
-  default void requestSortedCopies(PlanNode.TableScan scan, Column key, double gainRatio) {}
 }

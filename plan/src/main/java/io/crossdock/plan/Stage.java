@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param isIndeterminate true if a rerun of a task can produce different rows
  * @param keepsPages true if the only partition key is an integer whose runs of consecutive values
  *     go to one partition. It is the same for all stages that one stage reads by partition
- * @param cacheLayout not null if workers keep the stage's partitions for later jobs. It identifies
- *     the table, columns and keys. Such a stage is one scan without a filter, and has one consumer
+ * @param copy not null if workers may hold rows of the stage, which then has one consumer
  */
 public record Stage(
     int id,
@@ -35,7 +34,7 @@ public record Stage(
     boolean isIndeterminate,
     @Nullable RangePartitioning ranges,
     boolean keepsPages,
-    @Nullable String cacheLayout) {
+    @Nullable BucketedCopy copy) {
   /**
    * The function that returns the index of a row's range of a sort order. Its arguments are the
    * range count, the directions, the boundaries and the keys. Only the optimizer calls it.
@@ -51,10 +50,8 @@ public record Stage(
     this(id, root, partitionKeys, partitionCount, isIndeterminate, null, false, null);
   }
 
-  /**
-   * Returns this stage as an ordinary shuffle, which neither reads nor fills the partition cache.
-   */
-  public Stage withoutCaching() {
+  /** Returns this stage as an ordinary shuffle, which neither reads nor builds a copy. */
+  public Stage withoutCopy() {
     return new Stage(
         id, root, partitionKeys, partitionCount, isIndeterminate, ranges, keepsPages, null);
   }

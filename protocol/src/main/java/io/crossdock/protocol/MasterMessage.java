@@ -5,6 +5,7 @@ import io.crossdock.exchange.SegmentId;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.WorkloadClass;
 import java.util.LinkedHashMap;
@@ -59,8 +60,7 @@ public sealed interface MasterMessage {
    *     took it
    * @param inlineLimitBytes an output up to this size is returned in {@code TaskFinished} and not
    *     stored
-   * @param cachedExchanges by stage id, for this stage and its inputs if workers keep their
-   *     partitions
+   * @param copyExchanges by stage id, for this stage and its inputs if they have a bucketed copy
    */
   record StartStage(
       String jobId,
@@ -74,7 +74,7 @@ public sealed interface MasterMessage {
       boolean hasSmallInputs,
       Replication replication,
       int inlineLimitBytes,
-      Map<Integer, CachedExchange> cachedExchanges)
+      Map<Integer, CopyExchange> copyExchanges)
       implements MasterMessage {}
 
   /** New commits, new holders and replacements, for the running and later tasks of a stage. */

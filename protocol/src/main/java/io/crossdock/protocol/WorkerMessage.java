@@ -33,7 +33,6 @@ public sealed interface WorkerMessage {
       int taskCount,
       boolean isDraining,
       List<StalledAttempt> stalledAttempts,
-      List<CachedPartitions> cachedPartitions,
       List<MasterMessage.RunningTask> startedTasks)
       implements WorkerMessage {
     public Heartbeat {

@@ -110,9 +110,9 @@ public enum FeatureFlag {
   DRIVER_MERGE,
   /** A driver that waits for a broadcast table builds those of the later joins meanwhile. */
   CONCURRENT_BUILDS,
-  /** Workers keep the key-partitioned columns of repeatedly shuffled tables. */
-  PARTITION_CACHE,
-  /** Workers keep copies of table files sorted by frequent join, group and filter keys. */
+  /** Workers keep copies of repeatedly shuffled tables on disk, bucketed by the shuffle's key. */
+  BUCKETED_COPIES,
+  /** Workers keep copies of table files sorted by the columns of frequent filters. */
   SORTED_COPIES,
   /** Workers index the columns of frequent lookups. */
   KEY_INDEXES,

@@ -1,42 +1,158 @@
 package io.crossdock.worker;
 
-import io.crossdock.execution.join.CachedJoinBuild;
+import io.crossdock.connectors.bucket.BucketFile;
+import io.crossdock.connectors.bucket.BucketScanner;
+import io.crossdock.connectors.bucket.BucketStore;
+import io.crossdock.connectors.bucket.BucketWriter;
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentLostException;
+import io.crossdock.execution.operator.Pipeline;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
+import io.crossdock.execution.shuffle.PartitionFilter;
+import io.crossdock.execution.shuffle.RowPartitioner;
+import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.protocol.CachedExchange;
-import io.crossdock.protocol.TaskAssignment.ProducerRange;
+import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.protocol.derived.CopyExchange;
+import io.crossdock.storage.Counter;
+import io.crossdock.worker.context.WorkerConfig;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Opens the input stages of one driver, for the partitions that it currently processes. */
+/** Opens the input stages of one driver, with the rows that their bucketed copies supply. */
 final class ExchangeInputs {
-  private final ShuffleInputs inputs;
-  private final PartitionRange partitions;
-  private final CachedInputs cachedInputs;
+  private static final Counter MISS_COUNT = Counter.forName("bucketed_copy_miss_count");
 
-  ExchangeInputs(SharedTaskState task, PartitionRange partitions) {
-    inputs = task.inputs;
-    this.partitions = partitions;
-    cachedInputs = new CachedInputs(task.worker, task.message, partitions.first(), task.context);
+  /**
+   * A core's share of the memory pool, divided by this, bounds the rows of a bucket that is built.
+   */
+  private static final int BUILD_MEMORY_DIVISOR = 3;
+
+  private final SharedTaskState task;
+  private final BucketStore store;
+  private final Map<Integer, BucketScanner> scannersByStageId = new HashMap<>();
+
+  ExchangeInputs(SharedTaskState task) {
+    this.task = task;
+    store = task.worker.bucketStore();
   }
 
-  @Nullable CachedJoinBuild findCachedBuild(PlanNode.Join join) {
-    return cachedInputs.findBuild(join);
-  }
-
-  SourceOperator openExchange(PlanNode.ExchangeRead read) {
-    CachedExchange exchange = inputs.getDeployment().cachedExchanges().get(read.stageId());
+  /** With a copy, {@code partitions} is one partition. */
+  SourceOperator openExchange(PlanNode.ExchangeRead read, PartitionRange partitions) {
+    CopyExchange exchange = task.message.copyExchanges().get(read.stageId());
     if (exchange == null) {
-      return inputs.openRead(read, partitions);
+      return task.inputs.openRead(read, partitions);
     }
-    ProducerRange fillTasks = new ProducerRange(0, exchange.fillTaskCount());
-    ProducerRange otherTasks = new ProducerRange(fillTasks.end(), Integer.MAX_VALUE);
-    return SequentialSource.concatenate(
-        List.of(
-            () ->
-                cachedInputs.openPartition(
-                    exchange, read, () -> inputs.openRead(read, partitions, fillTasks)),
-            () -> inputs.openRead(read, partitions, otherTasks)));
+    BucketedCopy.Build build = exchange.getCopy().build();
+    if (build != null) {
+      WorkerConfig config = task.worker.config();
+      long maxMemoryBytes = config.memoryBytes() / config.coreCount() / BUILD_MEMORY_DIVISOR;
+      return new Pipeline(
+          task.inputs.openRead(read, partitions),
+          new BucketWriter(
+              build.part(),
+              partitions.first(),
+              maxMemoryBytes,
+              store,
+              task.worker.ioScheduler(),
+              task.context));
+    }
+    // All sources are opened at once, so that their reads overlap.
+    Deque<SourceOperator> sources = new ArrayDeque<>();
+    try {
+      openBuckets(exchange, partitions.first(), sources);
+      if (exchange.hasShuffledRows()) {
+        sources.add(task.inputs.openRead(read, partitions));
+      }
+    } catch (RuntimeException failure) {
+      Resources.closeAll(sources);
+      throw failure;
+    }
+    return new SequentialSource() {
+      @Override
+      protected @Nullable SourceOperator createNextSource() {
+        return sources.poll();
+      }
+
+      @Override
+      public void close() {
+        Resources.closeAll(super::close, () -> Resources.closeAll(sources));
+      }
+    };
+  }
+
+  private void openBuckets(
+      CopyExchange exchange, int partition, Collection<SourceOperator> sources) {
+    int partitionsPerBucket = exchange.stage().partitionCount() / exchange.getCopy().bucketCount();
+    int bucket = partition / partitionsPerBucket;
+    int storedCount = CopyPart.PARTITIONS_PER_BUCKET / partitionsPerBucket;
+    int firstStored = partition % partitionsPerBucket * storedCount;
+    BucketScanner scanner =
+        scannersByStageId.computeIfAbsent(
+            exchange.stage().id(),
+            _ -> new BucketScanner(exchange.getScan(), task.worker.ioScheduler(), task.context));
+    for (CopyExchange.PartTasks part : exchange.parts()) {
+      if (part.shuffledBuckets().contains(bucket)) {
+        continue;
+      }
+      BucketFile file = store.acquireBucket(part.partId(), bucket);
+      if (file == null) {
+        throw createMissException(part.partId(), bucket, "is not on this worker");
+      }
+      sources.add(
+          scanner.openPartitions(
+              file,
+              firstStored,
+              firstStored + storedCount,
+              () -> {
+                store.discardBucket(file);
+                return createMissException(part.partId(), bucket, "has a wrong checksum");
+              }));
+    }
+  }
+
+  private SegmentLostException createMissException(String partId, int bucket, String cause) {
+    MISS_COUNT.add(1);
+    return new SegmentLostException(
+        new SegmentId(task.message.jobId(), CopyExchange.MISSING_SEGMENT_PREFIX + partId),
+        "bucket %d of the copy part %s %s".formatted(bucket, partId, cause));
+  }
+
+  /**
+   * Returns the rows of the stage's own scan, without those that its consumer reads from a copy.
+   */
+  SourceOperator removeCopiedRows(SourceOperator rows) {
+    CopyExchange exchange = task.message.copyExchanges().get(task.message.stage().id());
+    if (exchange == null) {
+      return rows;
+    }
+    int taskIndex = task.assignment.attempt().taskIndex();
+    int bucketCount = exchange.getCopy().bucketCount();
+    for (CopyExchange.PartTasks part : exchange.parts()) {
+      if (taskIndex >= part.firstTask()
+          && taskIndex < part.endTask()
+          && part.shuffledBuckets().size() < bucketCount) {
+        Stage stage = exchange.stage();
+        int[] keyIndexes =
+            stage.partitionKeys().stream()
+                .mapToInt(exchange.getScan().outputs()::indexOf)
+                .toArray();
+        return new Pipeline(
+            rows,
+            new PartitionFilter(
+                stage.root().getOutputTypes(),
+                new RowPartitioner(keyIndexes, bucketCount, stage.keepsPages()),
+                List.copyOf(part.shuffledBuckets())));
+      }
+    }
+    return rows;
   }
 }

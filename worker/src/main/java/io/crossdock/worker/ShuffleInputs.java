@@ -62,7 +62,8 @@ final class ShuffleInputs implements AutoCloseable {
   }
 
   /** Reads only the outputs of {@code producers}. */
-  SourceOperator openRead(ExchangeRead read, PartitionRange partitions, ProducerRange producers) {
+  private SourceOperator openRead(
+      ExchangeRead read, PartitionRange partitions, ProducerRange producers) {
     return createOperator(read, openReader(read, partitions, producers));
   }
 

@@ -5,20 +5,17 @@ import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.Operator;
-import io.crossdock.execution.operator.Pipeline;
 import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.pipeline.FragmentFactory;
 import io.crossdock.execution.pipeline.PlanCompiler;
 import io.crossdock.execution.pipeline.TaskOperatorFactory;
-import io.crossdock.execution.shuffle.PartitionFilter;
 import io.crossdock.execution.shuffle.RowPartitioner;
 import io.crossdock.execution.shuffle.ShuffleWriteOperator;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
-import io.crossdock.protocol.CachedExchange;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.vector.RowBatch;
@@ -44,6 +41,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
   private final StartStage stage;
   private final TaskAssignment assignment;
   private final TaskContext context;
+  private final ExchangeInputs exchanges;
 
   /** The partitions or the key range that the driver currently processes. */
   private PartitionRange partitions;
@@ -71,6 +69,7 @@ final class StageTaskFactory implements TaskOperatorFactory {
     stage = task.message;
     assignment = task.assignment;
     context = task.context;
+    exchanges = new ExchangeInputs(task);
     partitions = new PartitionRange(assignment.firstPartition(), assignment.endPartition());
   }
 
@@ -127,27 +126,16 @@ final class StageTaskFactory implements TaskOperatorFactory {
         ranges == null || scan.isReplicated()
             ? scan
             : ranges.restrictScan(scan, partitions.first());
-    SourceOperator rows =
+    return exchanges.removeCopiedRows(
         new CountingSource(
             worker.connectors().createScan(restricted, openMorsels(scan), runtimeFilters, context),
-            inputRowCount);
-    CachedExchange output = stage.cachedExchanges().get(stage.stage().id());
-    return output == null || assignment.attempt().taskIndex() >= output.fillTaskCount()
-        ? rows
-        : new Pipeline(
-            rows,
-            new PartitionFilter(
-                scan.getOutputTypes(),
-                createPartitioner(scan.outputs()),
-                output.shuffledPartitions()));
+            inputRowCount));
   }
 
   @Override
   public @Nullable SourceOperator tryReuseAggregates(PlanNode.Aggregate node) {
     // The scans of these stages return only a part of each split.
-    if (fragmentMorsels != null
-        || stage.stage().ranges() != null
-        || stage.cachedExchanges().containsKey(stage.stage().id())) {
+    if (fragmentMorsels != null || stage.stage().ranges() != null) {
       return null;
     }
     FragmentFactory fragmentFactory =
@@ -175,13 +163,12 @@ final class StageTaskFactory implements TaskOperatorFactory {
 
   @Override
   public @Nullable CachedJoinBuild findCachedBuild(PlanNode.Join join) {
-    return new ExchangeInputs(task, partitions).findCachedBuild(join);
+    return new CachedBuilds(worker.joinInputCache(), stage, context).findBuild(join);
   }
 
   @Override
   public SourceOperator createExchangeRead(PlanNode.ExchangeRead read) {
-    return new CountingSource(
-        new ExchangeInputs(task, partitions).openExchange(read), inputRowCount);
+    return new CountingSource(exchanges.openExchange(read, partitions), inputRowCount);
   }
 
   @Override

@@ -80,8 +80,7 @@ final class TaskMorsels {
     long partitionCount = (long) assignment.endPartition() - first;
     boolean requiresSinglePartitions =
         message.stage().ranges() != null
-            || message.cachedExchanges().keySet().stream()
-                .anyMatch(id -> id != message.stage().id());
+            || message.copyExchanges().keySet().stream().anyMatch(id -> id != message.stage().id());
     long morselsPerDriver =
         assignment.driverCount() == 1
             ? 1

@@ -70,7 +70,8 @@ final class WarmUp {
             shared.segmentStore(),
             shared.channels(),
             connectors,
-            shared.joinInputCache());
+            shared.joinInputCache(),
+            shared.bucketStore());
   }
 
   /** Runs rounds of tasks until {@code duration} has passed, and returns the number of tasks. */

@@ -50,6 +50,8 @@ import io.crossdock.worker.context.WorkerConfig;
 import io.crossdock.worker.context.WorkerContext;
 import io.crossdock.worker.derived.CopyReaders;
 import io.crossdock.worker.derived.DerivedDataService;
+import io.crossdock.worker.derived.EntryStore;
+import io.crossdock.worker.derived.LocalBuckets;
 import io.crossdock.worker.stream.StreamWorker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -122,8 +124,11 @@ public final class WorkerServer implements AutoCloseable {
             blobStore,
             ioScheduler,
             transport);
-    CopyReaders copyReaders =
-        new CopyReaders(dataDirectory.getDerivedDirectory(), config.diskCacheBytes(), transport);
+    EntryStore derivedEntries =
+        new EntryStore(
+            dataDirectory.getDerivedDirectory(), config.diskCacheBytes(), Ticker.systemTicker());
+    CopyReaders copyReaders = new CopyReaders(derivedEntries, transport);
+    LocalBuckets buckets = new LocalBuckets(derivedEntries);
     // The column cache registers its evictor first, so it yields to the segments of running jobs.
     Connectors connectors =
         new Connectors(
@@ -152,9 +157,10 @@ public final class WorkerServer implements AutoCloseable {
             store,
             new ChannelManager(transport),
             connectors,
-            new JoinInputCache(memoryPool, Ticker.systemTicker()));
+            new JoinInputCache(memoryPool, Ticker.systemTicker()),
+            buckets);
 
-    derivedData = new DerivedDataService(context, copyReaders);
+    derivedData = new DerivedDataService(context, copyReaders, buckets);
     tasks = new TaskManager(context);
     streams = new StreamWorker(context);
     peers = new PeerDirectory(info, store, diskCache);
@@ -358,7 +364,6 @@ public final class WorkerServer implements AutoCloseable {
             isDraining,
             stallDetector.checkAttempts(
                 tasks.listStartedAttempts().stream().map(TaskAttempt::sampleProgress).toList()),
-            CachedInputs.listPartitions(context.joinInputCache()),
             tasks.listStartedAttempts().stream()
                 .map(attempt ->
                     new MasterMessage.RunningTask(attempt.getId(), false, attempt.getMetrics()))

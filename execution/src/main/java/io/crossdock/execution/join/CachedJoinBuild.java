@@ -39,10 +39,6 @@ public final class CachedJoinBuild {
       boolean hasFilter,
       boolean probesScan)
       implements JoinInputCache.Key<StoredTable> {
-    @Override
-    public JoinInputCache.Kind getKind() {
-      return JoinInputCache.Kind.HASH_TABLE;
-    }
 
     @Override
     public Class<StoredTable> getValueType() {

@@ -5,34 +5,21 @@ import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
 import java.time.Duration;
-import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A worker's cache of table data in the forms that joins and aggregations read. It lives in the
- * free memory of the pool, and evicts the least recently used entries that have no lease.
- * Thread-safe.
+ * A worker's cache of the hash tables of joins. It lives in the free memory of the pool, and evicts
+ * the least recently used entries that have no lease. Thread-safe.
  */
 public final class JoinInputCache {
-  /**
-   * The kinds of entries, in the order of eviction. An entry never displaces one of a later kind.
-   */
-  public enum Kind {
-    /** Rebuilt from local data. */
-    HASH_TABLE,
-    /** Rebuilt by a scan of the whole table on all workers. */
-    PARTITION
-  }
 
   /** Identifies an immutable value of type {@code T}. */
   public interface Key<T> {
-    Kind getKind();
 
     Class<T> getValueType();
   }
@@ -60,7 +47,6 @@ public final class JoinInputCache {
 
   private static final int POOL_DIVISOR = 4;
 
-  /** Bounds the list of partitions in each heartbeat. */
   private static final int MAX_ENTRY_COUNT = 4096;
 
   /** Frees the entries of table versions that no query reads any more. */
@@ -76,7 +62,7 @@ public final class JoinInputCache {
     this.pool = pool;
     this.ticker = ticker;
     reservation = pool.createReservation(MemoryClass.CACHE);
-    pool.addEvictor(byteCount -> evictBytes(byteCount, Kind.PARTITION));
+    pool.addEvictor(this::evictBytes);
   }
 
   /** Returns null if {@code key} has no value. */
@@ -98,8 +84,7 @@ public final class JoinInputCache {
     }
     long freeBytes =
         Math.min(capacityBytes - sizeBytes, pool.getCapacityBytes() - pool.getUsedBytes());
-    evictBytes(
-        Math.max(valueBytes - freeBytes, entries.size() < MAX_ENTRY_COUNT ? 0 : 1), key.getKind());
+    evictBytes(Math.max(valueBytes - freeBytes, entries.size() < MAX_ENTRY_COUNT ? 0 : 1));
     if (entries.size() < MAX_ENTRY_COUNT
         && sizeBytes + valueBytes <= capacityBytes
         && reservation.tryResize(sizeBytes + valueBytes)) {
@@ -108,47 +93,21 @@ public final class JoinInputCache {
     }
   }
 
-  /**
-   * Replaces the value of {@code key}, unless it has been evicted. Its current leases keep the old
-   * value.
-   */
-  public synchronized <T> void replaceValue(Key<T> key, T value, long valueBytes) {
-    CacheEntry previous = entries.remove(key);
-    if (previous != null) {
-      sizeBytes -= previous.sizeBytes;
-      reservation.forceResize(sizeBytes);
-      putValue(key, value, valueBytes);
-    }
-  }
-
-  /** Returns the entries whose keys are of {@code keyType}. That does not count as a use. */
-  public synchronized <T, K extends Key<T>> Map<K, T> listValues(Class<K> keyType) {
-    Map<K, T> values = new HashMap<>();
-    entries.forEach((key, entry) -> {
-      if (keyType.isInstance(key)) {
-        values.put(keyType.cast(key), keyType.cast(key).getValueType().cast(entry.value));
-      }
-    });
-    return values;
-  }
-
   public synchronized void evictIdleEntries() {
     long nowNanos = ticker.read();
-    evictEntries((_, entry) -> nowNanos - entry.lastUseNanos > IDLE_TIMEOUT.toNanos());
+    evictEntries(entry -> nowNanos - entry.lastUseNanos > IDLE_TIMEOUT.toNanos());
   }
 
-  private synchronized void evictBytes(long byteCount, Kind lastKind) {
+  private synchronized void evictBytes(long byteCount) {
     long targetBytes = sizeBytes - byteCount;
-    for (Kind kind : EnumSet.range(Kind.HASH_TABLE, lastKind)) {
-      evictEntries((key, _) -> sizeBytes > targetBytes && key.getKind() == kind);
-    }
+    evictEntries(_ -> sizeBytes > targetBytes);
   }
 
-  private void evictEntries(BiPredicate<Key<?>, CacheEntry> isEvicted) {
+  private void evictEntries(Predicate<CacheEntry> isEvicted) {
     Iterator<Map.Entry<Key<?>, CacheEntry>> iterator = entries.entrySet().iterator();
     while (iterator.hasNext()) {
       Map.Entry<Key<?>, CacheEntry> next = iterator.next();
-      if (next.getValue().leaseCount.get() == 0 && isEvicted.test(next.getKey(), next.getValue())) {
+      if (next.getValue().leaseCount.get() == 0 && isEvicted.test(next.getValue())) {
         sizeBytes -= next.getValue().sizeBytes;
         iterator.remove();
       }

@@ -8,6 +8,7 @@ import io.crossdock.vector.IntVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
 import java.util.Arrays;
+import java.util.List;
 
 /** Computes the partition of each row from the hash of its keys. Not thread-safe. */
 public final class RowPartitioner {
@@ -42,6 +43,11 @@ public final class RowPartitioner {
     this.keyIndexes = keyIndexes;
     this.partitionCount = partitionCount;
     this.keepsPages = keepsPages;
+  }
+
+  /** Returns whether {@code keyTypes} allow {@code keepsPages}. A bucketed copy then uses it. */
+  public static boolean canKeepPages(List<DataType> keyTypes) {
+    return keyTypes.size() == 1 && IntegerColumns.isSupported(keyTypes.getFirst());
   }
 
   int getPartitionCount() {

@@ -8,16 +8,13 @@ import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class JoinInputCacheTest {
-  private record TextKey(String name, JoinInputCache.Kind kind)
-      implements JoinInputCache.Key<String> {
-    @Override
-    public JoinInputCache.Kind getKind() {
-      return kind;
-    }
+  private record TextKey(String name) implements JoinInputCache.Key<String> {
 
     @Override
     public Class<String> getValueType() {
@@ -26,6 +23,7 @@ final class JoinInputCacheTest {
   }
 
   private long nowNanos;
+  private final List<TextKey> keys = new ArrayList<>();
   private final MemoryPool pool = new MemoryPool(1200);
   private final JoinInputCache cache =
       new JoinInputCache(
@@ -38,23 +36,23 @@ final class JoinInputCacheTest {
           });
 
   @Test
-  void evictsHashTablesFirstAndNeverAPartitionForAHashTable() {
-    TextKey first = putEntry("first", JoinInputCache.Kind.PARTITION);
-    putEntry("second", JoinInputCache.Kind.PARTITION);
-    putEntry("table", JoinInputCache.Kind.HASH_TABLE);
-    putEntry("third", JoinInputCache.Kind.PARTITION);
-    putEntry("refused table", JoinInputCache.Kind.HASH_TABLE);
+  void evictsTheLeastRecentlyUsedEntry() {
+    TextKey first = putEntry("first");
+    putEntry("second");
+
+    putEntry("third");
+
     assertThat(listValues()).containsExactlyInAnyOrder("first", "second", "third");
     requireNonNull(cache.acquireValue(first)).close();
-    putEntry("fourth", JoinInputCache.Kind.PARTITION);
+    putEntry("fourth");
     assertThat(listValues()).containsExactlyInAnyOrder("first", "third", "fourth");
     assertThat(pool.getUsedBytes(MemoryClass.CACHE)).isEqualTo(300);
   }
 
   @Test
   void yieldsToATaskAllEntriesWithoutALease() {
-    TextKey leasedKey = putEntry("leased", JoinInputCache.Kind.PARTITION);
-    putEntry("unused", JoinInputCache.Kind.PARTITION);
+    TextKey leasedKey = putEntry("leased");
+    putEntry("unused");
     try (JoinInputCache.Lease<String> lease = requireNonNull(cache.acquireValue(leasedKey));
         MemoryReservation task = pool.createReservation(MemoryClass.BATCH)) {
       assertThat(task.tryResize(1200)).isTrue();
@@ -64,29 +62,30 @@ final class JoinInputCacheTest {
   }
 
   @Test
-  void replacesOnlyAValueThatIsStillCached() {
-    cache.replaceValue(putEntry("unsorted", JoinInputCache.Kind.PARTITION), "sorted", 70);
-    cache.replaceValue(new TextKey("evicted", JoinInputCache.Kind.PARTITION), "ignored", 70);
-    assertThat(listValues()).containsExactly("sorted");
-    assertThat(pool.getUsedBytes(MemoryClass.CACHE)).isEqualTo(70);
-  }
-
-  @Test
   void evictsIdleEntries() {
-    putEntry("old", JoinInputCache.Kind.PARTITION);
+    putEntry("old");
     nowNanos = Duration.ofMinutes(31).toNanos();
-    putEntry("recent", JoinInputCache.Kind.PARTITION);
+    putEntry("recent");
     cache.evictIdleEntries();
     assertThat(listValues()).containsExactly("recent");
   }
 
-  private TextKey putEntry(String name, JoinInputCache.Kind kind) {
-    TextKey key = new TextKey(name, kind);
+  private TextKey putEntry(String name) {
+    TextKey key = new TextKey(name);
+    keys.add(key);
     cache.putValue(key, name, 100);
     return key;
   }
 
   private Collection<String> listValues() {
-    return cache.listValues(TextKey.class).values();
+    List<String> values = new ArrayList<>();
+    for (TextKey key : keys) {
+      try (JoinInputCache.Lease<String> lease = cache.acquireValue(key)) {
+        if (lease != null) {
+          values.add(lease.value());
+        }
+      }
+    }
+    return values;
   }
 }

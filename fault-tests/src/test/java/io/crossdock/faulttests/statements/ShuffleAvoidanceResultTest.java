@@ -19,13 +19,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares plans on cached partitions, cached hash tables and buckets with plans that shuffle and
+ * Compares plans on bucketed copies, cached hash tables and buckets with plans that shuffle and
  * build.
  */
 final class ShuffleAvoidanceResultTest {
   /** A limit on operator memory also bypasses the cached hash tables. */
   private static final String REFERENCE_SETTINGS =
-      "SET disabled_rewrites = 'partition_cache, bucket_partitioning, range_partitioning'; SET operator_memory_kb = 1000000";
+      "SET disabled_rewrites = 'bucketed_copies, bucket_partitioning, range_partitioning'; SET operator_memory_kb = 1000000";
 
   private static final String FULL_JOIN =
       "SELECT count(*), count(s.id), count(p.id), sum(s.amount * p.weight) FROM scans s FULL JOIN parcels p ON s.id = p.id";
@@ -45,22 +45,22 @@ final class ShuffleAvoidanceResultTest {
   @RegisterExtension static final StatementCluster CLUSTER = new StatementCluster("--workers=3");
 
   @Test
-  void cachedPartitionsGiveTheResultsOfAShuffle() throws Exception {
+  void copiesGiveTheResultsOfAShuffle() throws Exception {
     try (Connection connection = createTables("cached", "bigint", "", "")) {
       for (String query : QUERIES) {
         runUntilCached(connection, query);
       }
       executeSql(
           connection,
-          "CREATE TABLE legs AS SELECT nullif(i % 331, 7) AS origin, i % 127 AS destination, i AS amount FROM generate_series(1, 450000) t(i)");
+          "CREATE TABLE legs AS SELECT nullif(i % 331, 7) AS origin, i % 257 AS destination, i AS amount FROM generate_series(1, 450000) t(i)");
       runUntilCached(
           connection,
-          "SELECT origin, destination, sum(amount) FROM legs GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 500");
+          "SELECT origin, destination, sum(amount) FROM legs GROUP BY 1, 2 ORDER BY 3, 1, 2 LIMIT 500");
     }
   }
 
   @Test
-  void cachedPartitionsFollowEveryChangeOfTheirTables() throws Exception {
+  void copiesFollowEveryChangeOfTheirTables() throws Exception {
     try (Connection connection = createTables("changed", "text", "", "")) {
       runUntilCached(connection, FULL_JOIN);
       executeSql(connection, "INSERT INTO parcels VALUES ('7', 1000), (NULL, 5), ('new', 3)");
@@ -86,7 +86,7 @@ final class ShuffleAvoidanceResultTest {
     try (Connection connection = createTables("skewed", "bigint", "", "")) {
       executeSql(
           connection, "INSERT INTO scans SELECT 9, i % 101 FROM generate_series(1, 900000) t(i)");
-      // A filter that can fail keeps the probe side out of the cache.
+      // A filter that can fail keeps the probe side from being copied.
       String query =
           "SELECT count(*), sum(amount * weight) FROM scans JOIN parcels USING (id) WHERE 1000 / (amount + 1) <> 3";
       executeSql(
@@ -96,13 +96,13 @@ final class ShuffleAvoidanceResultTest {
           connection,
           "SELECT max(total) FROM (SELECT sum(weight) AS total FROM parcels GROUP BY id) t");
       assertThat(analyzeQuery(connection, query))
-          .containsPattern("\\(cached\\)\n  Scan skewed.parcels .*rows=1000008 ");
+          .containsPattern("\\(bucketed copy\\)\n  Scan skewed.parcels .*rows=1000008 ");
       assertThat(queryRows(connection, query)).isEqualTo(expectedRows);
     }
   }
 
   @Test
-  void aLostWorkerCostsOnlyItsPartitions() throws Exception {
+  void aLostWorkerCostsOnlyItsBuckets() throws Exception {
     try (Connection connection = createTables("lost", "bigint", "", "");
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       runUntilCached(connection, FULL_JOIN);
@@ -116,8 +116,8 @@ final class ShuffleAvoidanceResultTest {
         assertThat(queryRows(connection, FULL_JOIN)).isEqualTo(expectedRows);
       } while (!kill.isDone());
       kill.get();
-      runUntilCached(connection, FULL_JOIN);
-      assertThat(analyzeQuery(connection, FULL_JOIN)).contains(": 6 partitions by");
+      assertThat(queryRows(connection, FULL_JOIN)).isEqualTo(expectedRows);
+      assertThat(analyzeQuery(connection, FULL_JOIN)).contains("(bucketed copy)");
       CLUSTER.getCluster().startNodes("worker-2");
       runUntilCached(connection, FULL_JOIN);
     }

@@ -10,9 +10,6 @@ public record EntryReport(List<Entry> addedEntries, List<String> removedIds) {
    * A complete entry.
    *
    * @param id random, so that no other build has it
-   * @param keyQuantiles of a copy with an integer, date or timestamp key that is never NULL;
-   *     otherwise empty
    */
-  @SuppressWarnings("ArrayRecordComponent")
-  public record Entry(String id, EntrySpec spec, long sizeBytes, long[] keyQuantiles) {}
+  public record Entry(String id, EntrySpec spec, long sizeBytes) {}
 }

@@ -1,20 +1,78 @@
 package io.crossdock.scheduler.derived;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
+import io.crossdock.catalog.TableStore;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.protocol.derived.CopyDemand;
+import io.crossdock.protocol.derived.CopyReport;
 import io.crossdock.protocol.derived.EntryReport;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.Transport;
+import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.membership.Membership;
+import io.crossdock.scheduler.stage.QueryScheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** What one master knows of the workers' derived data and of the demand for it. Thread-safe. */
-public final class DerivedCatalog {
+public final class DerivedCatalog implements AutoCloseable {
+  private static final int MAX_CACHED_FILE_COUNT = 1 << 19;
+
   final EntryInventory inventory = new EntryInventory();
   final BuildPolicy policy = new BuildPolicy(Ticker.systemTicker());
   final Membership membership;
+  final TableStore tables;
+  final QueryScheduler scheduler;
+  private final Supplier<List<Connection>> peers;
+  private final CopyBuilder copyBuilder;
+  private final Cache<ScanSource, SnapshotFiles> snapshots =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_FILE_COUNT)
+          .<ScanSource, SnapshotFiles>weigher((_, files) -> files.rowCountsByFile.size() + 1)
+          .expireAfterAccess(Duration.ofMinutes(5))
+          .build();
 
-  public DerivedCatalog(Transport transport, Membership membership) {
-    this.membership = membership;
+  /** {@code peers} supplies the connections to the other masters. */
+  public DerivedCatalog(
+      MasterContext context, QueryScheduler scheduler, Supplier<List<Connection>> peers) {
+    membership = context.membership();
+    tables = context.tableStore();
+    this.scheduler = scheduler;
+    this.peers = peers;
+    copyBuilder = new CopyBuilder(this, scheduler.getCopyInventory(), context.log()::isLeader);
+    Transport transport = context.transport();
     transport.registerHandler(
         EntryReport.class,
         (report, origin) -> inventory.applyReport(origin.getConnection(), report));
+    transport.registerHandler(
+        CopyReport.class,
+        (report, origin) ->
+            scheduler.getCopyInventory().applyReport(origin.getConnection(), report));
+    transport.registerHandler(CopyDemand.class, (demand, _) -> copyBuilder.addDemand(demand));
+  }
+
+  /** Blocks. */
+  SnapshotFiles getSnapshotFiles(ScanSource source) {
+    SnapshotFiles files = snapshots.getIfPresent(source);
+    if (files == null) {
+      files = new SnapshotFiles(source, tables);
+      snapshots.put(source, files);
+    }
+    return files;
+  }
+
+  void publishDemand(CopyDemand demand) {
+    copyBuilder.addDemand(demand);
+    peers.get().forEach(peer -> peer.send(Lane.BATCH, demand));
+  }
+
+  @Override
+  public void close() {
+    copyBuilder.close();
   }
 }

@@ -1,11 +1,9 @@
 package io.crossdock.scheduler.derived;
 
 import io.crossdock.parquet.pruning.StatisticsFilter;
-import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
@@ -65,34 +63,6 @@ public final class DerivedScans {
         FeatureFlag.KEY_INDEXES.isEnabled() && !disabledRewrites.contains(Rewrite.KEY_INDEXES);
   }
 
-  private boolean canUseCopies(PlanNode.TableScan scan) {
-    return usesCopies && !scan.isReplicated() && EntryRequests.isEligible(scan);
-  }
-
-  /** See {@link ScanPlanner#findSortedCopies}. */
-  public Map<String, long[]> findSortedCopies(
-      PlanNode.TableScan scan, Column key, List<Split> splits) {
-    Map<String, long[]> quantiles = new HashMap<>();
-    if (canUseCopies(scan)) {
-      for (HeldEntry held :
-          findEntries(EntryRequests.listFiles(splits), EntryRequests.describeCopies(scan, key))) {
-        if (held.entry().keyQuantiles().length > 0) {
-          quantiles.put(held.entry().spec().source().path(), held.entry().keyQuantiles());
-        }
-      }
-    }
-    return quantiles;
-  }
-
-  /** See {@link ScanPlanner#requestSortedCopies}. */
-  public void requestSortedCopies(
-      PlanNode.TableScan scan, Column key, List<Split> splits, double gainRatio) {
-    if (canUseCopies(scan)) {
-      requests.recordScan(
-          EntryRequests.listFiles(splits), EntryRequests.describeCopies(scan, key), gainRatio);
-    }
-  }
-
   private List<HeldEntry> findEntries(
       List<FileSplit> files, Function<FileSplit, EntrySpec> specFactory) {
     return files.stream()
@@ -112,13 +82,11 @@ public final class DerivedScans {
     }
     Map<Integer, List<Split>> splitsByScanId = new HashMap<>(job.splitsByScanId());
     for (Stage stage : job.plan().stages()) {
-      RangePartitioning ranges = stage.ranges();
+
       for (PlanNode.TableScan scan : stage.getScans()) {
         List<Split> splits = job.getSplits(scan.scanId());
-        if (ranges != null && ranges.bucketCount() == 0 && canUseCopies(scan)) {
-          splits =
-              substituteCopies(splits, EntryRequests.describeCopies(scan, ranges.getKey(scan)), 1);
-        } else if (EntryRequests.isEligible(scan)
+        if (stage.ranges() == null
+            && scan.readsOnlyStoredColumns()
             && splits.stream().mapToLong(Split::estimateRowCount).sum()
                 >= MIN_FILTERED_ROW_COUNT / job.sizeFactor()) {
           // A result without ORDER BY and a written table keep the order of their source.
@@ -175,20 +143,21 @@ public final class DerivedScans {
       requests.recordScan(files, specFactory, INDEX_GAIN_RATIO);
       return IndexSearch.selectSplits(splits, findEntries(files, specFactory), filter);
     }
-    if (selectivity > MAX_COPY_SELECTIVITY || !allowsReordering || !canUseCopies(scan)) {
+    if (selectivity > MAX_COPY_SELECTIVITY
+        || !allowsReordering
+        || !usesCopies
+        || scan.isReplicated()) {
       return splits;
     }
     Function<FileSplit, EntrySpec> specFactory =
         EntryRequests.describeCopies(scan, filter.column());
     requests.recordScan(files, specFactory, FILTER_COPY_GAIN_RATIO);
-    return substituteCopies(splits, specFactory, MAX_COPY_SELECTIVITY);
+    return substituteCopies(splits, specFactory);
   }
 
-  /**
-   * Replaces the splits of each file that has a copy by one, which reads {@code readShare} of it.
-   */
+  /** Replaces the splits of each file that has a copy by one. */
   private List<Split> substituteCopies(
-      List<Split> splits, Function<FileSplit, EntrySpec> specFactory, double readShare) {
+      List<Split> splits, Function<FileSplit, EntrySpec> specFactory) {
     Map<String, Split> copiesByPath = new HashMap<>();
     for (FileSplit file : EntryRequests.listFiles(splits)) {
       HeldEntry held = requests.findEntry(specFactory.apply(file));
@@ -205,7 +174,7 @@ public final class DerivedScans {
             new Split.File(
                 file.withHint(
                     new SplitHint.SortedCopy(location, held.entry().sizeBytes()),
-                    (long) Math.ceil(readShare * file.rowCount()))));
+                    (long) Math.ceil(MAX_COPY_SELECTIVITY * file.rowCount()))));
       }
     }
     List<Split> result = new ArrayList<>();

@@ -4,7 +4,6 @@ import com.google.common.base.Suppliers;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
@@ -49,13 +48,6 @@ final class EntryRequests {
     connections =
         Suppliers.memoize(
             () -> workers.get().stream().map(LiveWorker::connection).collect(Collectors.toSet()));
-  }
-
-  /** Returns whether {@code scan} reads only stored columns of a table. */
-  static boolean isEligible(PlanNode.TableScan scan) {
-    return scan.source() instanceof ScanSource.IcebergTable table
-        && !table.readsRewrittenFiles()
-        && scan.columns().stream().noneMatch(column -> column.source().isMetadata());
   }
 
   static TableColumn getSourceColumn(PlanNode.TableScan scan, Column column) {

@@ -5,7 +5,6 @@ import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobState;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.transaction.TransactionJob;
-import io.crossdock.plan.ScanPlanner;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.Transport;
@@ -16,7 +15,6 @@ import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.stage.BoundedHistory;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.JobSpec;
-import io.crossdock.scheduler.stage.PartitionCacheRequests;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import io.crossdock.scheduler.stage.RecentQueries;
 import io.crossdock.scheduler.stage.RunningJob;
@@ -371,10 +369,5 @@ public final class JobRegistry {
                       null)));
       return summaries;
     }
-  }
-
-  public PartitionCacheRequests createCacheRequests(
-      ScanPlanner scanPlanner, int coreCount, boolean isExecuted) {
-    return new PartitionCacheRequests(scheduler, scanPlanner, coreCount, isExecuted);
   }
 }

@@ -60,14 +60,15 @@ final class Hedging {
 
   /**
    * The CPU time of running attempts is unknown. A query of many rows can still be a lookup, which
-   * shows when only the attempts on {@code suspect} remain.
+   * shows when only the attempts on {@code suspect} remain. A query on a copy is none.
    */
   private boolean isShort(WorkerSlots suspect) {
     long coreCount =
         workers.getLiveWorkers().stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
     return stages.stream()
             .filter(StageRun::hasCompleteInputs)
-            .allMatch(stage -> stage.countDrivers() == stage.countDriversOn(suspect))
+            .allMatch(stage ->
+                stage.copyInputs == null && stage.countDrivers() == stage.countDriversOn(suspect))
         || plan.splitsByScanId().values().stream()
                 .flatMap(List::stream)
                 .mapToDouble(Split::estimateRowCount)

@@ -9,7 +9,6 @@ import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
-import io.crossdock.protocol.CachedExchange;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.TaskMetrics;
@@ -19,6 +18,7 @@ import io.crossdock.protocol.WorkerMessage.SegmentReplicated;
 import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.FeatureFlag;
@@ -60,6 +60,7 @@ final class JobCoordinator {
 
   private final JobSpec spec;
   private final JobWorkers workers;
+  private final CopyInventory copyInventory;
   private final Consumer<Runnable> eventSink;
   private final List<StageRun> stages = new ArrayList<>();
   private final ResultDelivery result;
@@ -76,8 +77,13 @@ final class JobCoordinator {
   private boolean retainsOutputs = FeatureFlag.OUTPUT_RETENTION.isEnabled();
 
   /** {@code eventSink} runs an action as an event of this job; any thread may call it. */
-  JobCoordinator(JobSpec spec, RetryBudgets budgets, Consumer<Runnable> eventSink) {
+  JobCoordinator(
+      JobSpec spec,
+      RetryBudgets budgets,
+      CopyInventory copyInventory,
+      Consumer<Runnable> eventSink) {
     this.spec = spec;
+    this.copyInventory = copyInventory;
     this.eventSink = eventSink;
     workers = new JobWorkers(spec, budgets);
     for (Stage stage : spec.plan().plan().stages()) {
@@ -145,7 +151,9 @@ final class JobCoordinator {
         boolean isStored = output != null && !output.isInline();
         List<NodeAddress> copies =
             holders.getOrDefault(report.attempt().getOutputSegmentId(), List.of());
+        // The buckets that an output of a stage with a copy has are not saved.
         if (!indeterminate.contains(stage)
+            && stage.stage.copy() == null
             && task.committed == null
             && (!isStored || !copies.isEmpty())) {
           stage.commitTask(task, report, copies);
@@ -279,16 +287,16 @@ final class JobCoordinator {
         switch (report.kind()) {
           case USER_ERROR -> true;
           case WORKER_ERROR -> ++task.workerErrorCount >= MAX_WORKER_ERRORS_PER_TASK;
-          case LOST_INPUT -> {
-            if (stage.cachedInputs != null
-                && report.lostInput() != null
-                && report.lostInput().name().equals(CachedExchange.MISSING_SEGMENT_NAME)) {
-              stage.cachedInputs.handleMiss(task, workers.getLiveWorkers());
-            }
-            yield ++task.lostInputCount >= MAX_LOST_INPUTS_PER_TASK;
-          }
+          case LOST_INPUT -> ++task.lostInputCount >= MAX_LOST_INPUTS_PER_TASK;
         };
-    if (report.kind() == FailureKind.LOST_INPUT) {
+    String lostName = report.lostInput() == null ? "" : report.lostInput().name();
+    if (stage.copyInputs != null && lostName.startsWith(CopyExchange.MISSING_SEGMENT_PREFIX)) {
+      stage.copyInputs.handleMiss(
+          task,
+          lostName.substring(CopyExchange.MISSING_SEGMENT_PREFIX.length()),
+          sender,
+          workers.getLiveWorkers());
+    } else if (report.kind() == FailureKind.LOST_INPUT) {
       task.recordLostInput(sender);
     } else {
       task.recordWorkerFault(sender);
@@ -330,6 +338,11 @@ final class JobCoordinator {
     retainsOutputs = !isDiskShort && FeatureFlag.OUTPUT_RETENTION.isEnabled();
     result.handleTick();
     dispatcher.handleTick();
+    for (StageRun stage : stages) {
+      if (stage.copyInputs != null && stage.copyInputs.releaseTasksOfIneligibleOwners(workers)) {
+        dispatcher.requestDispatch();
+      }
+    }
     // After a second attempt of a write, its commit must search for orphaned files.
     if (!result.isWrite()
         && !completion.isDone()
@@ -464,23 +477,23 @@ final class JobCoordinator {
     }
     result.setCoreCount(
         available.stream().mapToInt(worker -> worker.getWorker().coreCount()).sum());
-    if (stage.stage.cacheLayout() != null
-        && stage.cachedOutput == null
-        && spec.durability() == null) {
+    if (stage.stage.copy() != null
+        && stage.copyOutput == null
+        && (spec.durability() == null || spec.durability().savedLayouts().isEmpty())) {
       StageRun consumer = requireNonNull(Iterables.getOnlyElement(stage.consumers));
-      consumer.cachedInputs = new CachedStageInputs(consumer, spec, workers.getLiveWorkers());
+      consumer.copyInputs = new CopyInputs(consumer, spec.plan(), available, copyInventory);
     }
     StageLayout layout =
         isOutputEmpty
             ? new StageLayout(List.of(new StageLayout.TaskInput(List.of(), 0, 1, null, null)))
-            : chooser.chooseLayout();
+            : stage.copyOutput == null
+                ? chooser.chooseLayout()
+                : stage.copyOutput.separateParts(chooser.chooseLayout());
     if (spec.durability() == null) {
-      stage.createTasks(
-          stage.cachedOutput == null ? layout : stage.cachedOutput.separateFillTasks(layout),
-          isOutputEmpty);
+      stage.createTasks(layout, isOutputEmpty);
       if (stage.isComplete()
           || stage.inputs.stream().anyMatch(input -> !input.isComplete() && !input.isNeeded)) {
-        // The layout has completed the stage, or cannot use cached partitions and needs their scan.
+        // The layout has completed the stage, or cannot use copies and needs their scan.
         eventSink.accept(() -> {});
       }
       return;

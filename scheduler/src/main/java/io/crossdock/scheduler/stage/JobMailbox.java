@@ -43,11 +43,12 @@ final class JobMailbox implements RunningJob {
   JobMailbox(
       JobSpec spec,
       RetryBudgets budgets,
+      CopyInventory copyInventory,
       Executor executor,
       BiConsumer<JobMailbox, JobCoordinator> endListener) {
     this.executor = executor;
     this.endListener = endListener;
-    job = new JobCoordinator(spec, budgets, event -> postEvent(_ -> event.run()));
+    job = new JobCoordinator(spec, budgets, copyInventory, event -> postEvent(_ -> event.run()));
   }
 
   JobSpec getSpec() {

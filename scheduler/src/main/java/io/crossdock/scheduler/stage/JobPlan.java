@@ -95,7 +95,7 @@ public record JobPlan(
         .forEach(scan ->
             splits.put(
                 scan.scanId(), getSplits(scan.scanId()).stream().filter(isSelected).toList()));
-    List<Stage> stages = plan.stages().stream().map(Stage::withoutCaching).toList();
+    List<Stage> stages = plan.stages().stream().map(Stage::withoutCopy).toList();
     return new JobPlan(
         new DistributedPlan(stages, plan.context()), splits, keyBoundsByScanId, sizeFactor);
   }

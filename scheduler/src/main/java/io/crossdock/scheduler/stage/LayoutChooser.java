@@ -156,7 +156,7 @@ final class LayoutChooser {
     Optional<StageLayout> splitLayout =
         SkewSplitter.findProbeStageId(run.stage)
             .map(run::getInput)
-            .filter(probe -> probe.cachedOutput == null)
+            .filter(probe -> probe.copyOutput == null)
             .flatMap(probe ->
                 SkewSplitter.splitHotPartitions(
                     probe,
@@ -164,11 +164,11 @@ final class LayoutChooser {
                     SkewSplitter.limitDriverCount(run.stage, driverCount, inputBytes),
                     driversPerTask,
                     sizer.getDriversPerTask()));
-    if (run.cachedInputs != null) {
+    if (run.copyInputs != null) {
       if (splitLayout.isEmpty()) {
-        return run.cachedInputs.getLayout();
+        return run.copyInputs.createLayout(driversPerTask);
       }
-      run.cachedInputs.disableCaching();
+      run.copyInputs.disableCopies();
     }
     return splitLayout.orElseGet(() ->
         new StageLayout(

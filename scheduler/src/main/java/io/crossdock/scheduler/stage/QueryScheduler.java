@@ -17,6 +17,7 @@ import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,8 +42,7 @@ public final class QueryScheduler implements Membership.Listener {
   private static final Executor MAILBOX_THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("job-mailbox-", 1).daemon().factory());
 
-  final PartitionCachePolicy partitionCachePolicy = new PartitionCachePolicy();
-  final PartitionFiller partitionFiller = new PartitionFiller(this);
+  private final CopyInventory copyInventory = new CopyInventory();
 
   private final Executor executor;
   private final Map<String, JobMailbox> jobs = new ConcurrentHashMap<>();
@@ -68,7 +68,7 @@ public final class QueryScheduler implements Membership.Listener {
    * same id, which is of an older epoch, is abandoned.
    */
   public RunningJob submitJob(JobSpec spec) {
-    JobMailbox mailbox = new JobMailbox(spec, budgets, executor, this::removeJob);
+    JobMailbox mailbox = new JobMailbox(spec, budgets, copyInventory, executor, this::removeJob);
     JobMailbox previous;
     synchronized (this) {
       Map<NodeAddress, WorkerSlots> current = workers;
@@ -153,11 +153,17 @@ public final class QueryScheduler implements Membership.Listener {
     return jobs.values().stream().flatMap(job -> job.summarizeStages().stream()).toList();
   }
 
-  PartitionCachePolicy.Inventory getPartitionInventory() {
-    List<WorkerSlots> available =
-        workers.values().stream().filter(WorkerSlots::isAvailable).toList();
-    return new PartitionCachePolicy.Inventory(
-        WorkerSlots.listCachedPartitions(available), available.size());
+  public CopyInventory getCopyInventory() {
+    return copyInventory;
+  }
+
+  /** Returns the workers that get tasks, now or after an exclusion, in name order. */
+  public List<LiveWorker> listWorkersInService() {
+    return workers.values().stream()
+        .filter(WorkerSlots::isInService)
+        .map(WorkerSlots::getWorker)
+        .sorted(Comparator.comparing(LiveWorker::name))
+        .toList();
   }
 
   public boolean hasJob(String jobId) {

@@ -4,11 +4,11 @@ import com.google.common.collect.Iterables;
 import io.crossdock.exchange.Replication;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
-import io.crossdock.protocol.CachedExchange;
 import io.crossdock.protocol.CommitList;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskCommit;
+import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
@@ -95,7 +95,7 @@ final class StageDeployment {
 
   /** {@code task} of {@code input} has a new commit or new holders. */
   void recordCommit(StageRun input, Task task) {
-    if (run.cachedInputs != null) {
+    if (run.copyInputs != null) {
       invalidateMessages();
     } else if (!messages.isEmpty()) {
       UnsentCommits unsent = unsentCommits.computeIfAbsent(input, _ -> new UnsentCommits());
@@ -165,7 +165,7 @@ final class StageDeployment {
         hasSmallInputs(),
         chooseReplication(),
         getInlineLimitBytes(),
-        describeCachedExchanges());
+        describeCopyExchanges());
   }
 
   private boolean hasSmallInputs() {
@@ -178,11 +178,11 @@ final class StageDeployment {
         && inputBytes <= MAX_SMALL_INPUT_BYTES_PER_DRIVER * driverCount;
   }
 
-  private Map<Integer, CachedExchange> describeCachedExchanges() {
-    Map<Integer, CachedExchange> exchanges = new HashMap<>();
+  private Map<Integer, CopyExchange> describeCopyExchanges() {
+    Map<Integer, CopyExchange> exchanges = new HashMap<>();
     for (StageRun stage : Iterables.concat(run.inputs, List.of(run))) {
-      if (stage.cachedOutput != null) {
-        exchanges.put(stage.stage.id(), stage.cachedOutput.describeExchange());
+      if (stage.copyOutput != null) {
+        exchanges.put(stage.stage.id(), stage.copyOutput.describeExchange());
       }
     }
     return exchanges;

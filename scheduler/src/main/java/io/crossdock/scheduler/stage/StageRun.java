@@ -38,8 +38,8 @@ final class StageRun {
   /** About the time that a task loses by reading its columns from a busy blob store. */
   private static final int LOCALITY_WAIT_TICKS = 10;
 
-  /** A task that leaves the owner of its cached partition causes a scan of the whole table. */
-  private static final int PARTITION_OWNER_WAIT_TICKS = 50;
+  /** A task that leaves the holder of its buckets causes a scan of the whole table. */
+  private static final int BUCKET_OWNER_WAIT_TICKS = Integer.MAX_VALUE;
 
   final Stage stage;
   final List<PlanNode.TableScan> scans;
@@ -69,11 +69,11 @@ final class StageRun {
   /** Set once the consumers are known. */
   @Nullable RowLimit rowLimit;
 
-  /** Set before the layout of a stage whose partitions workers keep. */
-  @Nullable CachedOutput cachedOutput;
+  /** Set before the layout of a stage that has a bucketed copy. */
+  @Nullable CopyOutput copyOutput;
 
-  /** Set together with the {@link #cachedOutput} of this stage's inputs. */
-  @Nullable CachedStageInputs cachedInputs;
+  /** Set together with the {@link #copyOutput} of this stage's inputs. */
+  @Nullable CopyInputs copyInputs;
 
   long retriedTaskCount;
   long lostOutputCount;
@@ -179,7 +179,7 @@ final class StageRun {
 
   /** An isolated task would keep its producer from running, and a cache miss changes the plan. */
   private boolean receivesCommits() {
-    return isolatedTasks.isEmpty() && cachedInputs == null;
+    return isolatedTasks.isEmpty() && copyInputs == null;
   }
 
   /** Returns the index of the first task that the row limit does not let start yet. */
@@ -269,8 +269,8 @@ final class StageRun {
     for (StageLayout.TaskInput input : layout.tasks()) {
       tasks.add(new Task(tasks.size(), input));
     }
-    if (cachedOutput != null && !cachedOutput.needsFillTasks()) {
-      tasks.subList(0, cachedOutput.getFillTaskCount()).forEach(this::commitWithoutRows);
+    if (copyOutput != null) {
+      copyOutput.listSkippedTasks().mapToObj(tasks::get).forEach(this::commitWithoutRows);
     } else if (isOutputEmpty) {
       tasks.forEach(this::commitWithoutRows);
     }
@@ -283,20 +283,20 @@ final class StageRun {
     announceCommit(task);
   }
 
-  /** Considers only the committed tasks. The rows of cached partitions are in no output. */
-  boolean hasNoRows() {
-    return cachedOutput == null && outputCount == 0;
+  boolean hasOutputs() {
+    return outputCount > 0;
   }
 
-  /**
-   * Runs the tasks before {@code endIndex} again with a new start message, because their output
-   * must change.
-   */
-  void restartTasksBefore(int endIndex) {
+  /** Considers only the committed tasks. The rows of a copy are in no output. */
+  boolean hasNoRows() {
+    return copyOutput == null && outputCount == 0;
+  }
+
+  /** Runs a range of tasks again with a new start message, because their output must change. */
+  void restartTasks(int firstIndex, int endIndex) {
     stopOnWorkers();
     consumers.forEach(consumer -> consumer.deployment.invalidateMessages());
-    tasks.stream()
-        .limit(endIndex)
+    tasks.subList(firstIndex, endIndex).stream()
         .filter(task -> task.committed != null)
         .forEach(this::discardOutput);
   }
@@ -304,8 +304,8 @@ final class StageRun {
   void rebuildPendingTasks() {
     pending =
         new PendingTasks(
-            cachedInputs != null
-                ? PARTITION_OWNER_WAIT_TICKS
+            copyInputs != null
+                ? BUCKET_OWNER_WAIT_TICKS
                 : needsCacheAffinity ? LOCALITY_WAIT_TICKS : 0);
     tasks.stream()
         .filter(task -> task.attempts.isEmpty() && task.committed == null)

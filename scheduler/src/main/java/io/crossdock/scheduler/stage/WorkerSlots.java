@@ -1,7 +1,6 @@
 package io.crossdock.scheduler.stage;
 
 import io.crossdock.protocol.AttemptId;
-import io.crossdock.protocol.CachedPartitions;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.StalledAttempt;
 import io.crossdock.rpc.Lane;
@@ -36,7 +35,7 @@ final class WorkerSlots {
   private final AtomicLong startedTaskCount = new AtomicLong();
   private final AtomicInteger remainingExclusionHeartbeats = new AtomicInteger();
   private volatile Set<AttemptId> stalledAttempts = Set.of();
-  private volatile List<CachedPartitions> cachedPartitions = List.of();
+
   private volatile boolean isDraining;
   private volatile boolean isWarmingUp;
   private volatile boolean isReservedForStreams;
@@ -119,7 +118,7 @@ final class WorkerSlots {
   /** Returns whether the heartbeat lets the worker take tasks that it could not take before. */
   boolean recordHeartbeat(Heartbeat heartbeat) {
     streamLoad.recordHeartbeat(heartbeat);
-    cachedPartitions = heartbeat.cachedPartitions();
+
     isDiskShort =
         heartbeat.diskUsedBytes() > MAX_DISK_FRACTION_FOR_RETENTION * heartbeat.diskLimitBytes();
     boolean hasRecovered = hasStalledAttempts() && heartbeat.stalledAttempts().isEmpty();
@@ -136,11 +135,6 @@ final class WorkerSlots {
   /** Returns whether jobs should delete the outputs that only a second failure would need. */
   boolean isDiskShort() {
     return isDiskShort;
-  }
-
-  /** Returns what the last heartbeats of {@code workers} listed. */
-  static List<CachedPartitions> listCachedPartitions(Collection<WorkerSlots> workers) {
-    return workers.stream().flatMap(worker -> worker.cachedPartitions.stream()).toList();
   }
 
   boolean hasStalledAttempts() {

@@ -208,7 +208,6 @@ final class SimulatedWorker extends StubWorker {
             running.size(),
             false,
             stalled,
-            List.of(),
             List.of()));
   }
 

@@ -40,7 +40,6 @@ class StreamLoadTest {
               0,
               false,
               List.of(),
-              List.of(),
               List.of()));
     }
     return load.isBusy();

@@ -26,8 +26,8 @@ import io.crossdock.sql.optimizer.rule.TableWriteSorter;
 import io.crossdock.sql.optimizer.rule.WindowAggregationRewriter;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.settings.Rewrite;
+import io.crossdock.sql.optimizer.stage.CopyAdvisor;
 import io.crossdock.sql.optimizer.stage.MaterializationPlanner;
-import io.crossdock.sql.optimizer.stage.PartitionCacheAdvisor;
 import io.crossdock.sql.optimizer.stage.StagePlanner;
 import io.crossdock.sql.optimizer.stage.SubplanSharing;
 import io.crossdock.sql.optimizer.stage.TopNAggregationRewriter;
@@ -61,18 +61,15 @@ public final class Optimizer {
     return optimize(plan, null);
   }
 
-  /**
-   * Like {@link #optimize(PlanNode)}, and reads the cached partitions that {@code cacheAdvisor}
-   * admits.
-   */
-  public DistributedPlan optimize(PlanNode plan, @Nullable PartitionCacheAdvisor cacheAdvisor) {
-    return PlanningGuard.runPhase(0, () -> planStages(plan, cacheAdvisor));
+  /** Like {@link #optimize(PlanNode)}, and reads the copies that {@code copyAdvisor} finds. */
+  public DistributedPlan optimize(PlanNode plan, @Nullable CopyAdvisor copyAdvisor) {
+    return PlanningGuard.runPhase(0, () -> planStages(plan, copyAdvisor));
   }
 
-  private DistributedPlan planStages(PlanNode plan, @Nullable PartitionCacheAdvisor cacheAdvisor) {
+  private DistributedPlan planStages(PlanNode plan, @Nullable CopyAdvisor copyAdvisor) {
     CardinalityEstimator estimator = new CardinalityEstimator(scanPlanner, false);
     StagePlanner stagePlanner =
-        new StagePlanner(scanPlanner, estimator, settings, idAllocator, cacheAdvisor);
+        new StagePlanner(scanPlanner, estimator, settings, idAllocator, copyAdvisor);
     PlanNode result =
         new MaterializationPlanner(
                 input -> stagePlanner.planSharedStage(rewritePlan(input, estimator, stagePlanner)))

@@ -80,7 +80,7 @@ public final class PlanPrinter {
                           stage.keepsPages() ? "pages of " : "",
                           formatList(stage.partitionKeys())))
               + formatRanges(stage.ranges())
-              + (stage.cacheLayout() == null ? "" : " (cached)")
+              + (stage.copy() == null ? "" : " (bucketed copy)")
               + (stage.isIndeterminate() ? " (indeterminate)" : ""));
       appendTree(stage.root(), 1, suffixFormatter, lines);
     }

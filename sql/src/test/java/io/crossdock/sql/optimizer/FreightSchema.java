@@ -23,7 +23,7 @@ import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
-import io.crossdock.sql.optimizer.stage.PartitionCacheAdvisor;
+import io.crossdock.sql.optimizer.stage.CopyAdvisor;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.ScalarValue;
@@ -134,8 +134,8 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
       String sql,
       FreightSchema schema,
       OptimizerSettings settings,
-      @Nullable PartitionCacheAdvisor cacheAdvisor) {
-    return explainPlan(sql, plan -> plan, schema, settings, cacheAdvisor);
+      @Nullable CopyAdvisor copyAdvisor) {
+    return explainPlan(sql, plan -> plan, schema, settings, copyAdvisor);
   }
 
   /** Returns the {@code EXPLAIN} text of a write of a query's rows to {@code directory}. */
@@ -182,7 +182,7 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
       UnaryOperator<PlanNode> addRoot,
       FreightSchema schema,
       OptimizerSettings settings,
-      @Nullable PartitionCacheAdvisor cacheAdvisor) {
+      @Nullable CopyAdvisor copyAdvisor) {
     IdAllocator idAllocator = new IdAllocator();
     EvaluationContext context = new EvaluationContext(0, 0, "UTC", "analyst");
     PlanNode plan =
@@ -191,7 +191,7 @@ final class FreightSchema implements RelationResolver, ScanPlanner {
             .root();
     DistributedPlan stages =
         new Optimizer(schema, idAllocator, context, settings)
-            .optimize(addRoot.apply(plan), cacheAdvisor);
+            .optimize(addRoot.apply(plan), copyAdvisor);
     return String.join("\n", PlanPrinter.formatPlan(stages)) + "\n";
   }
 

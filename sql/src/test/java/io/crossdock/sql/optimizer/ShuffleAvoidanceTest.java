@@ -2,11 +2,15 @@ package io.crossdock.sql.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode.TableScan;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.WriteTarget.PartitionField;
 import io.crossdock.plan.table.WriteTarget.Transform;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
-import io.crossdock.sql.optimizer.stage.PartitionCacheAdvisor;
+import io.crossdock.sql.optimizer.stage.CopyAdvisor;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,36 +19,42 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Plans with cached partitions, buckets and network costs, on clusters of several sizes. */
+/** Plans with bucketed copies, buckets and network costs, on clusters of several sizes. */
 final class ShuffleAvoidanceTest {
   private static final String JOIN =
       "SELECT service_level, count(*) FROM shipment_events e JOIN route_plans p USING (shipment_id) WHERE event_time > promised_time AND %s GROUP BY 1";
   private static final String AGGREGATION_AND_JOIN =
       "SELECT count(*) FROM (SELECT shipment_id, sum(charge) AS total FROM shipment_events GROUP BY 1) s JOIN route_plans USING (shipment_id) WHERE total > quoted_charge";
 
-  private record FixedAdvisor(int partitionCount, boolean admitsLayouts)
-      implements PartitionCacheAdvisor {
-    @Override
-    public int getPartitionCount() {
-      return partitionCount;
+  /** Has the same coverage for every scan, and collects the demands as {@code table[keys]}. */
+  private record FixedAdvisor(int bucketCount, double coveredShare, Set<String> demands)
+      implements CopyAdvisor {
+    FixedAdvisor(int bucketCount, double coveredShare) {
+      this(bucketCount, coveredShare, new HashSet<>());
     }
 
     @Override
-    public boolean requestLayout(String cacheLayout, TableScan scan) {
-      return admitsLayouts;
+    public Coverage findCoverage(TableScan scan, List<Column> keys) {
+      return new Coverage(new BucketedCopy(bucketCount, List.of(), null), 1, coveredShare, 0);
+    }
+
+    @Override
+    public void recordDemand(TableScan scan, List<Column> keys) {
+      demands.add(
+          ((ScanSource.IcebergTable) scan.source()).name()
+              + keys.stream().map(Column::name).toList());
     }
   }
 
   @ParameterizedTest
   @ValueSource(ints = {8, 32, 200})
-  void cachesBothInputsOfALargeJoinWithoutTheirFilters(int workerCount) {
-    String cachedStage =
-        ": %d partitions by pages of shipment_id (cached)\n  Scan ".formatted(4 * workerCount);
+  void readsCopiesOfBothInputsOfALargeJoin(int workerCount) {
+    String cachedStage = " partitions by pages of shipment_id (bucketed copy)\n  Scan ";
     for (String query : List.of(JOIN.formatted("event_type = 'delivered'"), AGGREGATION_AND_JOIN)) {
       assertThat(explainOnCluster(query, workerCount))
           .startsWith("Stage 3")
           .contains(cachedStage + "shipment_events", cachedStage + "route_plans")
-          .doesNotContain(" where ", "Aggregate partial by [shipment_id]");
+          .doesNotContain("Aggregate partial by [shipment_id]");
     }
   }
 
@@ -57,51 +67,43 @@ final class ShuffleAvoidanceTest {
       })
   void keepsTheScanOfASelectiveOrFailingFilter(String filter) {
     assertThat(explainOnCluster(JOIN.formatted(filter), 32))
-        .doesNotContain("(cached)\n  Scan shipment_events");
+        .doesNotContain("(bucketed copy)\n  Scan shipment_events");
   }
 
   @Test
-  void doesNotCacheAKeyWithManyRowsPerValue() {
+  void doesNotCopyAKeyWithManyRowsPerValue() {
     assertThat(
             explainOnCluster(
                 "SELECT rank() OVER (PARTITION BY customer_id ORDER BY charge) FROM shipment_events",
                 32))
         .contains("partitions by customer_id")
-        .doesNotContain("(cached)");
+        .doesNotContain("(bucketed copy)");
   }
 
   @Test
-  void replacesThePassesOfATopNAggregationOnlyIfItsCompositeKeyIsAdmitted() {
-    String query =
-        "SELECT customer_id, route_id, count(*) FROM shipment_events GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10";
-    assertThat(explainOnCluster(query, 32))
-        .contains("partitions by customer_id, route_id (cached)")
-        .doesNotContain("hash_bucket");
+  void requestsButDoesNotReadCopiesThatCoverFewRows() {
+    for (String query : List.of(JOIN.formatted("true"), AGGREGATION_AND_JOIN)) {
+      FixedAdvisor advisor = new FixedAdvisor(128, 0.1);
+      assertThat(
+              FreightSchema.explainQuery(
+                  query, new FreightSchema(8, Map.of()), createSettings(32, 32), advisor))
+          .doesNotContain("(bucketed copy)");
+      assertThat(advisor.demands())
+          .containsOnly("shipment_events[shipment_id]", "route_plans[shipment_id]");
+    }
+  }
+
+  @Test
+  void aTopNAggregationNeedsNoCopy() {
+    FixedAdvisor advisor = new FixedAdvisor(128, 0);
     assertThat(
             FreightSchema.explainQuery(
-                query,
+                "SELECT customer_id, route_id, count(*) FROM shipment_events GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10",
                 new FreightSchema(8, Map.of()),
                 createSettings(32, 32),
-                new FixedAdvisor(128, false)))
-        .contains("hash_bucket")
-        .doesNotContain("(cached)");
-  }
-
-  @Test
-  void cachesOnlyAdmittedTablesThatFitInMemory() {
-    FreightSchema schema = new FreightSchema(8, Map.of());
-    assertThat(
-            FreightSchema.explainQuery(
-                AGGREGATION_AND_JOIN, schema, createSettings(32, 32), new FixedAdvisor(128, false)))
-        .doesNotContain("(cached)");
-    assertThat(
-            FreightSchema.explainQuery(
-                AGGREGATION_AND_JOIN,
-                schema,
-                new OptimizerSettings(32, 128, 768 << 20),
-                new FixedAdvisor(128, true)))
-        .containsOnlyOnce("(cached)")
-        .contains("(cached)\n  Scan route_plans");
+                advisor))
+        .contains("hash_bucket");
+    assertThat(advisor.demands()).isEmpty();
   }
 
   @Test
@@ -132,12 +134,6 @@ final class ShuffleAvoidanceTest {
             FreightSchema.explainQuery(
                 query.formatted("name"), schema, createSettings(32, 32), null))
         .doesNotContain("(all splits)");
-  }
-
-  @Test
-  void buildsOnTheUnfilteredCachedInputOfAnInnerJoin() {
-    assertThat(explainOnCluster(JOIN.formatted("event_type = 'delivered'"), 32))
-        .containsPattern("HashJoin inner on .*\\s+Project .*\\s+Filter \\(event_type");
   }
 
   @Test
@@ -195,7 +191,7 @@ final class ShuffleAvoidanceTest {
         query,
         new FreightSchema(workerCount / 4, Map.of()),
         createSettings(workerCount, workerCount),
-        new FixedAdvisor(4 * workerCount, true));
+        new FixedAdvisor(4 * workerCount, 1));
   }
 
   private static String explainOnBuckets(String query, Map<String, Integer> bucketCountsByColumn) {

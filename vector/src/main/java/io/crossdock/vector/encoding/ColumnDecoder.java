@@ -43,6 +43,10 @@ public final class ColumnDecoder {
     return (int) INTS.get(bytes, offset + Integer.BYTES);
   }
 
+  public static boolean isDictionary(byte[] bytes, int offset) {
+    return hasFlag(bytes, offset, ColumnEncoder.DICTIONARY_FLAG);
+  }
+
   private static boolean hasFlag(byte[] bytes, int offset, int flag) {
     return (bytes[offset + ColumnEncoder.HEADER_BYTES - 1] & flag) != 0;
   }

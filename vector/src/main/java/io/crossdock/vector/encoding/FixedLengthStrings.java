@@ -9,13 +9,13 @@ import java.nio.ByteBuffer;
  * which they differ. Each slice of 7 bytes is {@code firstValue:long mask:long} and, for each
  * string, the packed bits that the mask selects.
  */
-final class FixedLengthStrings {
+public final class FixedLengthStrings {
   private static final int SLICE_BYTES = BitPacking.MAX_BIT_WIDTH / Byte.SIZE;
 
   private FixedLengthStrings() {}
 
   /** Requires 8 readable bytes after the strings, and {@code count} elements in {@code scratch}. */
-  static void compressStrings(
+  public static void compressStrings(
       byte[] input, int start, int length, int count, long[] scratch, ByteSink sink) {
     for (int offset = 0; offset < length; offset += SLICE_BYTES) {
       long firstValue = (long) LONGS.get(input, start + offset);
@@ -39,7 +39,7 @@ final class FixedLengthStrings {
   }
 
   /** Consumes {@code count} strings of {@code input}, which wraps all of {@code inputBytes}. */
-  static void decompressStrings(
+  public static void decompressStrings(
       ByteBuffer input, byte[] inputBytes, int length, int count, long[] scratch, ByteSink sink) {
     int start = sink.allocate((long) length * count);
     byte[] output = sink.getBytes();

@@ -1,5 +1,6 @@
 package io.crossdock.worker.context;
 
+import io.crossdock.connectors.bucket.BucketStore;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
 import io.crossdock.execution.operator.JoinInputCache;
@@ -20,4 +21,5 @@ public record WorkerContext(
     SegmentStore segmentStore,
     ChannelManager channels,
     Connectors connectors,
-    JoinInputCache joinInputCache) {}
+    JoinInputCache joinInputCache,
+    BucketStore bucketStore) {}

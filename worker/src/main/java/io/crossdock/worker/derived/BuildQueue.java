@@ -57,7 +57,8 @@ final class BuildQueue {
     EntrySpec spec = request.spec();
     if (queued.size() >= MAX_QUEUED_COUNT
         || failedSpecs.containsKey(spec)
-        || store.coversSpec(spec)
+        || store.listEntries(StoredEntry.FileEntry.class).stream()
+            .anyMatch(entry -> entry.getSpec().coversSpec(spec))
         || Stream.concat(queued.stream(), running.stream())
             .anyMatch(other -> other.spec().coversSpec(spec))) {
       return;
@@ -105,7 +106,7 @@ final class BuildQueue {
   }
 
   private void runBuild(BuildEntry request) throws IOException {
-    EntryFile file = store.createFile();
+    EntryFile file = new EntryFile(store.createPath());
     boolean isStored = false;
     try {
       isStored =
@@ -120,10 +121,13 @@ final class BuildQueue {
     }
   }
 
-  private synchronized boolean commitBuild(BuildEntry request, EntryStore.StoredEntry entry) {
+  private synchronized boolean commitBuild(BuildEntry request, StoredEntry.FileEntry entry) {
     if (!running.remove(request)) {
       return false;
     }
+    store.listEntries(StoredEntry.FileEntry.class).stream()
+        .filter(other -> entry.getSpec().coversSpec(other.getSpec()))
+        .forEach(store::markReplaced);
     store.addEntry(entry);
     BUILD_COUNT.add(1);
     return true;

@@ -1,6 +1,5 @@
 package io.crossdock.worker.derived;
 
-import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import io.crossdock.connectors.cache.Blob;
@@ -16,7 +15,6 @@ import io.crossdock.storage.Counter;
 import io.crossdock.storage.IoClass;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +52,8 @@ public final class CopyReaders implements CopyOpener {
           .<HolderLane, Boolean>build()
           .asMap();
 
-  /** Opens an empty store of at most {@code limitBytes} in {@code directory}. */
-  public CopyReaders(Path directory, long limitBytes, Transport transport) throws IOException {
-    store = new EntryStore(directory, limitBytes, Ticker.systemTicker());
+  public CopyReaders(EntryStore store, Transport transport) {
+    this.store = store;
     this.transport = transport;
   }
 
@@ -120,9 +117,17 @@ public final class CopyReaders implements CopyOpener {
     return List.copyOf(Maps.filterValues(sourcePathsByLocation, sourcePaths::contains).keySet());
   }
 
+  /** Returns the entry and records its use. */
+  StoredEntry.FileEntry useEntry(String id) throws IOException {
+    if (store.useEntry(id) instanceof StoredEntry.FileEntry entry) {
+      return entry;
+    }
+    throw new IOException("the derived entry %s does not exist".formatted(id));
+  }
+
   /** Deletes the entry if it is damaged. */
   ByteBuffer readLocalRange(ReadEntry request) throws IOException {
-    EntryStore.StoredEntry entry = store.useEntry(request.id());
+    StoredEntry.FileEntry entry = useEntry(request.id());
     try {
       return entry.file().readRange(request.position(), request.length());
     } catch (IOException failure) {

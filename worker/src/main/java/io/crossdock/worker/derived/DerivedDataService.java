@@ -12,30 +12,37 @@ import io.crossdock.storage.IoScheduler;
 import io.crossdock.worker.context.Connectors;
 import io.crossdock.worker.context.WorkerContext;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Connects a worker's derived data to the masters and to other workers. Thread-safe. */
 public final class DerivedDataService implements AutoCloseable {
-  /** Jobs that were planned with a copy can read it for this long after its last use. */
-  private static final Duration REPLACED_COPY_TIMEOUT = Duration.ofSeconds(60);
 
   private static final Counter SEARCH_COUNT = Counter.forName("key_index_search_count");
 
+  /** What one master has been sent. */
+  private static final class ReportedState {
+    final Map<String, Map<Integer, Long>> bucketsByPartId = new HashMap<>();
+    Set<String> entryIds = Set.of();
+    long storeVersion = -1;
+  }
+
   private final IoScheduler ioScheduler;
+  private final LocalBuckets buckets;
   private final CopyReaders readers;
   private final Connectors connectors;
   private final EntryStore store;
   private final BuildQueue builds;
-  private final Map<Connection, Set<String>> reportedIds = new HashMap<>();
+  private final Map<Connection, ReportedState> statesByMaster = new HashMap<>();
   private CompletableFuture<?> cleanup = CompletableFuture.allOf();
 
-  public DerivedDataService(WorkerContext worker, CopyReaders readers) {
+  public DerivedDataService(WorkerContext worker, CopyReaders readers, LocalBuckets buckets) {
+    this.buckets = buckets;
     this.readers = readers;
     ioScheduler = worker.ioScheduler();
     store = readers.store;
@@ -73,11 +80,11 @@ public final class DerivedDataService implements AutoCloseable {
     Map<String, DerivedMessage.FileMatches> matches = new HashMap<>();
     for (String id : request.ids()) {
       try {
-        EntryStore.StoredEntry entry = store.useEntry(id);
+        StoredEntry.FileEntry entry = readers.useEntry(id);
         matches.put(
             id, Objects.requireNonNull(entry.index()).findMatches(entry.file(), request.hashes()));
       } catch (IOException _) {
-        store.deleteEntries(entry -> entry.file().getId().equals(id));
+        store.deleteEntries(entry -> entry.getId().equals(id));
       }
     }
     SEARCH_COUNT.add(matches.size());
@@ -86,26 +93,31 @@ public final class DerivedDataService implements AutoCloseable {
 
   /** Sends each master the changes that it does not know, and starts a cleanup. Never blocks. */
   public synchronized void reportEntries(List<Connection> masters) {
-    Map<String, EntryReport.Entry> entries = new HashMap<>();
-    store
-        .listEntries()
-        .forEach(entry -> entries.put(entry.description().id(), entry.description()));
-    reportedIds.keySet().retainAll(masters);
+    statesByMaster.keySet().retainAll(masters);
+    long version = store.getVersion();
     for (Connection master : masters) {
-      Set<String> knownIds =
-          Objects.requireNonNullElse(reportedIds.put(master, entries.keySet()), Set.of());
-      if (!knownIds.equals(entries.keySet())) {
-        master.send(
-            Lane.CONTROL,
-            new EntryReport(
-                entries.values().stream().filter(entry -> !knownIds.contains(entry.id())).toList(),
-                List.copyOf(Sets.difference(knownIds, entries.keySet()))));
+      ReportedState state = statesByMaster.computeIfAbsent(master, _ -> new ReportedState());
+      if (state.storeVersion != version) {
+        state.storeVersion = version;
+        master.send(Lane.CONTROL, createEntryReport(state));
+        master.send(Lane.CONTROL, buckets.createReport(state.bucketsByPartId));
       }
     }
-    if (cleanup.isDone() && !entries.isEmpty()) {
-      cleanup =
-          ioScheduler.run(IoClass.BATCH, () -> store.deleteObsoleteEntries(REPLACED_COPY_TIMEOUT));
+    if (cleanup.isDone() && !store.isEmpty()) {
+      cleanup = ioScheduler.run(IoClass.BATCH, store::deleteObsoleteEntries);
     }
+  }
+
+  private EntryReport createEntryReport(ReportedState state) {
+    List<EntryReport.Entry> entries =
+        store.listEntries(StoredEntry.FileEntry.class).stream()
+            .map(StoredEntry.FileEntry::description)
+            .toList();
+    Set<String> knownIds = state.entryIds;
+    state.entryIds = entries.stream().map(EntryReport.Entry::id).collect(Collectors.toSet());
+    return new EntryReport(
+        entries.stream().filter(entry -> !knownIds.contains(entry.id())).toList(),
+        List.copyOf(Sets.difference(knownIds, state.entryIds)));
   }
 
   /** Deletes everything that was derived from the files at {@code locations}. Never blocks. */
@@ -115,7 +127,10 @@ public final class DerivedDataService implements AutoCloseable {
     ioScheduler.run(
         IoClass.BATCH,
         () -> {
-          store.deleteEntries(entry -> paths.contains(entry.getSpec().source().path()));
+          buckets.evictFiles(paths);
+          store.deleteEntries(entry ->
+              entry instanceof StoredEntry.FileEntry stored
+                  && paths.contains(stored.getSpec().source().path()));
           List<String> copies = readers.listReadCopies(paths);
           if (!copies.isEmpty()) {
             connectors.evictFiles(copies);

@@ -24,10 +24,9 @@ import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.WorkerContext;
-import io.crossdock.worker.derived.EntryStore.StoredEntry;
+import io.crossdock.worker.derived.StoredEntry.FileEntry;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +51,7 @@ final class EntryBuilder {
     spec = request.spec();
   }
 
-  StoredEntry buildEntry() throws IOException {
+  FileEntry buildEntry() throws IOException {
     List<TableColumn> columns =
         Stream.concat(Stream.of(spec.key()), spec.columns().stream()).distinct().toList();
     IdAllocator ids = new IdAllocator();
@@ -79,27 +78,25 @@ final class EntryBuilder {
         try (rows) {
           KeyIndex index = new KeyIndex(readRowGroups());
           encodeRows(rows, index.new Encoder(), context);
-          return describeEntry(index, new long[0]);
+          return describeEntry(index);
         }
       }
       List<SortKey> order = List.of(SortKey.ofAscending(scan.outputs().getFirst()));
       try (SourceOperator sorted =
           new Pipeline(
               rows, new SortOperator(scan.outputs(), order, false, Long.MAX_VALUE, context))) {
-        SortedCopyEncoder encoder = new SortedCopyEncoder(columns, request.rowCount());
-        encodeRows(sorted, encoder, context);
-        return describeEntry(null, encoder.computeKeyQuantiles());
+        encodeRows(sorted, new SortedCopyEncoder(columns), context);
+        return describeEntry(null);
       }
     }
   }
 
-  private StoredEntry describeEntry(@Nullable KeyIndex index, long[] keyQuantiles) {
-    return new StoredEntry(
-        new EntryReport.Entry(file.getId(), spec, file.getSizeBytes(), keyQuantiles),
+  private FileEntry describeEntry(@Nullable KeyIndex index) {
+    return new FileEntry(
+        new EntryReport.Entry(file.getId(), spec, file.getSizeBytes()),
         file,
         index,
-        request.gainRatio(),
-        new AtomicLong());
+        request.gainRatio());
   }
 
   private List<KeyIndex.RowGroup> readRowGroups() {

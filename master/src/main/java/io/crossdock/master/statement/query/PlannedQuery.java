@@ -8,6 +8,7 @@ import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.scheduler.derived.CopyRequests;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedQuery;
@@ -123,10 +124,7 @@ public record PlannedQuery(
       // EXPLAIN would show the key bounds of a hidden table.
       disabledRewrites.add(Rewrite.JOIN_KEY_RANGES);
     }
-    if (root instanceof PlanNode.TableWrite) {
-      // The splits of a write are stored, so they have no hints.
-      disabledRewrites.add(Rewrite.SORTED_COPIES);
-    }
+
     OptimizerSettings settings =
         new OptimizerSettings(
             Math.max(1, workers.size()),
@@ -134,16 +132,20 @@ public record PlannedQuery(
             workers.stream().mapToLong(LiveWorker::memoryBytes).min().orElse(1L << 30),
             (int) workers.stream().map(worker -> worker.address().host()).distinct().count(),
             disabledRewrites);
-    ScanPlanner scanPlanner = scope.createScanPlanner(isExecuted);
+    ScanPlanner scanPlanner = scope.getScanPlanner();
     Optimizer optimizer = new Optimizer(scanPlanner, ids, scope.getEvaluationContext(), settings);
-    // Another master can adopt a write, and would not know which partitions its tasks have output.
-    if (root instanceof PlanNode.TableWrite || !FeatureFlag.PARTITION_CACHE.isEnabled()) {
+    if (!FeatureFlag.BUCKETED_COPIES.isEnabled()) {
       return optimizer.optimize(root);
     }
-    return scope
-        .services()
-        .jobs()
-        .createCacheRequests(scanPlanner, settings.coreCount(), isExecuted)
-        .optimizePlan(advisor -> optimizer.optimize(root, advisor));
+    CopyRequests copies =
+        new CopyRequests(
+            scope.services().derivedCatalog(),
+            scope.getEvaluationContext(),
+            scope.settings().getSizeEstimateFactor());
+    DistributedPlan plan = optimizer.optimize(root, copies);
+    if (isExecuted) {
+      copies.publishDemands();
+    }
+    return plan;
   }
 }

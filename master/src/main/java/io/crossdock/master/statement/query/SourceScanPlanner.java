@@ -11,7 +11,6 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.table.FileSplit;
-import io.crossdock.scheduler.derived.DerivedScans;
 import io.crossdock.streaming.StreamService;
 import io.crossdock.vector.ScalarValue;
 import java.util.HashMap;
@@ -26,12 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param sizeFactor multiplies the estimates, so that tests get distributed plans for small tables
  */
 record SourceScanPlanner(
-    TableStore files,
-    FileListings listings,
-    StreamService streams,
-    int sizeFactor,
-    DerivedScans derived,
-    boolean isExecuted)
+    TableStore files, FileListings listings, StreamService streams, int sizeFactor)
     implements ScanPlanner {
   /** The optimizer's guess, because a topic's size is known only when its splits are listed. */
   private static final long ASSUMED_TOPIC_ROWS = 100_000_000;
@@ -82,18 +76,6 @@ record SourceScanPlanner(
     return buckets == null
         ? null
         : new FileBuckets(buckets.bucketCount(), scaleRowCounts(buckets.files()));
-  }
-
-  @Override
-  public Map<String, long[]> findSortedCopies(PlanNode.TableScan scan, Column key) {
-    return derived.findSortedCopies(scan, key, planSplits(scan));
-  }
-
-  @Override
-  public void requestSortedCopies(PlanNode.TableScan scan, Column key, double gainRatio) {
-    if (isExecuted) {
-      derived.requestSortedCopies(scan, key, planSplits(scan), gainRatio);
-    }
   }
 
   private List<KeyBounds> scaleRowCounts(List<KeyBounds> bounds) {

@@ -271,28 +271,21 @@ public record StatementScope(
 
   @Override
   public ScanPlanner getScanPlanner() {
-    return createScanPlanner(false);
-  }
 
-  /** Only the scans of a plan that {@code isExecuted} count as demand for derived data. */
-  SourceScanPlanner createScanPlanner(boolean isExecuted) {
     return new SourceScanPlanner(
         services.context().tableStore(),
         fileListings,
         services.streams(),
-        settings.getSizeEstimateFactor(),
-        new DerivedScans(
-            services.derivedCatalog(),
-            getEvaluationContext(),
-            settings.getDisabledRewrites(),
-            settings.getSizeEstimateFactor()),
-        isExecuted);
+        settings.getSizeEstimateFactor());
   }
 
   public JobPlan resolveSplits(DistributedPlan plan) {
-    SourceScanPlanner planner = createScanPlanner(true);
-    return planner
-        .derived()
+    ScanPlanner planner = getScanPlanner();
+    return new DerivedScans(
+            services.derivedCatalog(),
+            getEvaluationContext(),
+            settings.getDisabledRewrites(),
+            settings.getSizeEstimateFactor())
         .applyEntries(
             JobPlan.resolveSplits(plan, planner, settings.getSizeEstimateFactor()), planner);
   }

@@ -1,6 +1,7 @@
 package io.crossdock.sql.optimizer.cost;
 
 import io.crossdock.plan.Column;
+import io.crossdock.plan.table.CopyPart;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import java.util.List;
 
@@ -40,8 +41,11 @@ public final class CostModel {
   private static final int MIN_WAVE_LIMIT = 8;
   private static final double MAX_CACHE_PARTITIONS_PER_CORE = 4;
 
-  /** Each cached partition is a task, and a smaller one does not pay the task's overhead. */
-  private static final double MIN_CACHED_PARTITION_ROW_COUNT = 20_000;
+  /** Every core reads a bucket of a copy, and a smaller one does not pay a driver's overhead. */
+  private static final double MIN_BUCKET_ROW_COUNT = 20_000;
+
+  /** The rows that a copy does not cover are shuffled to all partitions. */
+  private static final int MAX_CACHE_PARTITION_COUNT = 2048;
 
   /**
    * A producer divides its buffer between the partitions. With less memory than this for each, a
@@ -118,24 +122,27 @@ public final class CostModel {
             : probeCost);
   }
 
-  /**
-   * Returns true if filtering all rows of {@code table} in memory costs less than shuffling {@code
-   * shuffledRows}.
-   */
-  public boolean prefersCachedPartitions(InputSize table, InputSize shuffledRows) {
-    return fitsPartitionCache(table)
-        && table.rowCount()
-            >= Math.max(
-                SINGLE_TASK_ROW_COUNT, MIN_CACHED_PARTITION_ROW_COUNT * settings.coreCount())
-        && getScanCost(table.rowCount()) < getShuffleCost(shuffledRows);
+  /** Returns true if reading {@code scannedRowCount} rows of a copy costs less than a shuffle. */
+  public boolean prefersCopy(double scannedRowCount, InputSize shuffledRows) {
+    return shuffledRows.rowCount()
+            >= Math.max(SINGLE_TASK_ROW_COUNT, MIN_BUCKET_ROW_COUNT * settings.coreCount())
+        && getScanCost(scannedRowCount) < getShuffleCost(shuffledRows);
   }
 
   /**
-   * Returns true if an exchange has {@code partitionCount} partitions because fewer would not fit
-   * in memory.
+   * Like {@link #choosePartitionCount}, if an input has a copy. Reading a partition then needs no
+   * request, so it can be small enough for the CPU cache.
    */
-  public boolean isMemoryBound(int partitionCount) {
-    return partitionCount > (MAX_CACHE_PARTITIONS_PER_CORE + 1) * settings.coreCount();
+  public int chooseCopyPartitionCount(double byteCount, int bucketCount) {
+    double minCount =
+        Math.max(
+            choosePartitionCount(byteCount),
+            Math.min(byteCount / CACHE_PARTITION_BYTES, MAX_CACHE_PARTITION_COUNT));
+    int factor = 1;
+    while (factor < CopyPart.PARTITIONS_PER_BUCKET && (double) factor * bucketCount < minCount) {
+      factor *= 2;
+    }
+    return factor * bucketCount;
   }
 
   public double getScanCost(double rowCount) {
@@ -225,20 +232,8 @@ public final class CostModel {
   }
 
   public double getShuffleCost(InputSize input) {
-    return getLocalShuffleCost(input) + getNetworkCost(input);
-  }
-
-  public static double getLocalShuffleCost(InputSize input) {
-    return input.rowCount() * (SHUFFLE_ROW_COST + 4 * input.rowBytes() * COPY_BYTE_COST);
-  }
-
-  /**
-   * Encoded rows have less than half of the estimated size, and the cache has a quarter of the
-   * memory.
-   */
-  public boolean fitsPartitionCache(InputSize table) {
-    return table.rowCount() * table.rowBytes()
-        <= (double) settings.workerMemoryBytes() * settings.workerCount() / 4;
+    return input.rowCount() * (SHUFFLE_ROW_COST + 4 * input.rowBytes() * COPY_BYTE_COST)
+        + getNetworkCost(input);
   }
 
   /** Returns the cost of sending each row to one worker, which may be on the same machine. */

@@ -3,6 +3,7 @@ package io.crossdock.sql.optimizer.settings;
 /** The cost-based rewrites that a session can disable, to measure or avoid one. */
 public enum Rewrite {
   AGGREGATION_PUSHDOWN,
+  BUCKETED_COPIES,
   BUCKET_PARTITIONING,
   DISTINCT_SPLITTING,
   JOIN_KEY_RANGES,
@@ -10,7 +11,7 @@ public enum Rewrite {
   KEY_INDEXES,
   PAGE_PARTITIONING,
   PARALLEL_SORT,
-  PARTITION_CACHE,
+
   PARTITIONED_WRITE_INPUT,
   PERCENTILE_SELECTION,
   RANGE_PARTITIONING,

@@ -26,7 +26,7 @@ final class RangeAligner {
   private final CardinalityEstimator estimator;
   private final CostModel costModel;
   private final BucketPlanner bucketPlanner;
-  private final SortedCopyPlanner copyPlanner;
+
   private final OptimizerSettings settings;
   private long maxStateBytes;
 
@@ -37,7 +37,7 @@ final class RangeAligner {
       OptimizerSettings settings) {
     rangePlanner = new RangePlanner(scanPlanner, estimator, costModel);
     bucketPlanner = new BucketPlanner(scanPlanner, costModel);
-    copyPlanner = new SortedCopyPlanner(scanPlanner, costModel);
+
     this.estimator = estimator;
     this.costModel = costModel;
     this.settings = settings;
@@ -122,29 +122,23 @@ final class RangeAligner {
         buckets == null && settings.isEnabled(Rewrite.RANGE_PARTITIONING)
             ? rangePlanner.planRanges(scanKeys, shuffleCost, stateBytes)
             : buckets;
-    if (ranges == null
-        && settings.isEnabled(Rewrite.RANGE_PARTITIONING)
-        && settings.isEnabled(Rewrite.SORTED_COPIES)
-        && !scanKeys.stream().allMatch(this::fitsPartitionCache)) {
-      ranges = copyPlanner.planRanges(scanKeys, shuffleCost, stateBytes);
-    }
+
     if (ranges != null) {
       maxStateBytes = Math.max(maxStateBytes, (long) stateBytes);
     }
     return ranges;
   }
 
-  private boolean fitsPartitionCache(ScanKey key) {
-    return settings.isEnabled(Rewrite.PARTITION_CACHE)
-        && costModel.fitsPartitionCache(
-            new InputSize(
-                estimator.getSourceRowCount(key.scan().source()),
-                SortedCopyPlanner.getRowBytes(key.scan())));
-  }
-
   /** Returns the largest estimated size of the hash tables of an operator that got ranges. */
   long getMaxStateBytes() {
     return maxStateBytes;
+  }
+
+  /**
+   * Restores an earlier value of {@link #getMaxStateBytes}, because the later ranges are not used.
+   */
+  void restoreMaxStateBytes(long byteCount) {
+    maxStateBytes = byteCount;
   }
 
   private static Fragment withRanges(Fragment input, Column key, RangePartitioning ranges) {

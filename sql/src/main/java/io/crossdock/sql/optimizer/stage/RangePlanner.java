@@ -131,7 +131,7 @@ final class RangePlanner {
   }
 
   /** Returns quantiles of the key, for keys that are uniform within each file's bounds. */
-  static List<Long> findBoundaries(List<KeyBounds> files, double rowCount, int rangeCount) {
+  private static List<Long> findBoundaries(List<KeyBounds> files, double rowCount, int rangeCount) {
     // Offsets from the smallest key are precise in a double even if the keys are not.
     long origin = files.stream().mapToLong(KeyBounds::minimum).min().orElseThrow();
     long maximum = files.stream().mapToLong(KeyBounds::maximum).max().orElseThrow();

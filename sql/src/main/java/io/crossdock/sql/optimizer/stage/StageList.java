@@ -2,6 +2,9 @@ package io.crossdock.sql.optimizer.stage;
 
 import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.hash.PagedIndex;
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.execution.shuffle.RowPartitioner;
+import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode.ExchangeRead;
 import io.crossdock.plan.PlanNode.TableScan;
@@ -32,12 +35,13 @@ final class StageList {
 
   private record Entry(Fragment fragment, List<Column> keys, double byteCount) {}
 
-  private record CachedOutput(String cacheLayout, int partitionCount) {}
-
   private final CostModel costModel;
   private final Function<Column, @Nullable ColumnEstimate> keyEstimator;
   private final List<Entry> entries = new ArrayList<>();
-  private final Map<Integer, CachedOutput> cachedOutputsByStageId = new HashMap<>();
+  private final Map<Integer, BucketedCopy> copiesByStageId = new HashMap<>();
+
+  /** The bytes of the entries that are read from copies. */
+  private double copiedBytes;
 
   StageList(CostModel costModel, Function<Column, @Nullable ColumnEstimate> keyEstimator) {
     this.keyEstimator = keyEstimator;
@@ -58,13 +62,17 @@ final class StageList {
   }
 
   /**
-   * Like {@link #addExchange} for a scan whose partitions the workers keep. It sets the partition
-   * count of its reader.
+   * Like {@link #addExchange} for a scan that shuffles only {@code uncoveredFraction} of its rows.
    */
-  Fragment addCachedExchange(
-      TableScan scan, List<Column> keys, String cacheLayout, int partitionCount) {
-    int stageId = addStage(new Fragment(scan, Distribution.SPLITS, List.of()), keys, 0);
-    cachedOutputsByStageId.put(stageId, new CachedOutput(cacheLayout, partitionCount));
+  Fragment addCopyExchange(
+      TableScan scan,
+      List<Column> keys,
+      double byteCount,
+      BucketedCopy copy,
+      double uncoveredFraction) {
+    int stageId = addStage(new Fragment(scan, Distribution.SPLITS, List.of()), keys, byteCount);
+    copiesByStageId.put(stageId, copy);
+    copiedBytes += (1 - uncoveredFraction) * byteCount;
     return createReader(stageId, scan.outputs(), keys);
   }
 
@@ -83,13 +91,14 @@ final class StageList {
   }
 
   long estimateExchangeBytes() {
-    return (long) entries.stream().mapToDouble(Entry::byteCount).sum();
+    return (long) Math.max(0, entries.stream().mapToDouble(Entry::byteCount).sum() - copiedBytes);
   }
 
   /** Gives the stages that one stage reads by partition the same partition count. */
   List<Stage> buildStages() {
     int[] groupIds = new int[entries.size()];
     int[] groupPartitionCounts = new int[entries.size()];
+    double[] consumedBytes = new double[entries.size()];
     for (int id = 0; id < entries.size(); id++) {
       groupIds[id] = id;
       groupPartitionCounts[id] = 1;
@@ -101,10 +110,10 @@ final class StageList {
               .map(ExchangeRead::stageId)
               .filter(id -> !entries.get(id).keys().isEmpty())
               .toList();
-      int partitionCount =
-          costModel.choosePartitionCount(
-              inputIds.stream().mapToDouble(id -> entries.get(id).byteCount()).sum());
+      double byteCount = inputIds.stream().mapToDouble(id -> entries.get(id).byteCount()).sum();
+      int partitionCount = costModel.choosePartitionCount(byteCount);
       for (int id : inputIds) {
+        consumedBytes[id] = byteCount;
         int groupId = findGroup(groupIds, inputIds.getFirst());
         int otherGroupId = findGroup(groupIds, id);
         partitionCount = Math.max(partitionCount, groupPartitionCounts[otherGroupId]);
@@ -112,24 +121,27 @@ final class StageList {
         groupPartitionCounts[groupId] = partitionCount;
       }
     }
-    Map<Integer, String> cacheLayouts = new HashMap<>();
-    cachedOutputsByStageId.forEach((id, output) -> {
-      int groupId = findGroup(groupIds, id);
-      if (!costModel.isMemoryBound(groupPartitionCounts[groupId])) {
-        groupPartitionCounts[groupId] = output.partitionCount();
-        cacheLayouts.put(id, output.cacheLayout());
-      }
-    });
+    Map<Integer, Integer> copyPartitionCounts = new HashMap<>();
+    copiesByStageId.forEach((id, copy) ->
+        copyPartitionCounts.merge(
+            findGroup(groupIds, id),
+            costModel.chooseCopyPartitionCount(consumedBytes[id], copy.bucketCount()),
+            Math::max));
+    copyPartitionCounts.forEach((groupId, count) -> groupPartitionCounts[groupId] = count);
     BitSet hashedGroups = new BitSet();
     for (int id = 0; id < entries.size(); id++) {
       int groupId = findGroup(groupIds, id);
-      if (!isDenseKey(entries.get(id).keys(), groupPartitionCounts[groupId])) {
+      List<Column> keys = entries.get(id).keys();
+      if (copyPartitionCounts.containsKey(groupId)
+          ? !RowPartitioner.canKeepPages(ColumnLayout.getTypes(keys))
+          : !isDenseKey(keys, groupPartitionCounts[groupId])) {
         hashedGroups.set(groupId);
       }
     }
     List<Stage> stages = new ArrayList<>();
     for (Entry entry : entries) {
       Fragment fragment = entry.fragment();
+      boolean keepsPages = !hashedGroups.get(findGroup(groupIds, stages.size()));
       stages.add(
           new Stage(
               stages.size(),
@@ -138,8 +150,10 @@ final class StageList {
               groupPartitionCounts[findGroup(groupIds, stages.size())],
               Determinism.isIndeterminate(fragment.root()),
               fragment.ranges(),
-              !hashedGroups.get(findGroup(groupIds, stages.size())),
-              cacheLayouts.get(stages.size())));
+              keepsPages,
+              keepsPages == RowPartitioner.canKeepPages(ColumnLayout.getTypes(entry.keys()))
+                  ? copiesByStageId.get(stages.size())
+                  : null));
     }
     return List.copyOf(stages);
   }

@@ -77,7 +77,7 @@ public final class StagePlanner {
   private final MergeTreePlanner treePlanner;
   private final PartitionedWriteInput writeInput;
   private final SortPartitioner sortPartitioner;
-  private final PartitionCachePlanner cachePlanner;
+  private final CopyPlanner copyPlanner;
 
   /** The fragment that starts with each read of a shared stage. */
   private final Map<ExchangeRead, Fragment> sharedReaders = new HashMap<>();
@@ -88,12 +88,15 @@ public final class StagePlanner {
   /** The highest node that is not a projection or a write. No exchange reorders its rows. */
   private @Nullable PlanNode resultNode;
 
+  /** Whether only the shuffle by the partition of a written table remains to be planned. */
+  private boolean isPartitioningWrite;
+
   public StagePlanner(
       ScanPlanner scanPlanner,
       CardinalityEstimator estimator,
       OptimizerSettings settings,
       IdAllocator idAllocator,
-      @Nullable PartitionCacheAdvisor cacheAdvisor) {
+      @Nullable CopyAdvisor copyAdvisor) {
     this.estimator = estimator;
     this.settings = settings;
     this.idAllocator = idAllocator;
@@ -109,9 +112,12 @@ public final class StagePlanner {
                     : null);
     treePlanner = new MergeTreePlanner(settings, estimator, stages);
     sortPartitioner = new SortPartitioner(estimator, settings, idAllocator, stages);
-    cachePlanner =
-        new PartitionCachePlanner(
-            settings.isEnabled(Rewrite.PARTITION_CACHE) ? cacheAdvisor : null,
+    copyPlanner =
+        new CopyPlanner(
+            settings.isEnabled(Rewrite.BUCKETED_COPIES)
+                    && settings.isEnabled(Rewrite.PAGE_PARTITIONING)
+                ? copyAdvisor
+                : null,
             estimator,
             costModel,
             stages);
@@ -163,17 +169,6 @@ public final class StagePlanner {
     };
   }
 
-  /**
-   * Predicts whether {@code aggregate}, whose input only filters and projects one scan, reads
-   * cached partitions.
-   */
-  boolean readsCachedPartitions(Aggregate aggregate) {
-    return cachePlanner.canPartitionGroups(
-        new Fragment(aggregate.input(), Distribution.SPLITS, List.of()),
-        aggregate.groupKeys(),
-        estimateStates(aggregate));
-  }
-
   private Fragment planNode(PlanNode node) {
     PlanningGuard.checkLimits();
     return switch (node) {
@@ -213,6 +208,7 @@ public final class StagePlanner {
           when write.input() instanceof Sort sort && TableWriteSorter.isSorted(write.target()) -> {
         List<Column> partitionKeys = TableWriteSorter.getPartitionKeys(write.target(), sort);
         Fragment input = planNode(sort.input());
+        isPartitioningWrite = true;
         boolean isPartitioned =
             partitionKeys.isEmpty()
                 || (settings.isEnabled(Rewrite.PARTITIONED_WRITE_INPUT)
@@ -471,17 +467,14 @@ public final class StagePlanner {
     }
     List<Column> probeKeys = partitionKeys.stream().map(JoinKey::left).toList();
     List<Column> buildKeys = partitionKeys.stream().map(JoinKey::right).toList();
-    if (cachePlanner.hasFewRowsPerValue(probeKeys)) {
-      probe = cachePlanner.partitionRows(probe, probeKeys, estimator.getSize(join.left()));
-      build = cachePlanner.partitionRows(build, buildKeys, estimator.getSize(join.right()));
+    if (copyPlanner.hasFewRowsPerValue(probeKeys)) {
+      probe = copyPlanner.partitionJoinInput(probe, probeKeys, estimator.getSize(join.left()));
+      build = copyPlanner.partitionJoinInput(build, buildKeys, estimator.getSize(join.right()));
     }
     probe = partitionBy(probe, join.left(), probeKeys);
     build = partitionBy(build, join.right(), buildKeys);
     return new Fragment(
-        cachePlanner.orientJoin(
-            Plans.replaceInputs(join, probe.root(), build.root(), false),
-            estimator.getSize(join.left()),
-            estimator.getSize(join.right())),
+        Plans.replaceInputs(join, probe.root(), build.root(), false),
         Distribution.PARTITIONS,
         Fragment.getJoinPartitioning(join.type(), probe, build));
   }
@@ -583,8 +576,18 @@ public final class StagePlanner {
    */
   private Fragment alignGroups(
       Fragment input, List<Column> keys, InputSize shuffledRows, InputSize heldRows) {
-    return cachePlanner.partitionGroups(
-        rangeAligner.alignGroups(input, keys, shuffledRows, heldRows), keys, shuffledRows);
+    long stateBytes = rangeAligner.getMaxStateBytes();
+    Fragment ranges = rangeAligner.alignGroups(input, keys, shuffledRows, heldRows);
+    // A write can be planned for a whole table, and then be restricted to some of its files.
+    Fragment buckets =
+        isPartitioningWrite
+            ? input
+            : copyPlanner.partitionGroups(input, keys, shuffledRows, ranges.isGroupedBy(keys));
+    if (buckets.distribution() == input.distribution()) {
+      return ranges;
+    }
+    rangeAligner.restoreMaxStateBytes(stateBytes);
+    return buckets;
   }
 
   private Fragment gatherRows(Fragment input, PlanNode logicalNode) {

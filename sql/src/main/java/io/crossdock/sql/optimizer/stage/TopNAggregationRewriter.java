@@ -121,8 +121,7 @@ public final class TopNAggregationRewriter {
                 > 0;
     return !ranksNullsFirst
         && isRepeatableScan(input)
-        && estimator.getRowCount(topN.input()) >= MIN_GROUPS_PER_BUCKET * getBucketCount(topN)
-        && !stagePlanner.readsCachedPartitions(getAggregate(topN));
+        && estimator.getRowCount(topN.input()) >= MIN_GROUPS_PER_BUCKET * getBucketCount(topN);
   }
 
   /** Returns the count or exact sum by which {@code topN} first orders, descending, or null. */

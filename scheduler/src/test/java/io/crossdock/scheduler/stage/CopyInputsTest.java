@@ -6,22 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
+import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.FileId;
+import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
-import io.crossdock.protocol.CachedExchange;
-import io.crossdock.protocol.CachedPartitions;
 import io.crossdock.protocol.ClassUsage;
-import io.crossdock.protocol.FileSetVersion;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.MasterMessage.StartTasks;
-import io.crossdock.protocol.PartitionCacheKey;
 import io.crossdock.protocol.PartitionSizes;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskMetrics;
@@ -29,34 +29,40 @@ import io.crossdock.protocol.WorkerMessage.FailureKind;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.TaskFailed;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
+import io.crossdock.protocol.derived.CopyExchange;
+import io.crossdock.protocol.derived.CopyReport;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Runs a cached stage and its consumer on three workers of two cores, by single scheduler events.
+ * Runs a stage with a bucketed copy and its consumer on three workers of two cores, by single
+ * scheduler events.
  */
-final class CachedStageInputsTest {
+final class CopyInputsTest {
   private static final int PARTITION_COUNT = 6;
-  private static final Split BASE_FILE =
-      PartitionCachePolicyTest.createSplit("base", 1000, 1, null);
-  private static final PartitionCacheKey KEY =
-      new PartitionCacheKey(
-          "layout", PARTITION_COUNT, false, FileSetVersion.ofSplits(List.of(BASE_FILE)));
+  private static final Split BASE_FILE = createSplit("base");
+  private static final Split OTHER_FILE = createSplit("other");
+  private static final List<CopyPart> PARTS = List.of(createPart("base"), createPart("other"));
   private static final TaskMetrics METRICS = new TaskMetrics(0, 0, 0, 0, 0, 0, 0);
 
   private record StartedTask(
-      SimulatedWorker worker, TaskAssignment assignment, CachedExchange exchange) {}
+      SimulatedWorker worker, TaskAssignment assignment, CopyExchange exchange) {
+    List<Set<Integer>> listShuffledBuckets() {
+      return exchange.parts().stream().map(CopyExchange.PartTasks::shuffledBuckets).toList();
+    }
+  }
 
   private final QueryScheduler scheduler = new QueryScheduler(Runnable::run);
   private final List<SimulatedWorker> workers = new ArrayList<>();
-  private final Map<SimulatedWorker, CachedExchange> lastExchanges = new HashMap<>();
+  private final Map<SimulatedWorker, CopyExchange> lastExchanges = new HashMap<>();
   private WorkloadClass workloadClass = WorkloadClass.INTERACTIVE;
 
   @BeforeEach
@@ -75,7 +81,7 @@ final class CachedStageInputsTest {
   }
 
   @Test
-  void skipsTheReaderOfAnEmptyStageButNotOfACachedStage() {
+  void skipsTheReaderOfAnEmptyStageButNotOfACopy() {
     submitJob(3, BASE_FILE);
     takeTasks(1).forEach(task -> finishTask(task, null));
     assertThat(takeTasks(3)).hasSize(1);
@@ -83,34 +89,30 @@ final class CachedStageInputsTest {
 
   @Test
   void scansOnlyAppendedFiles() {
-    Split appendedFile = PartitionCachePolicyTest.createSplit("appended", 10, 2, null);
+    Split appendedFile = createSplit("appended");
     submitJob(appendedFile, BASE_FILE);
     StartedTask scan = takeOnlyTask(0);
     assertThat(scan.assignment().splits().get(0)).containsExactly(appendedFile);
     finishTask(scan);
     assertThat(takeTasks(1))
-        .extracting(StartedTask::exchange)
-        .containsOnly(new CachedExchange(KEY, List.of(), List.of(), 1));
+        .extracting(StartedTask::listShuffledBuckets)
+        .containsOnly(List.of(Set.of(), Set.of()));
   }
 
   @Test
   void shufflesOnlyThePartitionsOfAWorkerThatWasLostEarlier() {
     scheduler.onWorkerLost(workers.get(1).identity);
     submitJob(BASE_FILE);
-    assertThat(takeOnlyTask(0).exchange().shuffledPartitions()).containsExactly(0, 3);
+    assertThat(takeOnlyTask(0).listShuffledBuckets()).containsOnly(Set.of(0, 3));
   }
 
   @Test
-  void onlyABatchJobMovesSurplusPartitionsToANewWorker() {
-    scheduler.onWorkerLost(workers.get(1).identity);
+  void aBucketWithTwoHoldersRunsOnTheLessLoaded() {
     reportPartitions(workers.get(0), 0, 4, 5);
-    reportPartitions(workers.get(2), 1, 2, 3);
-    addWorker();
     submitJob(BASE_FILE);
-    assertThat(takeTasks(1)).extracting(StartedTask::worker).doesNotContain(workers.getLast());
-    workloadClass = WorkloadClass.BATCH;
-    submitJob(BASE_FILE);
-    assertThat(takeOnlyTask(0).exchange().shuffledPartitions()).containsExactly(3, 5);
+    assertThat(takeTasks(1))
+        .extracting(task -> task.assignment().firstPartition())
+        .containsExactly(4, 5, 0, 3, 1, 2);
   }
 
   @Test
@@ -119,28 +121,66 @@ final class CachedStageInputsTest {
     takeTasks(1).subList(0, 4).forEach(this::finishTask);
     scheduler.onWorkerLost(workers.get(2).identity);
     takeTasks(1).forEach(this::reportMiss);
+    scheduler.handleTick();
     StartedTask scan = takeOnlyTask(0);
     finishTask(scan);
     assertThat(takeTasks(1))
         .hasSize(2)
-        .extracting(StartedTask::exchange)
-        .containsOnly(new CachedExchange(KEY, List.of(), List.of(1, 2), 1));
+        .extracting(StartedTask::listShuffledBuckets)
+        .containsOnly(List.of(Set.of(1, 2), Set.of(1, 2)));
   }
 
   @Test
-  void eachEvictionAfterTheHeartbeatRestartsTheFill() {
-    RunningJob job = submitJob(BASE_FILE);
+  void anEvictedPartIsShuffledWithoutTheOthers() {
+    RunningJob job = submitJob(BASE_FILE, OTHER_FILE);
     List<StartedTask> readers = takeTasks(1);
     readers.subList(2, PARTITION_COUNT).forEach(this::finishTask);
     reportMiss(readers.get(0));
-    takeTasks(0).forEach(this::finishTask);
-    takeTasks(1).forEach(this::finishTask);
-    reportMiss(readers.get(1));
     StartedTask scan = takeOnlyTask(0);
-    assertThat(scan.exchange().shuffledPartitions()).containsExactly(4, 5);
+    assertThat(scan.assignment().splits().get(0)).containsExactly(BASE_FILE);
     finishTask(scan);
     finishTask(takeOnlyTask(1));
+    reportMiss(readers.get(1));
+    StartedTask retry = takeOnlyTask(1);
+    assertThat(retry.worker()).isSameAs(readers.get(1).worker());
+    assertThat(retry.listShuffledBuckets().getLast()).isEmpty();
+    finishTask(retry);
     assertThat(job.getCompletion()).isCompleted();
+  }
+
+  @Test
+  void aTaskWaitsForItsBusyHolderUntilThatDrains() {
+    reportPartitions(workers.get(0), 3, 4, 5);
+    reportPartitions(workers.get(1), 0);
+    submitJob(BASE_FILE);
+    assertThat(takeTasks(1)).hasSize(5);
+    for (int tick = 0; tick < 100; tick++) {
+      workers.forEach(worker ->
+          scheduler.handleReport(
+              worker.identity,
+              new Heartbeat(0, 0, 0, 0, ClassUsage.NONE, 0, false, List.of(), List.of())));
+      scheduler.handleTick();
+    }
+    assertThat(workers.get(1).inbox).noneMatch(StartTasks.class::isInstance);
+    scheduler.onWorkerDraining(workers.get(0).identity);
+    scheduler.handleTick();
+    assertThat(takeOnlyTask(1).worker()).isSameAs(workers.get(1));
+  }
+
+  private static Split createSplit(String path) {
+    return new Split.File(FileSplit.ofFile(path, 1000, 1000, null));
+  }
+
+  private static CopyPart createPart(String path) {
+    return new CopyPart(
+        path,
+        0,
+        List.of(),
+        List.of(),
+        null,
+        PARTITION_COUNT,
+        List.of(new FileId(FileId.hashPath(path), 0)),
+        1000);
   }
 
   private void addWorker(Integer... partitions) {
@@ -152,11 +192,12 @@ final class CachedStageInputsTest {
   }
 
   private void reportPartitions(SimulatedWorker worker, Integer... partitions) {
-    CachedPartitions cached = new CachedPartitions(KEY, Maps.toMap(List.of(partitions), _ -> 100L));
-    scheduler.handleReport(
-        worker.identity,
-        new Heartbeat(
-            0, 0, 0, 0, ClassUsage.NONE, 0, false, List.of(), List.of(cached), List.of()));
+    Map<Integer, Long> rowCounts = Maps.toMap(List.of(partitions), _ -> 100L);
+    scheduler
+        .getCopyInventory()
+        .applyReport(
+            worker.identity.connection(),
+            new CopyReport(Map.of("base", rowCounts, "other", rowCounts), PARTS, 0));
   }
 
   private RunningJob submitJob(Split... splits) {
@@ -168,7 +209,15 @@ final class CachedStageInputsTest {
         PlanNode.TableScan.of(0, new ScanSource.IcebergTable("parcels", "metadata"), List.of());
     List<Stage> stages = new ArrayList<>();
     stages.add(
-        new Stage(0, scan, List.of(), PARTITION_COUNT, false, null, false, KEY.cacheLayout()));
+        new Stage(
+            0,
+            scan,
+            List.of(),
+            PARTITION_COUNT,
+            false,
+            null,
+            false,
+            new BucketedCopy(PARTITION_COUNT, List.of("base", "other"), null)));
     for (int id = 1; id <= rootStageId; id++) {
       stages.add(
           new Stage(id, new PlanNode.ExchangeRead(id - 1, List.of(), false), List.of(), 1, false));
@@ -192,8 +241,8 @@ final class CachedStageInputsTest {
       for (MasterMessage message = worker.inbox.poll();
           message != null;
           message = worker.inbox.poll()) {
-        if (message instanceof StartStage stage && stage.cachedExchanges().containsKey(0)) {
-          lastExchanges.put(worker, requireNonNull(stage.cachedExchanges().get(0)));
+        if (message instanceof StartStage stage && stage.copyExchanges().containsKey(0)) {
+          lastExchanges.put(worker, requireNonNull(stage.copyExchanges().get(0)));
         } else if (message instanceof StartTasks start) {
           start
               .tasks()
@@ -239,7 +288,7 @@ final class CachedStageInputsTest {
             FailureKind.LOST_INPUT,
             SqlState.IO_ERROR,
             "not cached",
-            new SegmentId("query", CachedExchange.MISSING_SEGMENT_NAME),
+            new SegmentId("query", CopyExchange.MISSING_SEGMENT_PREFIX + "base"),
             METRICS));
   }
 }

@@ -1,0 +1,327 @@
+package io.crossdock.scheduler.derived;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.cache.CacheBuilder;
+import io.crossdock.execution.operator.ColumnLayout;
+import io.crossdock.execution.shuffle.RowPartitioner;
+import io.crossdock.parquet.pruning.StatisticsFilter;
+import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.DistributedPlan;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
+import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.FileId;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.protocol.derived.CopyDemand;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.stage.CopyInventory;
+import io.crossdock.scheduler.stage.JobPlan;
+import io.crossdock.scheduler.stage.JobSpec;
+import io.crossdock.scheduler.stage.RunningJob;
+import io.crossdock.vector.WorkloadClass;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds and repairs bucketed copies on the leader, one part at a time, as batch jobs. Its own
+ * thread owns all state. Thread-safe.
+ */
+final class CopyBuilder implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyBuilder.class);
+  private static final int MAX_QUEUED_DEMAND_COUNT = 1024;
+  private static final int MAX_COPY_COUNT = 256;
+
+  /** Also the time after a build within which every worker has sent a report. */
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration REPORT_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(30);
+
+  /**
+   * A lost worker is usually replaced within this time, and its buckets are then built only once.
+   */
+  private static final Duration REPLACEMENT_TIMEOUT = Duration.ofMinutes(2);
+
+  /**
+   * Bounds the rows that are built after a demand, relative to the table's, if buckets do not stay.
+   */
+  private static final int MAX_BUILT_ROW_RATIO = 4;
+
+  private record CopyName(String tableName, List<TableColumn> keys) {}
+
+  private static final class Copy {
+    final CopyPolicy policy;
+    CopyDemand lastDemand;
+    long remainingRowCount;
+    int failureCount;
+    long retryMillis;
+    boolean isComplete;
+
+    Copy(CopyPolicy policy, CopyDemand lastDemand) {
+      this.policy = policy;
+      this.lastDemand = lastDemand;
+    }
+  }
+
+  private final DerivedCatalog catalog;
+  private final CopyInventory inventory;
+  private final BooleanSupplier isLeader;
+  private final BlockingQueue<CopyDemand> demands =
+      new ArrayBlockingQueue<>(MAX_QUEUED_DEMAND_COUNT);
+  private final Map<CopyName, Copy> copies =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_COPY_COUNT)
+          .expireAfterAccess(CopyPolicy.HISTORY_TIMEOUT)
+          .<CopyName, Copy>build()
+          .asMap();
+  private final Thread thread =
+      Thread.ofPlatform().name("copy-builder").daemon().unstarted(this::runBuilds);
+  private volatile boolean isClosed;
+  private List<LiveWorker> workers = List.of();
+
+  /** The worker count before the unreplaced losses, and when it was last reached. */
+  private int fullWorkerCount;
+
+  private long fullMillis;
+
+  CopyBuilder(DerivedCatalog catalog, CopyInventory inventory, BooleanSupplier isLeader) {
+    this.catalog = catalog;
+    this.inventory = inventory;
+    this.isLeader = isLeader;
+  }
+
+  /** Never blocks. */
+  synchronized void addDemand(CopyDemand demand) {
+    if (isLeader.getAsBoolean() && demands.offer(demand) && thread.getState() == Thread.State.NEW) {
+      thread.start();
+    }
+  }
+
+  private void runBuilds() {
+    try {
+      boolean hasBuilt = false;
+      while (!isClosed) {
+        List<CopyDemand> taken = new ArrayList<>();
+        Optional.ofNullable(
+                demands.poll(hasBuilt ? 0 : POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))
+            .ifPresent(taken::add);
+        demands.drainTo(taken);
+        try {
+          taken.forEach(this::recordDemand);
+          hasBuilt = false;
+          for (Copy copy : List.copyOf(copies.values())) {
+            hasBuilt |= buildNextPart(copy);
+          }
+        } catch (RuntimeException failure) {
+          // No snapshot is pinned, so its metadata may have been deleted.
+          LOGGER.info("Cannot plan a bucketed copy: {}", failure.toString());
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void recordDemand(CopyDemand demand) {
+    PlanNode.TableScan scan = demand.scan();
+    ScanSource.IcebergTable table = (ScanSource.IcebergTable) scan.source();
+    SnapshotFiles snapshot = catalog.getSnapshotFiles(table);
+    Copy copy =
+        copies.computeIfAbsent(
+            new CopyName(table.name(), demand.keys()),
+            _ -> new Copy(new CopyPolicy(demand.keys(), snapshot), demand));
+    long nowMillis = System.currentTimeMillis();
+    copy.policy.updateTable(
+        snapshot, catalog.tables.loadTable(table.metadataLocation()).getColumns(), nowMillis);
+    copy.lastDemand = demand;
+    copy.policy.recordScan(
+        demand.statementId(),
+        snapshot.listFiles(catalog.tables.planSplits(scan)),
+        scan.columns().stream().map(PlanNode.ScanColumn::source).collect(Collectors.toSet()),
+        listRunColumns(scan),
+        nowMillis);
+    copy.remainingRowCount = MAX_BUILT_ROW_RATIO * snapshot.rowCount;
+    copy.isComplete = false;
+  }
+
+  private List<TableColumn> listRunColumns(PlanNode.TableScan scan) {
+    TableStatistics statistics = catalog.tables.getStatistics(scan.source());
+    return Expressions.splitConjuncts(scan.filter()).stream()
+        .map(StatisticsFilter::findEqualityConstraint)
+        .filter(Objects::nonNull)
+        .map(StatisticsFilter.EqualityConstraint::column)
+        .filter(column -> column.hasExactEquality() && !column.type().isNested())
+        .map(column -> EntryRequests.getSourceColumn(scan, column))
+        .filter(column -> {
+          TableStatistics.ColumnStatistics values = statistics.columns().get(column.name());
+          return values != null
+              && values.distinctCount() > 1
+              && values.distinctCount() < CopyPart.MAX_RUN_COUNT;
+        })
+        .toList();
+  }
+
+  /** Returns whether {@code copy} had a part to build. */
+  private boolean buildNextPart(Copy copy) throws InterruptedException {
+    long nowMillis = System.currentTimeMillis();
+    int sizeFactor = copy.lastDemand.sizeFactor();
+    if (!updateWorkers(nowMillis, sizeFactor)
+        || copy.isComplete
+        || copy.remainingRowCount <= 0
+        || nowMillis < copy.retryMillis
+        || !isLeader.getAsBoolean()) {
+      return false;
+    }
+    // After an exception, only the next demand resumes the builds.
+    copy.isComplete = true;
+    BucketedCopy.Build build =
+        copy.policy.chooseBuild(
+            inventory.listParts(),
+            workers,
+            workers.stream().mapToLong(inventory::getLimitBytes).sum(),
+            sizeFactor,
+            nowMillis);
+    if (build == null) {
+      return false;
+    }
+    copy.remainingRowCount -= Math.max(1, build.part().rowCount());
+    if (runJob(createPlan(copy.lastDemand, build), build)) {
+      copy.failureCount = 0;
+      waitForReports(build);
+    } else {
+      copy.retryMillis =
+          System.currentTimeMillis()
+              + (long)
+                  Math.min(
+                      Math.pow(4, ++copy.failureCount) * POLL_INTERVAL.toMillis(),
+                      (double) MAX_RETRY_DELAY.toMillis());
+    }
+    copy.isComplete = false;
+    return true;
+  }
+
+  /** Returns false while a worker has no disk budget, or a lost one may still be replaced. */
+  private boolean updateWorkers(long nowMillis, int sizeFactor) {
+    List<LiveWorker> current = catalog.scheduler.listWorkersInService();
+    if (!current.equals(workers)) {
+      workers = current;
+      copies.values().forEach(copy -> copy.isComplete = false);
+    }
+    if (workers.size() >= fullWorkerCount
+        || nowMillis - fullMillis > REPLACEMENT_TIMEOUT.toMillis() / sizeFactor) {
+      fullWorkerCount = workers.size();
+      fullMillis = nowMillis;
+    }
+    return !workers.isEmpty()
+        && workers.size() == fullWorkerCount
+        && workers.stream().allMatch(worker -> inventory.getLimitBytes(worker) > 0);
+  }
+
+  /** Returns a scan, a stage that stores its buckets, and a root without rows. */
+  private JobPlan createPlan(CopyDemand demand, BucketedCopy.Build build) {
+    CopyPart part = build.part();
+    IdAllocator ids = new IdAllocator();
+    PlanNode.TableScan scan =
+        PlanNode.TableScan.of(
+            0,
+            demand.scan().source(),
+            part.columns().stream()
+                .map(column ->
+                    new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
+                .toList());
+    List<Column> keys = part.keys().stream().map(scan::getColumn).toList();
+    List<Stage> stages =
+        List.of(
+            new Stage(
+                0,
+                scan,
+                keys,
+                part.bucketCount(),
+                false,
+                null,
+                RowPartitioner.canKeepPages(ColumnLayout.getTypes(keys)),
+                new BucketedCopy(part.bucketCount(), List.of(), build)),
+            new Stage(1, new PlanNode.ExchangeRead(0, scan.outputs(), false), List.of(), 1, false),
+            new Stage(2, new PlanNode.ExchangeRead(1, scan.outputs(), true), List.of(), 1, false));
+    SnapshotFiles snapshot = catalog.getSnapshotFiles(scan.source());
+    Set<FileId> files = new HashSet<>(part.files());
+    List<Split> splits =
+        catalog.tables.planSplits(scan).stream()
+            .filter(split -> files.contains(snapshot.findFile(split)))
+            .toList();
+    checkState(
+        snapshot.listFiles(splits).equals(files), "the snapshot lacks files of part %s", part.id());
+    return new JobPlan(
+        new DistributedPlan(stages, demand.context()), Map.of(0, splits), Map.of(), 1);
+  }
+
+  /** Returns whether the job has succeeded. */
+  private boolean runJob(JobPlan plan, BucketedCopy.Build build) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    RunningJob job =
+        catalog.scheduler.submitJob(
+            new JobSpec("bucketed-copy-" + UUID.randomUUID(), WorkloadClass.BATCH, plan, null));
+    try {
+      job.getCompletion().get();
+      LOGGER.info(
+          "Built {} buckets of a copy of {} rows with the columns {} in {} ms",
+          build.workerNamesByBucket().size(),
+          build.part().rowCount(),
+          build.part().columns().stream().map(TableColumn::name).toList(),
+          Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+      return true;
+    } catch (ExecutionException failure) {
+      LOGGER.info("Cannot build a bucketed copy: {}", failure.getMessage());
+      return false;
+    } finally {
+      job.release();
+    }
+  }
+
+  private void waitForReports(BucketedCopy.Build build) throws InterruptedException {
+    for (long i = 0; i < POLL_INTERVAL.dividedBy(REPORT_POLL_INTERVAL) && !isReported(build); i++) {
+      Thread.sleep(REPORT_POLL_INTERVAL);
+    }
+  }
+
+  private boolean isReported(BucketedCopy.Build build) {
+    CopyInventory.HeldPart held = inventory.findPart(build.part().id());
+    Map<Integer, String> missing = new HashMap<>(build.workerNamesByBucket());
+    if (held != null) {
+      workers.forEach(worker ->
+          held.getBuckets(worker)
+              .keySet()
+              .forEach(bucket -> missing.remove(bucket, worker.name())));
+    }
+    return missing.isEmpty();
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    thread.interrupt();
+  }
+}

@@ -1,0 +1,90 @@
+package io.crossdock.scheduler.derived;
+
+import com.google.common.base.Suppliers;
+import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.EvaluationContext;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.FileId;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.protocol.derived.CopyDemand;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.sql.optimizer.stage.CopyAdvisor;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+
+/** Finds and requests the bucketed copies of one statement. Not thread-safe. */
+public final class CopyRequests implements CopyAdvisor {
+  private final DerivedCatalog catalog;
+  private final EvaluationContext context;
+  private final int sizeFactor;
+  private final long statementId = ThreadLocalRandom.current().nextLong();
+  private final Supplier<List<LiveWorker>> workers;
+  private final Supplier<List<HeldPart>> parts;
+  private final Map<List<?>, CopyDemand> demands = new LinkedHashMap<>();
+
+  public CopyRequests(DerivedCatalog catalog, EvaluationContext context, int sizeFactor) {
+    this.catalog = catalog;
+    this.context = context;
+    this.sizeFactor = sizeFactor;
+    workers = Suppliers.memoize(catalog.scheduler::listWorkersInService);
+    parts = Suppliers.memoize(catalog.scheduler.getCopyInventory()::listParts);
+  }
+
+  @Override
+  public Coverage findCoverage(PlanNode.TableScan scan, List<Column> keys) {
+    int bucketCount = BucketPlacement.chooseBucketCount(parts.get(), workers.get());
+    SnapshotFiles snapshot = catalog.getSnapshotFiles(scan.source());
+    Set<FileId> scannedFiles = snapshot.listFiles(catalog.tables.planSplits(scan));
+    List<TableColumn> sourceKeys = getSourceColumns(scan, keys);
+    List<TableColumn> columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
+    List<HeldPart> selected =
+        snapshot.selectParts(
+            parts.get().stream()
+                .filter(held ->
+                    held.part().bucketCount() == bucketCount
+                        && held.part().keys().equals(sourceKeys)
+                        && held.part().columns().containsAll(columns)
+                        && !Collections.disjoint(scannedFiles, held.part().files())),
+            workers.get());
+    List<HeldPart> usable = SnapshotFiles.isSkewed(selected, workers.get()) ? List.of() : selected;
+    double coveredRowCount = 0;
+    double extraRowCount = 0;
+    for (HeldPart held : usable) {
+      double rowCount =
+          (double)
+              snapshot.countRows(
+                  held.part().files().stream().filter(scannedFiles::contains).toList());
+      coveredRowCount += rowCount * held.listBuckets(workers.get()).size() / bucketCount;
+      extraRowCount += held.part().rowCount() - rowCount;
+    }
+    double tableRowCount = (double) Math.max(1, snapshot.rowCount);
+    return new Coverage(
+        new BucketedCopy(bucketCount, usable.stream().map(held -> held.part().id()).toList(), null),
+        snapshot.countRows(scannedFiles) / tableRowCount,
+        coveredRowCount / tableRowCount,
+        extraRowCount / tableRowCount);
+  }
+
+  @Override
+  public void recordDemand(PlanNode.TableScan scan, List<Column> keys) {
+    demands.put(
+        List.of(scan.scanId(), keys),
+        new CopyDemand(statementId, scan, getSourceColumns(scan, keys), context, sizeFactor));
+  }
+
+  /** Called if the plan is executed. */
+  public void publishDemands() {
+    demands.values().forEach(catalog::publishDemand);
+  }
+
+  private static List<TableColumn> getSourceColumns(PlanNode.TableScan scan, List<Column> columns) {
+    return columns.stream().map(column -> EntryRequests.getSourceColumn(scan, column)).toList();
+  }
+}

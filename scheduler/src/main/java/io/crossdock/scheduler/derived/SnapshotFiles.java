@@ -1,0 +1,128 @@
+package io.crossdock.scheduler.derived;
+
+import com.google.common.hash.Hashing;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanPlanner;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.table.FileId;
+import io.crossdock.plan.table.FileProjection;
+import io.crossdock.plan.table.FileSplit;
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The data files of one table snapshot, and the parts that are valid for it. Immutable. */
+final class SnapshotFiles {
+  /**
+   * The most rows of a bucket, relative to the mean. An ordinary shuffle can split a larger one.
+   */
+  private static final double MAX_IMBALANCE = 2;
+
+  /** A bucket may exceed that limit by this many rows, which take about a millisecond. */
+  private static final long TOLERATED_ROW_COUNT = 65_536;
+
+  /** In the order in which the files were added. */
+  final Map<FileId, Long> rowCountsByFile = new LinkedHashMap<>();
+
+  final long rowCount;
+  private final Map<String, FileId> idsByPath = new HashMap<>();
+
+  SnapshotFiles(ScanSource source, ScanPlanner scanPlanner) {
+    EntryRequests.listFiles(scanPlanner.planSplits(PlanNode.TableScan.of(0, source, List.of())))
+        .stream()
+        .sorted(
+            Comparator.comparingLong(file -> Objects.requireNonNullElse(file.sequenceNumber(), 0L)))
+        .forEachOrdered(file -> {
+          FileId id = new FileId(FileId.hashPath(file.path()), hashVersion(file));
+          idsByPath.put(file.path(), id);
+          rowCountsByFile.put(id, file.rowCount());
+        });
+    rowCount = countRows(rowCountsByFile.keySet());
+  }
+
+  /** The order of a map differs between processes, so the constants are sorted. */
+  private static long hashVersion(FileSplit file) {
+    FileProjection projection = file.projection();
+    FileSplit version =
+        new FileSplit(
+            file.path(),
+            file.fileSizeBytes(),
+            file.contentVersion(),
+            0,
+            0,
+            0,
+            file.deletionVector(),
+            projection == null
+                ? null
+                : new FileProjection(
+                    new TreeMap<>(projection.constants()), projection.nameMapping()));
+    return Hashing.sha256().hashBytes(RecordCodec.encode(version)).asLong();
+  }
+
+  /** Returns null for all files of a table that lists a file twice. */
+  @Nullable FileId findFile(Split split) {
+    return idsByPath.get(((Split.File) split).file().path());
+  }
+
+  Set<FileId> listFiles(List<Split> splits) {
+    return splits.stream().map(this::findFile).filter(Objects::nonNull).collect(Collectors.toSet());
+  }
+
+  long countRows(Collection<FileId> files) {
+    return files.stream().mapToLong(file -> rowCountsByFile.getOrDefault(file, 0L)).sum();
+  }
+
+  /**
+   * Returns disjoint parts whose files are all in the snapshot, the most complete and newest first.
+   */
+  List<HeldPart> selectParts(Stream<HeldPart> candidates, List<LiveWorker> workers) {
+    record RankedPart(HeldPart held, int bucketCount) {}
+    List<HeldPart> selected = new ArrayList<>();
+    Set<FileId> coveredFiles = new HashSet<>();
+    candidates
+        .filter(held -> rowCountsByFile.keySet().containsAll(held.part().files()))
+        .map(held -> new RankedPart(held, held.listBuckets(workers).size()))
+        .sorted(
+            Comparator.comparingInt(RankedPart::bucketCount)
+                .thenComparingLong(ranked -> ranked.held().part().createdMillis())
+                .reversed())
+        .map(RankedPart::held)
+        .forEachOrdered(held -> {
+          if (Collections.disjoint(coveredFiles, held.part().files())) {
+            coveredFiles.addAll(held.part().files());
+            selected.add(held);
+          }
+        });
+    return selected;
+  }
+
+  /** Returns whether a hot key has made one bucket of {@code parts} too large for one task. */
+  static boolean isSkewed(List<HeldPart> parts, List<LiveWorker> workers) {
+    Map<Integer, Long> rowCounts = new HashMap<>();
+    parts.forEach(held ->
+        held.listBuckets(workers)
+            .forEach((bucket, count) -> rowCounts.merge(bucket, count, Long::sum)));
+    double meanRowCount =
+        parts.stream()
+            .mapToDouble(held -> (double) held.part().rowCount() / held.part().bucketCount())
+            .sum();
+    return rowCounts.values().stream()
+        .anyMatch(count -> count > MAX_IMBALANCE * meanRowCount + TOLERATED_ROW_COUNT);
+  }
+}

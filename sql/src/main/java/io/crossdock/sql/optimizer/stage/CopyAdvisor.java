@@ -1,0 +1,26 @@
+package io.crossdock.sql.optimizer.stage;
+
+import io.crossdock.plan.BucketedCopy;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
+import java.util.List;
+
+/** The optimizer's view of the bucketed copies that workers hold. Calls can block on I/O. */
+public interface CopyAdvisor {
+  /**
+   * The parts that a scan can read. The shares are of the table's rows.
+   *
+   * @param scannedShare the rows of the files that the scan's filter does not exclude
+   * @param coveredShare those of them that are in a stored bucket
+   * @param extraShare the rows of the parts' other files
+   */
+  record Coverage(BucketedCopy copy, double scannedShare, double coveredShare, double extraShare) {}
+
+  /** All results for one statement have the same bucket count. */
+  Coverage findCoverage(PlanNode.TableScan scan, List<Column> keys);
+
+  /**
+   * Records that the statement gains from a copy of {@code scan} that is bucketed by {@code keys}.
+   */
+  void recordDemand(PlanNode.TableScan scan, List<Column> keys);
+}
