@@ -77,9 +77,13 @@ public sealed interface MasterMessage {
       Map<Integer, CopyExchange> copyExchanges)
       implements MasterMessage {}
 
-  /** New commits, new holders and replacements, for the running and later tasks of a stage. */
+  /**
+   * New commits, new holders and replacements, for the running and later tasks of a stage.
+   *
+   * @param taskCount that of the input stage, which grows if an uncommitted task is divided
+   */
   record AddCommits(
-      String jobId, long epoch, int stageId, int inputStageId, List<TaskCommit> commits)
+      String jobId, long epoch, int stageId, int inputStageId, int taskCount, List<TaskCommit> commits)
       implements MasterMessage {}
 
   /** Starts attempts. The worker queues those that exceed its task slots for their class. */

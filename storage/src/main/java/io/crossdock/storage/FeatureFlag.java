@@ -87,6 +87,8 @@ public enum FeatureFlag {
 
   /** A task is a worker's share of a stage, and has several drivers. */
   WORKER_TASKS,
+  /** The other workers divide a query's tasks that a lost worker leaves. */
+  TASK_DIVISION,
   /** A consumer starts while its producers run. */
   STAGE_OVERLAP,
   /** A reader waits for the replacement of a lost segment, and does not restart. */

@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.exchange.SegmentFeed;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class StageCommits {
   /** The commits of one input stage. */
   private static final class Input {
-    final @Nullable TaskCommit[] commits;
+    @Nullable TaskCommit[] commits;
 
     /** The task indexes in the order of their first commits. */
     final List<Integer> arrivals = new ArrayList<>();
@@ -89,11 +90,15 @@ final class StageCommits {
     return isAwaitingCommits;
   }
 
-  void addCommits(int inputStageId, List<TaskCommit> commits) {
+  void addCommits(int inputStageId, int taskCount, List<TaskCommit> commits) {
     CompletableFuture<Boolean> completed;
     synchronized (this) {
+      Input input = getInput(inputStageId);
+      if (taskCount > input.commits.length) {
+        input.commits = Arrays.copyOf(input.commits, taskCount);
+      }
       for (TaskCommit commit : commits) {
-        getInput(inputStageId).addCommit(commit);
+        input.addCommit(commit);
         awaitedProducers.values().removeIf(new Producer(inputStageId, commit.taskIndex())::equals);
       }
       updateWaitState();
@@ -138,14 +143,13 @@ final class StageCommits {
     private final Input input;
     private final ProducerRange producers;
     private int arrivalIndex;
-    private int remainingTaskCount;
+    private int takenTaskCount;
 
     Feed(AttemptId attempt, int stageId, ProducerRange producers) {
       this.attempt = attempt;
       this.stageId = stageId;
       this.producers = producers;
       input = getInput(stageId);
-      remainingTaskCount = Math.min(producers.end(), input.commits.length) - producers.first();
     }
 
     @Override
@@ -155,7 +159,7 @@ final class StageCommits {
         while (arrivalIndex < input.arrivals.size()) {
           int taskIndex = input.arrivals.get(arrivalIndex++);
           if (taskIndex >= producers.first() && taskIndex < producers.end()) {
-            remainingTaskCount--;
+            takenTaskCount++;
             SegmentRef output = input.getOutput(taskIndex);
             if (output != null) {
               segments.add(output);
@@ -168,7 +172,9 @@ final class StageCommits {
 
     @Override
     public boolean isExhausted() {
-      return remainingTaskCount == 0;
+      synchronized (StageCommits.this) {
+        return producers.first() + takenTaskCount == Math.min(producers.end(), input.commits.length);
+      }
     }
 
     @Override

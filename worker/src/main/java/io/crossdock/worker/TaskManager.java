@@ -120,7 +120,7 @@ final class TaskManager {
     DeployedStage stage =
         job == null || job.epoch != message.epoch() ? null : job.stages.get(message.stageId());
     if (stage != null) {
-      stage.getCommits().addCommits(message.inputStageId(), message.commits());
+      stage.getCommits().addCommits(message.inputStageId(), message.taskCount(), message.commits());
       startQueuedTasks();
     }
   }

@@ -216,7 +216,7 @@ class WorkerServerTest {
         .send(
             Lane.CONTROL,
             new AddCommits(
-                JOB_ID, 1, CONSUMER.id(), PRODUCER.id(), List.of(replacement, replacement)));
+                JOB_ID, 1, CONSUMER.id(), PRODUCER.id(), 1, List.of(replacement, replacement)));
     TaskFinished finished = master.takeReport(TaskFinished.class);
     assertThat(finished.attempt()).isEqualTo(reader);
     assertThat(finished.metrics().outputRowCount()).isEqualTo(500_000);

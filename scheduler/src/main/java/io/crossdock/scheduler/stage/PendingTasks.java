@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -40,6 +41,14 @@ final class PendingTasks {
     queue.tasks.put(task.index, task);
     if (localityWaitTicks == 0) {
       expiredQueues.put(worker, queue);
+    }
+  }
+
+  /** Requires that {@code task} is pending. */
+  void removeTask(Task task) {
+    if (withoutPreference.remove(task.index) == null) {
+      String worker = requireNonNull(task.input.preferredWorker());
+      removeFromQueue(worker, requireNonNull(byPreferredWorker.get(worker)), task.index);
     }
   }
 
@@ -113,7 +122,11 @@ final class PendingTasks {
   }
 
   private Task pollQueue(String workerName, WorkerQueue queue) {
-    Task task = queue.tasks.pollFirstEntry().getValue();
+    return removeFromQueue(workerName, queue, queue.tasks.firstKey());
+  }
+
+  private Task removeFromQueue(String workerName, WorkerQueue queue, int taskIndex) {
+    Task task = requireNonNull(queue.tasks.remove(taskIndex));
     if (queue.tasks.isEmpty()) {
       byPreferredWorker.remove(workerName);
       expiredQueues.remove(workerName);

@@ -126,7 +126,7 @@ final class StageDeployment {
                       job.getEpoch(),
                       run.stage.id(),
                       input.stage.id(),
-                      unsent.commits));
+input.tasks.size(), unsent.commits));
           messages.add(message);
           deployedWorkers.keySet().forEach(worker -> worker.sendMessage(message));
           return true;

@@ -320,7 +320,7 @@ final class StageRun {
     deployment.deployOn(worker);
     usedWorkers.add(worker);
 
-    retriedTaskCount += task.attemptCount > 0 ? 1 : 0;
+    retriedTaskCount += task.attemptCount > task.inheritedAttemptCount ? 1 : 0;
     recomputedTaskCount += task.hasDiscardedOutput ? 1 : 0;
     task.hasDiscardedOutput = false;
     AttemptId id =
@@ -401,6 +401,7 @@ final class StageRun {
   private void recordCommit(Task task, Task.Commit commit) {
     checkState(task.committed == null, "task of %s is already committed", commit.attempt());
     task.committed = commit;
+    task.hasBeenCommitted = true;
     isolatedTasks.remove(task);
     committedCount++;
     if (rowLimit != null) {
@@ -458,12 +459,17 @@ final class StageRun {
     usedWorkers.remove(worker);
     deployment.forgetWorker(worker);
     NodeAddress address = worker.getWorker().address();
+    List<Task> lostTasks = new ArrayList<>();
     for (Task task : tasks) {
       Task.Attempt attempt = task.findAttemptOn(worker);
       if (attempt != null) {
         failAttempt(task, attempt);
+        if (task.attempts.isEmpty()) {
+          lostTasks.add(task);
+        }
       } else if (task.hasStoredOutput() && task.holders.equals(List.of(address))) {
         lostOutputCount++;
+        lostTasks.add(task);
         discardOutput(task);
       } else if (task.hasStoredOutput() && task.holders.contains(address)) {
         task.holders.remove(address);
@@ -471,7 +477,22 @@ final class StageRun {
         publishHolders(task);
       }
     }
+    TaskDivider.divideTasks(job, this, lostTasks, workers.getLiveWorkers().size());
     pending.expireQueue(worker.getWorker().name());
+  }
+
+  /** Gives the pending {@code task} the first of {@code pieces}, and adds a task for each other. */
+  void replaceTask(Task task, List<StageLayout.TaskInput> pieces) {
+    pending.removeTask(task);
+    task.input = pieces.getFirst();
+    pending.addTask(task);
+    for (StageLayout.TaskInput input : pieces.subList(1, pieces.size())) {
+      Task piece = new Task(tasks.size(), input);
+      piece.attemptCount = task.attemptCount;
+      piece.inheritedAttemptCount = task.attemptCount;
+      tasks.add(piece);
+      pending.addTask(piece);
+    }
   }
 
   /** Makes a committed task pending again. It reruns only if the stage is needed. */

@@ -39,7 +39,9 @@ final class Task {
   private static final int WORKER_FAULT_PENALTY = 16;
 
   final int index;
-  final StageLayout.TaskInput input;
+
+  /** Changes only if the task is divided. */
+  StageLayout.TaskInput input;
 
   /** The workers with a confirmed copy of the committed output. */
   final List<NodeAddress> holders = new ArrayList<>(2);
@@ -55,7 +57,11 @@ final class Task {
 
   int workerErrorCount;
 
+  /** A piece of a divided task starts with that task's count, so its attempts are reruns. */
   int attemptCount;
+
+  int inheritedAttemptCount;
+  boolean hasBeenCommitted;
   int lostInputCount;
 
   /** Whether an output was discarded because an attempt of this task could not read it. */

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * small to pay its overhead. See journal/worker-tasks.md.
  */
 final class TaskSizer {
-  private static final long MIN_DRIVER_ROWS = 100_000;
-  private static final long MIN_DRIVER_BYTES = 96 << 10;
+  static final long MIN_DRIVER_ROWS = 100_000;
+  static final long MIN_DRIVER_BYTES = 96 << 10;
   private static final long MAX_DRIVER_BYTES = 256 << 20;
 
   /** These bound what a retry repeats to a few seconds, and an output to about 1 GB. */

@@ -27,7 +27,7 @@ class SchedulerSimulationTest {
 
   @Test
   void noJobFailsAfterRepeatedWorkerCrashes() {
-    runSeeds(Faults.CRASHES);
+    runSeeds(Faults.CRASHES, Mechanism.DIVIDED_TASK);
   }
 
   @Test

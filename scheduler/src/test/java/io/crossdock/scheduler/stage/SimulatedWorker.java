@@ -76,8 +76,9 @@ final class SimulatedWorker extends StubWorker {
   /** A task of an input stage. */
   private record Producer(int stageId, int taskIndex) {}
 
-  private record Deployment(StartStage message, Map<Producer, TaskCommit> commits) {
-    void addCommits(int stageId, List<TaskCommit> added) {
+  private record Deployment(StartStage message, Map<Producer, TaskCommit> commits, Map<Integer, Integer> taskCounts) {
+    void addCommits(int stageId, int taskCount, List<TaskCommit> added) {
+      taskCounts.put(stageId, taskCount);
       added.forEach(commit -> commits.put(new Producer(stageId, commit.taskIndex()), commit));
     }
 
@@ -86,7 +87,7 @@ final class SimulatedWorker extends StubWorker {
     }
 
     int countProducers() {
-      return message.inputs().values().stream().mapToInt(CommitList::taskCount).sum();
+      return taskCounts.values().stream().mapToInt(count -> count).sum();
     }
   }
 
@@ -231,14 +232,14 @@ final class SimulatedWorker extends StubWorker {
   private void handleMessage(MasterMessage message) {
     switch (message) {
       case StartStage start -> {
-        Deployment deployment = new Deployment(start, new LinkedHashMap<>());
-        start.inputs().forEach((stageId, list) -> deployment.addCommits(stageId, list.commits()));
+        Deployment deployment = new Deployment(start, new LinkedHashMap<>(), new HashMap<>());
+        start.inputs().forEach((stageId, list) -> deployment.addCommits(stageId, list.taskCount(), list.commits()));
         stages.put(start.jobId() + "/" + start.stage().id(), deployment);
       }
-      case MasterMessage.AddCommits added ->
-          stages
-              .get(added.jobId() + "/" + added.stageId())
-              .addCommits(added.inputStageId(), added.commits());
+      case MasterMessage.AddCommits added -> {
+          Deployment deployment = stages.get(added.jobId() + "/" + added.stageId());
+          simulation.mechanismCounts.add(Mechanism.DIVIDED_TASK, added.taskCount() - deployment.taskCounts().get(added.inputStageId()));
+          deployment.addCommits(added.inputStageId(), added.taskCount(), added.commits());}
       case MasterMessage.StartTasks start -> start.tasks().forEach(this::startAttempt);
       case MasterMessage.CancelTask cancel -> {
         running.remove(cancel.attempt());
@@ -362,7 +363,7 @@ final class SimulatedWorker extends StubWorker {
     assertThat(inputsByStageId).hasSameSizeAs(message.inputs());
     inputsByStageId.values().forEach(inputs -> Simulation.checkEachInputOnce(inputs, simulation));
     Stage stage = message.stage();
-    List<InputKey> keys = listInputKeys(task.assignment, message);
+    List<InputKey> keys = listInputKeys(task.assignment, task.deployment);
     long value = stage.isIndeterminate() ? simulation.random.nextLong() : 0;
     keys.forEach(key -> lineage.values().put(key, value));
     SegmentId id = attempt.getOutputSegmentId();
@@ -401,7 +402,8 @@ final class SimulatedWorker extends StubWorker {
     holders.stream().skip(1).forEach(holder -> reportReplica(attempt, holder));
   }
 
-  private List<InputKey> listInputKeys(TaskAssignment assignment, StartStage stage) {
+  private List<InputKey> listInputKeys(TaskAssignment assignment, Deployment deployment) {
+    StartStage stage = deployment.message();
     int stageId = assignment.attempt().stageId();
     List<InputKey> keys = new ArrayList<>();
     assignment
@@ -414,7 +416,7 @@ final class SimulatedWorker extends StubWorker {
     List<Integer> producerIndexes = List.of(-1);
     if (!stage.stage().root().findNodes(PlanNode.Join.class).isEmpty()) {
       int probeStageId = stage.stage().getExchangeReads().getFirst().stageId();
-      int producerCount = stage.inputs().get(probeStageId).taskCount();
+      int producerCount = deployment.taskCounts().get(probeStageId);
       simulation.producerCounts.put(stage.jobId() + "/" + stageId, producerCount);
       ProducerRange range =
           assignment

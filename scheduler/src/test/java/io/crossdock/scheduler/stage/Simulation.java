@@ -74,6 +74,7 @@ final class Simulation {
     EARLY_START,
     REPLACED_INPUT,
     EARLY_LIMIT,
+    DIVIDED_TASK,
     HEDGE
   }
 
