@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.Column;
@@ -86,15 +87,15 @@ public record JobPlan(
     return byteCount;
   }
 
-  /** Returns a plan whose divided scans read only the splits that {@code isSelected} accepts. */
-  JobPlan selectSplits(Predicate<Split> isSelected) {
+  /** Returns a plan whose divided scans read only the splits that {@code selector} returns. */
+  JobPlan selectSplits(UnaryOperator<List<Split>> selector) {
     Map<Integer, List<Split>> splits = new HashMap<>(splitsByScanId);
     plan.stages().stream()
         .flatMap(stage -> stage.getScans().stream())
         .filter(scan -> !scan.isReplicated())
         .forEach(scan ->
             splits.put(
-                scan.scanId(), getSplits(scan.scanId()).stream().filter(isSelected).toList()));
+                scan.scanId(), selector.apply(getSplits(scan.scanId()))));
     List<Stage> stages = plan.stages().stream().map(Stage::withoutCopy).toList();
     return new JobPlan(
         new DistributedPlan(stages, plan.context()), splits, keyBoundsByScanId, sizeFactor);

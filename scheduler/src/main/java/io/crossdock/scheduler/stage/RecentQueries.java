@@ -1,5 +1,12 @@
 package io.crossdock.scheduler.stage;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.crossdock.plan.Stage;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.Deque;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.rpc.RecordCodec;
@@ -19,9 +26,17 @@ public final class RecentQueries {
   /** After less work than this, the other workers are hardly warmer than a new one. */
   static final long MIN_TOTAL_CPU_MILLIS = 10_000;
 
+  /** A longer query is replayed on a part of its splits, which compiles the same code. */
+  private static final long MAX_SAMPLE_MILLIS_PER_CORE = 200;
+
+  private static final int LONG_QUERY_ROUND_COUNT = 3;
+
+  /** A plan to replay on {@code splitFraction} of a worker's splits. */
+  record Sample(JobPlan plan, double splitFraction) {}
+
   private record Query(JobPlan plan, int splitCount, long byteCount, long cpuMillis) {}
 
-  private final Queue<Query> queries = new ArrayDeque<>();
+  private final Deque<Query> queries = new ArrayDeque<>();
   private long totalSplitCount;
   private long totalBytes;
 
@@ -56,16 +71,38 @@ public final class RecentQueries {
   }
 
   /**
-   * Returns the plans, cheapest first, because a cold worker slows those by the largest factor.
-   * Returns none if they amount to little work.
+   * Returns the queries to replay, in rounds that have one query of each plan shape, newest first,
+   * so that every operator is compiled early. A round starts with its cheapest query, because a cold
+   * worker slows that by the largest factor. Returns none if the queries amount to little work.
+   *
+   * @param coreCount that of the cluster
    */
-  synchronized List<JobPlan> listPlans() {
+  synchronized List<Sample> listSamples(long coreCount) {
     if (queries.stream().mapToLong(Query::cpuMillis).sum() < MIN_TOTAL_CPU_MILLIS) {
       return List.of();
     }
-    return queries.stream()
-        .sorted(Comparator.comparingLong(Query::cpuMillis))
-        .map(Query::plan)
+    double maxCpuMillis = (double) (MAX_SAMPLE_MILLIS_PER_CORE * coreCount);
+    Multiset<List<Object>> shapeCounts = HashMultiset.create();
+    Map<Integer, List<Query>> rounds = new TreeMap<>();
+    for (Query query : queries.reversed()) {
+      int round = shapeCounts.add(describeShape(query.plan()), 1);
+      if (query.cpuMillis() <= maxCpuMillis || round < LONG_QUERY_ROUND_COUNT) {
+        rounds.computeIfAbsent(round, _ -> new ArrayList<>()).add(query);
+      }
+    }
+    return rounds.values().stream()
+        .flatMap(round -> round.stream().sorted(Comparator.comparingLong(Query::cpuMillis)))
+        .map(query -> new Sample(query.plan(), Math.min(1, maxCpuMillis / query.cpuMillis())))
         .toList();
+  }
+
+  /** Returns a value that is equal for plans that differ only in their expressions. */
+  private static List<Object> describeShape(JobPlan plan) {
+    List<Object> shape = new ArrayList<>();
+    for (Stage stage : plan.plan().stages()) {
+      stage.root().findNodes(PlanNode.class).forEach(node -> shape.add(node.getClass()));
+      stage.getScans().forEach(scan -> scan.columns().forEach(column -> shape.add(column.source())));
+    }
+    return shape;
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.scheduler.stage.RecentQueries.Sample;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.scheduler.membership.LiveWorker;
@@ -73,7 +74,7 @@ public final class WorkerWarmer implements Membership.Listener {
     workers.add(worker);
     Long lastIncarnation = lastIncarnations.put(worker.name(), worker.incarnation());
     boolean isNewProcess = lastIncarnation == null || lastIncarnation != worker.incarnation();
-    List<JobPlan> plans = recentQueries.listPlans();
+    List<Sample> plans = recentQueries.listSamples(workers.stream().mapToLong(LiveWorker::coreCount).sum());
     if (!FeatureFlag.WORKER_WARM_UP.isEnabled()
         || !isNewProcess
         || plans.isEmpty()
@@ -128,17 +129,21 @@ public final class WorkerWarmer implements Membership.Listener {
   }
 
   private void replayPlans(
-      LiveWorker worker, List<JobPlan> plans, TaskSizer placement, QueryScheduler replayScheduler) {
+      LiveWorker worker, List<Sample> plans, TaskSizer placement, QueryScheduler replayScheduler) {
     long startNanos = System.nanoTime();
     AtomicInteger replayedCount = new AtomicInteger();
     List<Callable<Integer>> queries = new ArrayList<>();
-    for (JobPlan plan : plans) {
+    for (Sample sample : plans) {
       queries.add(() -> {
         replayPermits.acquire();
         try {
           JobPlan share =
               removeDeletionVectors(
-                  plan.selectSplits(split -> placement.isPreferred(split, worker.name())));
+                  sample.plan().selectSplits(splits -> {
+ List<Split> owned = splits.stream().filter(split -> placement.isPreferred(split, worker.name())).toList();
+ // The last splits of two tables are the most likely to have equal join keys.
+ return owned.subList((int) (owned.size() * (1 - sample.splitFraction())), owned.size());
+}));
           discardResult(
               replayScheduler.submitJob(
                   new JobSpec(jobIdGenerator.get(), WorkloadClass.INTERACTIVE, share, null)));

@@ -90,14 +90,23 @@ class WorkerWarmerTest {
   @Test
   void recentQueriesAreBoundedAndNeedEnoughWork() {
     recentQueries.addQuery(createPlan(1), RecentQueries.MIN_TOTAL_CPU_MILLIS - 1);
-    assertThat(recentQueries.listPlans()).isEmpty();
+    assertThat(recentQueries.listSamples(64)).isEmpty();
     for (int i = 0; i < 2 * RecentQueries.MAX_QUERY_COUNT; i++) {
       recentQueries.addQuery(createPlan(1), 1000);
     }
-    assertThat(recentQueries.listPlans()).hasSize(RecentQueries.MAX_QUERY_COUNT);
+    assertThat(recentQueries.listSamples(64)).hasSize(RecentQueries.MAX_QUERY_COUNT);
     recentQueries.addQuery(
         createPlan(RecentQueries.MAX_SPLIT_COUNT), RecentQueries.MIN_TOTAL_CPU_MILLIS);
-    assertThat(recentQueries.listPlans()).hasSize(1);
+    assertThat(recentQueries.listSamples(64)).hasSize(1);
+  }
+
+  @Test
+  void onlyTheLastLongQueriesAreReplayedOnAPartOfTheirSplits() {
+    recentQueries.addQuery(createPlan(1), 10);
+    for (int i = 0; i < 10; i++) {
+      recentQueries.addQuery(createPlan(40), 8000);
+    }
+    assertThat(recentQueries.listSamples(4)).extracting(RecentQueries.Sample::splitFraction).containsExactly(0.1, 0.1, 0.1, 1.0);
   }
 
   @Test
@@ -113,7 +122,7 @@ class WorkerWarmerTest {
     for (int i = 0; i < 20; i++) {
       recentQueries.addQuery(large, RecentQueries.MIN_TOTAL_CPU_MILLIS);
     }
-    assertThat(recentQueries.listPlans().size()).isEqualTo(9);
+    assertThat(recentQueries.listSamples(64).size()).isEqualTo(9);
   }
 
   private void joinBusyCluster() {
