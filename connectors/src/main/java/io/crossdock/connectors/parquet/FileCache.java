@@ -56,6 +56,12 @@ final class FileCache {
   /** During a repeated scan, equally frequent columns differ by up to this many requests. */
   private static final int REPLACEMENT_MARGIN = 2;
 
+  /** Random requests make the counts of equally popular columns differ by more than a constant. */
+  private static final double REPLACEMENT_FACTOR = 1.5;
+
+  /** New columns leave this share of the pool free, or the next operator would evict them. */
+  private static final double OPERATOR_POOL_SHARE = 0.15;
+
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final int COUNTER_COUNT = 1 << 18;
   private static final int MAX_REQUEST_COUNT = 63;
@@ -195,7 +201,7 @@ final class FileCache {
     }
     return estimatedBytes <= getFreeBytes(columns)
         || (estimatedBytes < columns.sizeBytes / 4
-            && requestCount > columns.getVictim().requestCount + REPLACEMENT_MARGIN);
+            && requestCount > columns.getVictim().requestCount * REPLACEMENT_FACTOR + REPLACEMENT_MARGIN);
   }
 
   /** Stores a value if other entries can make room for it. */
@@ -231,8 +237,8 @@ final class FileCache {
 
   private long getFreeBytes(Tier tier) {
     long limitBytes = capacityBytes - (tier == columns ? getWastedBytes() : 0);
-    return Math.max(
-        0, Math.min(limitBytes - sizeBytes, pool.getCapacityBytes() - pool.getUsedBytes()));
+    long poolLimitBytes = (long) (pool.getCapacityBytes() * (tier == columns ? 1 - OPERATOR_POOL_SHARE : 1));
+    return Math.max(0, Math.min(limitBytes - sizeBytes, poolLimitBytes - pool.getUsedBytes()));
   }
 
   private long getWastedBytes() {

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -71,6 +72,15 @@ class FileCacheTest {
     repeatScan("history", 1000, 50);
     assertThat(scanChunks("history", 1000)).isEqualTo(59);
     assertThat(transcodedCount).isEqualTo(59);
+  }
+
+  @Test
+  void seldomReplacesEquallyPopularColumns() {
+    Random random = new Random(1);
+    for (int i = 0; i < 10_000; i++) {
+      scanChunks("day-" + random.nextInt(300), 1);
+    }
+    assertThat(transcodedCount).isLessThan(2 * 59);
   }
 
   @Test
