@@ -130,10 +130,12 @@ final class SegmentDisk {
       maxUnsyncedBytes = ioClass == IoClass.QUERY ? MAX_UNSYNCED_QUERY_BYTES : MAX_UNSYNCED_BYTES;
     }
 
-    synchronized void append(List<byte[]> chunks, boolean needsSync) throws IOException {
+    /** Returns whether the chunks stay unsynced in the page cache. */
+    synchronized boolean append(List<byte[]> chunks, boolean needsSync) throws IOException {
       if (isDeleted) {
-        return;
+        return false;
       }
+      long previousUnsyncedBytes = ownUnsyncedBytes;
       long position = sizeBytes;
       createDirectoryIfMissing();
       long length = chunks.stream().mapToLong(chunk -> chunk.length).sum();
@@ -152,6 +154,7 @@ final class SegmentDisk {
         gate.runBulkWrite(() -> directWriter.write(path, position, chunks));
       }
       writtenBytesByClass.addAndGet(ioClass.ordinal(), length);
+      return ownUnsyncedBytes > previousUnsyncedBytes;
     }
 
     BlobReader openReader() throws IOException {

@@ -4,6 +4,7 @@ import io.crossdock.exchange.SegmentMemory.Chunk;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobReader;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.storage.PageCacheFile;
@@ -307,14 +308,18 @@ final class StoredSegment extends SegmentContents {
       return; // The segment was discarded.
     }
     long startNanos = System.nanoTime();
-    file.append(batchBytes, options.blobLocation() != null);
+    // Reading from the page cache costs less than the collector's copies of a cached chunk.
+    boolean isCheapToRead =
+        file.append(batchBytes, options.blobLocation() != null)
+            && options.ioClass() == IoClass.QUERY
+            && FeatureFlag.PAGE_CACHE_READS.isEnabled();
     lastWriteNanos = System.nanoTime() - startNanos;
 
     CompletableFuture<Void> finishedWrite;
     boolean isComplete;
     synchronized (this) {
       for (Chunk chunk : batch) {
-        if (isReplica()) {
+        if (isReplica() || isCheapToRead) {
           resources.memory().release(chunk, options.ioClass());
         } else {
           resources.memory().markWritten(chunk, options.ioClass());

@@ -83,7 +83,12 @@ public sealed interface MasterMessage {
    * @param taskCount that of the input stage, which grows if an uncommitted task is divided
    */
   record AddCommits(
-      String jobId, long epoch, int stageId, int inputStageId, int taskCount, List<TaskCommit> commits)
+      String jobId,
+      long epoch,
+      int stageId,
+      int inputStageId,
+      int taskCount,
+      List<TaskCommit> commits)
       implements MasterMessage {}
 
   /** Starts attempts. The worker queues those that exceed its task slots for their class. */

@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.exchange.SegmentFeed;
@@ -13,6 +12,7 @@ import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.protocol.TaskCommit;
 import io.crossdock.protocol.WorkerMessage.InputLost;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -173,7 +173,8 @@ final class StageCommits {
     @Override
     public boolean isExhausted() {
       synchronized (StageCommits.this) {
-        return producers.first() + takenTaskCount == Math.min(producers.end(), input.commits.length);
+        return producers.first() + takenTaskCount
+            == Math.min(producers.end(), input.commits.length);
       }
     }
 

@@ -201,7 +201,8 @@ final class FileCache {
     }
     return estimatedBytes <= getFreeBytes(columns)
         || (estimatedBytes < columns.sizeBytes / 4
-            && requestCount > columns.getVictim().requestCount * REPLACEMENT_FACTOR + REPLACEMENT_MARGIN);
+            && requestCount
+                > columns.getVictim().requestCount * REPLACEMENT_FACTOR + REPLACEMENT_MARGIN);
   }
 
   /** Stores a value if other entries can make room for it. */
@@ -237,7 +238,8 @@ final class FileCache {
 
   private long getFreeBytes(Tier tier) {
     long limitBytes = capacityBytes - (tier == columns ? getWastedBytes() : 0);
-    long poolLimitBytes = (long) (pool.getCapacityBytes() * (tier == columns ? 1 - OPERATOR_POOL_SHARE : 1));
+    long poolLimitBytes =
+        (long) (pool.getCapacityBytes() * (tier == columns ? 1 - OPERATOR_POOL_SHARE : 1));
     return Math.max(0, Math.min(limitBytes - sizeBytes, poolLimitBytes - pool.getUsedBytes()));
   }
 

@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.Column;
@@ -18,7 +17,7 @@ import io.crossdock.vector.memory.HeapGuard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Everything that determines a job's answer: the stages, their time and their splits.
@@ -93,9 +92,7 @@ public record JobPlan(
     plan.stages().stream()
         .flatMap(stage -> stage.getScans().stream())
         .filter(scan -> !scan.isReplicated())
-        .forEach(scan ->
-            splits.put(
-                scan.scanId(), selector.apply(getSplits(scan.scanId()))));
+        .forEach(scan -> splits.put(scan.scanId(), selector.apply(getSplits(scan.scanId()))));
     List<Stage> stages = plan.stages().stream().map(Stage::withoutCopy).toList();
     return new JobPlan(
         new DistributedPlan(stages, plan.context()), splits, keyBoundsByScanId, sizeFactor);

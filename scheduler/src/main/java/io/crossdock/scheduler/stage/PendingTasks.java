@@ -1,6 +1,7 @@
 package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;

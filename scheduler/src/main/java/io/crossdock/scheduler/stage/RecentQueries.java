@@ -2,18 +2,17 @@ package io.crossdock.scheduler.stage;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.crossdock.plan.Stage;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Deque;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.Stage;
 import io.crossdock.rpc.RecordCodec;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The plans of the last successful queries that only read files. Thread-safe. */
 public final class RecentQueries {
@@ -72,8 +71,9 @@ public final class RecentQueries {
 
   /**
    * Returns the queries to replay, in rounds that have one query of each plan shape, newest first,
-   * so that every operator is compiled early. A round starts with its cheapest query, because a cold
-   * worker slows that by the largest factor. Returns none if the queries amount to little work.
+   * so that every operator is compiled early. A round starts with its cheapest query, because a
+   * cold worker slows that by the largest factor. Returns none if the queries amount to little
+   * work.
    *
    * @param coreCount that of the cluster
    */
@@ -101,7 +101,9 @@ public final class RecentQueries {
     List<Object> shape = new ArrayList<>();
     for (Stage stage : plan.plan().stages()) {
       stage.root().findNodes(PlanNode.class).forEach(node -> shape.add(node.getClass()));
-      stage.getScans().forEach(scan -> scan.columns().forEach(column -> shape.add(column.source())));
+      stage
+          .getScans()
+          .forEach(scan -> scan.columns().forEach(column -> shape.add(column.source())));
     }
     return shape;
   }

@@ -126,7 +126,8 @@ final class StageDeployment {
                       job.getEpoch(),
                       run.stage.id(),
                       input.stage.id(),
-input.tasks.size(), unsent.commits));
+                      input.tasks.size(),
+                      unsent.commits));
           messages.add(message);
           deployedWorkers.keySet().forEach(worker -> worker.sendMessage(message));
           return true;

@@ -23,10 +23,14 @@ final class TaskDivider {
     if (lostTasks.isEmpty() || !allowsNewTasks(job, stage)) {
       return;
     }
-    boolean hasReaders = stage.consumers.stream().anyMatch(consumer -> consumer.deployment.isDeployed());
+    boolean hasReaders =
+        stage.consumers.stream().anyMatch(consumer -> consumer.deployment.isDeployed());
     for (Task task : lostTasks) {
-      if (!(task.hasBeenCommitted && hasReaders) && !task.hasPenalties() && task.input.producerSlice() == null) {
-        List<TaskInput> pieces = divideInput(job.plan(), task.input, Math.min(workerCount, MAX_PIECE_COUNT));
+      if (!(task.hasBeenCommitted && hasReaders)
+          && !task.hasPenalties()
+          && task.input.producerSlice() == null) {
+        List<TaskInput> pieces =
+            divideInput(job.plan(), task.input, Math.min(workerCount, MAX_PIECE_COUNT));
         if (pieces.size() > 1) {
           stage.replaceTask(task, pieces);
         }
@@ -50,24 +54,45 @@ final class TaskDivider {
   private static List<TaskInput> divideInput(JobPlan plan, TaskInput input, int maxCount) {
     if (input.splits().isEmpty()) {
       long[] partitionBytes = new long[input.endPartition() - input.startPartition()];
-      long count = Math.min(maxCount, input.inputBytes() * plan.sizeFactor() / input.driverCount() / TaskSizer.MIN_DRIVER_BYTES);
+      long count =
+          Math.min(
+              maxCount,
+              input.inputBytes()
+                  * plan.sizeFactor()
+                  / input.driverCount()
+                  / TaskSizer.MIN_DRIVER_BYTES);
       if (count < 2 || partitionBytes.length < 2) {
         return List.of();
       }
       Arrays.fill(partitionBytes, Math.ceilDiv(input.inputBytes(), partitionBytes.length));
-      return TaskSizer.dividePartitions(partitionBytes, input.startPartition(), count * input.driverCount(), input.driverCount(), null);
+      return TaskSizer.dividePartitions(
+          partitionBytes,
+          input.startPartition(),
+          count * input.driverCount(),
+          input.driverCount(),
+          null);
     }
     List<SplitReference> splits = input.splits();
     long[] rowCounts =
         splits.stream()
-            .mapToLong(split -> plan.getSplits(split.scanId()).get(split.splitIndex()).estimateRowCount())
+            .mapToLong(
+                split -> plan.getSplits(split.scanId()).get(split.splitIndex()).estimateRowCount())
             .toArray();
     double driverRowCount = Arrays.stream(rowCounts).asDoubleStream().sum() / input.driverCount();
-    long count = (long) Math.min(maxCount, driverRowCount * plan.sizeFactor() / TaskSizer.MIN_DRIVER_ROWS);
+    long count =
+        (long) Math.min(maxCount, driverRowCount * plan.sizeFactor() / TaskSizer.MIN_DRIVER_ROWS);
     List<TaskInput> pieces = new ArrayList<>();
     int start = 0;
     for (int end : TaskSizer.cutEvenly(rowCounts, count)) {
-      pieces.add(new TaskInput(splits.subList(start, end), input.startPartition(), input.endPartition(), null, null, input.driverCount(), 0));
+      pieces.add(
+          new TaskInput(
+              splits.subList(start, end),
+              input.startPartition(),
+              input.endPartition(),
+              null,
+              null,
+              input.driverCount(),
+              0));
       start = end;
     }
     return pieces;

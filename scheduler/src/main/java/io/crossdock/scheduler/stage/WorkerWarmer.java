@@ -1,10 +1,10 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.scheduler.stage.RecentQueries.Sample;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
+import io.crossdock.scheduler.stage.RecentQueries.Sample;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
@@ -74,7 +74,8 @@ public final class WorkerWarmer implements Membership.Listener {
     workers.add(worker);
     Long lastIncarnation = lastIncarnations.put(worker.name(), worker.incarnation());
     boolean isNewProcess = lastIncarnation == null || lastIncarnation != worker.incarnation();
-    List<Sample> plans = recentQueries.listSamples(workers.stream().mapToLong(LiveWorker::coreCount).sum());
+    List<Sample> plans =
+        recentQueries.listSamples(workers.stream().mapToLong(LiveWorker::coreCount).sum());
     if (!FeatureFlag.WORKER_WARM_UP.isEnabled()
         || !isNewProcess
         || plans.isEmpty()
@@ -139,11 +140,18 @@ public final class WorkerWarmer implements Membership.Listener {
         try {
           JobPlan share =
               removeDeletionVectors(
-                  sample.plan().selectSplits(splits -> {
- List<Split> owned = splits.stream().filter(split -> placement.isPreferred(split, worker.name())).toList();
- // The last splits of two tables are the most likely to have equal join keys.
- return owned.subList((int) (owned.size() * (1 - sample.splitFraction())), owned.size());
-}));
+                  sample
+                      .plan()
+                      .selectSplits(splits -> {
+                        List<Split> owned =
+                            splits.stream()
+                                .filter(split -> placement.isPreferred(split, worker.name()))
+                                .toList();
+                        // The last splits of two tables are the most likely to have equal join
+                        // keys.
+                        return owned.subList(
+                            (int) (owned.size() * (1 - sample.splitFraction())), owned.size());
+                      }));
           discardResult(
               replayScheduler.submitJob(
                   new JobSpec(jobIdGenerator.get(), WorkloadClass.INTERACTIVE, share, null)));

@@ -57,16 +57,29 @@ final class QuerySchedulerTest {
 
   @Test
   void remainingWorkersDivideTheShareOfALostWorker() {
-    RunningJob job = cluster.submitQuery("query", Map.of(0, ScriptedCluster.createFiles("file-", 400, 100_000)), SCAN, createGather(1));
+    RunningJob job =
+        cluster.submitQuery(
+            "query",
+            Map.of(0, ScriptedCluster.createFiles("file-", 400, 100_000)),
+            SCAN,
+            createGather(1));
     List<StartedTask> tasks = cluster.takeTasks();
     StartedTask reader = tasks.getLast();
-    StartedTask lost = tasks.stream().filter(task -> !task.worker().equals(reader.worker())).findFirst().orElseThrow();
-    tasks.subList(0, 4).stream().filter(task -> !task.equals(lost)).forEach(task -> cluster.finishTask(task, 1));
+    StartedTask lost =
+        tasks.stream()
+            .filter(task -> !task.worker().equals(reader.worker()))
+            .findFirst()
+            .orElseThrow();
+    tasks.subList(0, 4).stream()
+        .filter(task -> !task.equals(lost))
+        .forEach(task -> cluster.finishTask(task, 1));
     cluster.scheduler.onWorkerLost(lost.worker());
 
     List<StartedTask> pieces = cluster.takeTasks();
     assertThat(pieces).extracting(StartedTask::worker).hasSize(3).doesNotHaveDuplicates();
-    assertThat(pieces).flatMap(piece -> piece.assignment().splits().get(0)).containsExactlyInAnyOrderElementsOf(lost.assignment().splits().get(0));
+    assertThat(pieces)
+        .flatMap(piece -> piece.assignment().splits().get(0))
+        .containsExactlyInAnyOrderElementsOf(lost.assignment().splits().get(0));
     pieces.forEach(piece -> cluster.finishTask(piece, 1));
     cluster.finishTask(reader, 1);
     assertThat(job.getCompletion()).isCompleted();

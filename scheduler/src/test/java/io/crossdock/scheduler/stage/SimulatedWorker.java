@@ -12,7 +12,6 @@ import io.crossdock.plan.table.WriteResult;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
-import io.crossdock.protocol.CommitList;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.protocol.MasterMessage.StartStage;
@@ -76,7 +75,8 @@ final class SimulatedWorker extends StubWorker {
   /** A task of an input stage. */
   private record Producer(int stageId, int taskIndex) {}
 
-  private record Deployment(StartStage message, Map<Producer, TaskCommit> commits, Map<Integer, Integer> taskCounts) {
+  private record Deployment(
+      StartStage message, Map<Producer, TaskCommit> commits, Map<Integer, Integer> taskCounts) {
     void addCommits(int stageId, int taskCount, List<TaskCommit> added) {
       taskCounts.put(stageId, taskCount);
       added.forEach(commit -> commits.put(new Producer(stageId, commit.taskIndex()), commit));
@@ -233,13 +233,19 @@ final class SimulatedWorker extends StubWorker {
     switch (message) {
       case StartStage start -> {
         Deployment deployment = new Deployment(start, new LinkedHashMap<>(), new HashMap<>());
-        start.inputs().forEach((stageId, list) -> deployment.addCommits(stageId, list.taskCount(), list.commits()));
+        start
+            .inputs()
+            .forEach((stageId, list) ->
+                deployment.addCommits(stageId, list.taskCount(), list.commits()));
         stages.put(start.jobId() + "/" + start.stage().id(), deployment);
       }
       case MasterMessage.AddCommits added -> {
-          Deployment deployment = stages.get(added.jobId() + "/" + added.stageId());
-          simulation.mechanismCounts.add(Mechanism.DIVIDED_TASK, added.taskCount() - deployment.taskCounts().get(added.inputStageId()));
-          deployment.addCommits(added.inputStageId(), added.taskCount(), added.commits());}
+        Deployment deployment = stages.get(added.jobId() + "/" + added.stageId());
+        simulation.mechanismCounts.add(
+            Mechanism.DIVIDED_TASK,
+            added.taskCount() - deployment.taskCounts().get(added.inputStageId()));
+        deployment.addCommits(added.inputStageId(), added.taskCount(), added.commits());
+      }
       case MasterMessage.StartTasks start -> start.tasks().forEach(this::startAttempt);
       case MasterMessage.CancelTask cancel -> {
         running.remove(cancel.attempt());

@@ -106,7 +106,9 @@ class WorkerWarmerTest {
     for (int i = 0; i < 10; i++) {
       recentQueries.addQuery(createPlan(40), 8000);
     }
-    assertThat(recentQueries.listSamples(4)).extracting(RecentQueries.Sample::splitFraction).containsExactly(0.1, 0.1, 0.1, 1.0);
+    assertThat(recentQueries.listSamples(4))
+        .extracting(RecentQueries.Sample::splitFraction)
+        .containsExactly(0.1, 0.1, 0.1, 1.0);
   }
 
   @Test
