@@ -36,6 +36,8 @@ public enum FeatureFlag {
   REPLICA_BUDGET,
   /** An aggregation by a dense integer key addresses its states by the key, without an index. */
   DIRECT_AGGREGATION,
+  /** An aggregation without calls packs its keys into words, and partitions those for the cache. */
+  PACKED_DISTINCT,
   /** A running statement delays the deletion of only the table versions that it reads. */
   NARROW_PINS,
 

@@ -68,18 +68,36 @@ public final class VectorHasher {
     }
     Arrays.fill(hashes, 0, rowCount, 0);
     for (int column = 0; column < columns.size(); column++) {
-      long[] columnWords = words;
       switch (columns.get(column)) {
-        case LongVector longs when !longs.mayHaveNulls() -> columnWords = longs.getValues();
-        case FlatVector flat -> computeWords(flat, rowCount, words);
-        case ConstantVector constant ->
-            Arrays.fill(words, 0, rowCount, computeWord(constant.getBase(), 0));
-        case DictionaryVector dictionary ->
-            gatherWords(dictionary, rowCount, dictionaryWords[column]);
+        case IntVector ints when !ints.mayHaveNulls() ->
+            combineInts(ints.getValues(), rowCount, hashes);
+        case LongVector longs when !longs.mayHaveNulls() ->
+            combineWords(longs.getValues(), rowCount, hashes);
+        case FlatVector flat -> {
+          computeWords(flat, rowCount, words);
+          combineWords(words, rowCount, hashes);
+        }
+        case ConstantVector constant -> {
+          Arrays.fill(words, 0, rowCount, computeWord(constant.getBase(), 0));
+          combineWords(words, rowCount, hashes);
+        }
+        case DictionaryVector dictionary -> {
+          gatherWords(dictionary, rowCount, dictionaryWords[column]);
+          combineWords(words, rowCount, hashes);
+        }
       }
-      for (int row = 0; row < rowCount; row++) {
-        hashes[row] = combineHash(hashes[row], columnWords[row]);
-      }
+    }
+  }
+
+  private static void combineInts(int[] values, int rowCount, long[] hashes) {
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = combineHash(hashes[row], values[row]);
+    }
+  }
+
+  private static void combineWords(long[] values, int rowCount, long[] hashes) {
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = combineHash(hashes[row], values[row]);
     }
   }
 

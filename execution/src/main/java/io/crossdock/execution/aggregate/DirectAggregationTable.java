@@ -151,15 +151,7 @@ final class DirectAggregationTable {
     if (count == 0) {
       return null;
     }
-    outputKeys.reset(count);
-    if (outputKeys instanceof LongVector longs) {
-      System.arraycopy(keys, 0, longs.getValues(), 0, count);
-    } else {
-      int[] output = ((IntVector) outputKeys).getValues();
-      for (int i = 0; i < count; i++) {
-        output[i] = (int) keys[i];
-      }
-    }
+    IntegerColumns.writeValues(keys, count, outputKeys);
     List<ColumnVector> columns = new ArrayList<>(List.of(outputKeys));
     columns.addAll(
         outputsStates ? aggregates.readStates(ids, count) : aggregates.readResults(ids, count));

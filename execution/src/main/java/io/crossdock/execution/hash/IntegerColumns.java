@@ -79,6 +79,27 @@ public final class IntegerColumns {
     return column.getLong(row);
   }
 
+  /** Replaces the contents of {@code output} with the first {@code count} of {@code values}. */
+  public static void writeValues(long[] values, int count, FlatVector output) {
+    output.reset(count);
+    if (output instanceof LongVector longs) {
+      System.arraycopy(values, 0, longs.getValues(), 0, count);
+    } else if (output instanceof IntVector ints) {
+      narrowValues(values, count, ints.getValues());
+    } else {
+      boolean[] booleans = ((BooleanVector) output).getValues();
+      for (int row = 0; row < count; row++) {
+        booleans[row] = values[row] != 0;
+      }
+    }
+  }
+
+  static void narrowValues(long[] values, int rowCount, int[] output) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = (int) values[row];
+    }
+  }
+
   public static void widenValues(int[] values, int rowCount, long[] output) {
     for (int row = 0; row < rowCount; row++) {
       output[row] = values[row];

@@ -49,6 +49,11 @@ public final class ValueInterner {
     return table.getKeyColumn(0);
   }
 
+  /** Returns true if the distinct values exceed {@code maxCount} or {@code maxBytes}. */
+  public boolean exceedsSize(int maxCount, long maxBytes) {
+    return getValues().getSize() > maxCount || getValues().getRetainedBytes() > maxBytes;
+  }
+
   GroupTable getTable() {
     return table;
   }

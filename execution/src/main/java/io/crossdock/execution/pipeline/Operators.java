@@ -1,5 +1,6 @@
 package io.crossdock.execution.pipeline;
 
+import io.crossdock.execution.aggregate.DistinctOperator;
 import io.crossdock.execution.aggregate.HashAggregationOperator;
 import io.crossdock.execution.aggregate.PartialAggregationOperator;
 import io.crossdock.execution.operator.ExpandOperator;
@@ -39,10 +40,15 @@ public final class Operators {
             ? createProjection(project, null, evaluation)
             : new SortRangeOperator(project, sortRange);
       }
-      case PlanNode.Aggregate aggregate ->
-          aggregate.step().outputsStates()
-              ? new PartialAggregationOperator(aggregate, context)
-              : new HashAggregationOperator(aggregate, context);
+      case PlanNode.Aggregate aggregate -> {
+        Operator general =
+            aggregate.step().outputsStates()
+                ? new PartialAggregationOperator(aggregate, context)
+                : new HashAggregationOperator(aggregate, context);
+        yield DistinctOperator.isSupported(aggregate)
+            ? new DistinctOperator(aggregate, general, context)
+            : general;
+      }
       case PlanNode.Expand expand -> new ExpandOperator(expand, evaluation);
       case PlanNode.Limit limit -> new LimitOperator(limit);
       case PlanNode.Unnest unnest -> new UnnestOperator(unnest, evaluation);

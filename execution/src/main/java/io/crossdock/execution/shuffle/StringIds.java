@@ -30,8 +30,7 @@ final class StringIds {
 
   /** Returns true if the column has too many values to continue. */
   boolean isFull() {
-    return interner.getValues().getSize() > MAX_VALUE_COUNT
-        || interner.getValues().getRetainedBytes() > MAX_VALUE_BYTES;
+    return interner.exceedsSize(MAX_VALUE_COUNT, MAX_VALUE_BYTES);
   }
 
   /**
