@@ -23,13 +23,11 @@ import org.jspecify.annotations.Nullable;
  * driver runs the whole plan on the morsels that it takes.
  */
 final class TaskMorsels {
-  /** Each morsel of partitions has its own operators, and its own request to each holder. */
-  private static final long MIN_PARTITION_MORSEL_BYTES = 1 << 20;
-
-  private static final int MAX_PARTITION_MORSELS_PER_DRIVER = 8;
-
-  /** The hash tables of a larger morsel leave the CPU cache. */
-  private static final long CACHED_PARTITION_MORSEL_BYTES = 4 << 20;
+  /**
+   * Each morsel of partitions has its own operators, and its own request to each holder. The
+   * decoded rows and hash tables of a larger morsel leave the CPU cache.
+   */
+  private static final long PARTITION_MORSEL_BYTES = 1 << 20;
 
   private final int driverCount;
   private final boolean allowsStealing;
@@ -81,19 +79,10 @@ final class TaskMorsels {
     boolean requiresSinglePartitions =
         message.stage().ranges() != null
             || message.copyExchanges().keySet().stream().anyMatch(id -> id != message.stage().id());
-    long morselsPerDriver =
-        assignment.driverCount() == 1
-            ? 1
-            : Math.clamp(
-                assignment.inputBytes() / driverCount / MIN_PARTITION_MORSEL_BYTES,
-                1,
-                MAX_PARTITION_MORSELS_PER_DRIVER);
     long maxCount =
         requiresSinglePartitions
             ? Integer.MAX_VALUE
-            : Math.max(
-                morselsPerDriver * driverCount,
-                assignment.inputBytes() / CACHED_PARTITION_MORSEL_BYTES);
+            : Math.max(driverCount, assignment.inputBytes() / PARTITION_MORSEL_BYTES);
     int count = (int) Math.clamp(partitionCount, 1, maxCount);
     return IntStream.range(0, count)
         .mapToObj(index ->

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Accumulator} for the contracts.
  */
 final class AggregateSet {
+  private final StateWords store = new StateWords();
   private final List<BoundCall> calls = new ArrayList<>();
   private final List<DataType> stateTypes = new ArrayList<>();
   private final List<FlatVector> stateVectors;
@@ -34,7 +35,6 @@ final class AggregateSet {
    * states are merged.
    */
   AggregateSet(List<AggregateCall> aggregateCalls, List<Column> inputColumns) {
-    StateWords store = new StateWords();
     for (AggregateCall call : aggregateCalls) {
       int stateOffset = stateTypes.size();
       stateTypes.addAll(AggregateRegistry.getStateTypes(call));
@@ -69,6 +69,24 @@ final class AggregateSet {
             count);
       }
     }
+  }
+
+  /** See {@link Accumulator#marksGroups}. */
+  boolean marksGroups(RowBatch batch, boolean hasStates) {
+    for (BoundCall call : calls) {
+      var inputs =
+          hasStates
+              ? batch.columns().subList(call.stateStart, call.stateEnd)
+              : call.readArguments(batch).columns();
+      if (call.filterIndex < 0 && call.accumulator.marksGroups(inputs, hasStates)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  StateWords getStateWords() {
+    return store;
   }
 
   void addArguments(int[] groupIds, int callIndex, RowBatch arguments) {

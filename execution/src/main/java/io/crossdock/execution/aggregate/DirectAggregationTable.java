@@ -1,24 +1,24 @@
 package io.crossdock.execution.aggregate;
 
-import io.crossdock.execution.hash.DirectKeyIndex;
 import io.crossdock.execution.hash.IntegerColumns;
+import io.crossdock.execution.hash.PagedIndex;
 import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.IntVector;
-import io.crossdock.vector.LongVector;
 import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.VectorHasher;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups of one dense integer key, whose states the key addresses through a {@link
- * DirectKeyIndex}. A row misses the CPU cache once instead of twice, and no keys are stored.
+ * The groups of one dense integer key, whose states the key addresses through a {@link PagedIndex}.
+ * A row misses the CPU cache once instead of twice, and no keys are stored.
  *
  * <p>It never holds NULL. After it has refused one key for lack of memory, it adds no further page,
  * so each key is either always accepted or always refused. Not thread-safe.
@@ -29,7 +29,14 @@ final class DirectAggregationTable {
 
   private static final int MAX_STATE_BYTES = 48;
 
-  private final DirectKeyIndex index = new DirectKeyIndex();
+  /** A table may always grow to the size for this many groups. */
+  private static final int MIN_BUDGETED_GROUP_COUNT = 1 << 15;
+
+  private static final int PAGE_SIZE = 1 << PagedIndex.PAGE_BITS;
+  private static final int SAMPLED_ID_COUNT = 256;
+  private static final int MIN_ROWS_PER_SAMPLE = 1 << 15;
+
+  private final PagedIndex index = new PagedIndex();
   private final AggregateSet aggregates;
   private final FlatVector outputKeys;
   private final long stateBytes;
@@ -40,6 +47,14 @@ final class DirectAggregationTable {
   private final int[] ids = new int[RowBatch.MAX_ROW_COUNT];
   private int idCapacity;
   private boolean isClosed;
+
+  /** An id is a group if its bit is set, or if it has a state word other than 0. */
+  private long[] usedBits = new long[0];
+
+  private final long[] pageBits = new long[PAGE_SIZE];
+  private long sampledGroupCount;
+  private long rowsSinceSample;
+  private int nextDrainedId;
 
   /** The caller releases {@code memory}. */
   DirectAggregationTable(
@@ -78,11 +93,12 @@ final class DirectAggregationTable {
   boolean tryAddPages(FlatVector distinctKeys) {
     long maxIdCount = getMaxIdCount(distinctKeys.getSize()) / 2;
     for (int row = 0; row < distinctKeys.getSize(); row++) {
-      if (!distinctKeys.isNull(row) && index.addKey(distinctKeys.getLong(row), maxIdCount) < 0) {
+      if (!distinctKeys.isNull(row)
+          && index.addValue(distinctKeys.getLong(row)) + PAGE_SIZE > maxIdCount) {
         return false;
       }
     }
-    return tryGrow(index.getIdCount());
+    return tryGrow(index.getCodeCount());
   }
 
   /** The table cannot spill, so it reserves its memory before it allocates it. */
@@ -93,6 +109,7 @@ final class DirectAggregationTable {
     }
     idCapacity = (int) newIdCapacity;
     aggregates.ensureGroupCount(idCapacity);
+    usedBits = Arrays.copyOf(usedBits, Math.ceilDiv(idCapacity, Long.SIZE));
     memory.forceReserve(getRetainedBytes());
     return true;
   }
@@ -109,7 +126,7 @@ final class DirectAggregationTable {
   int[] findIds(ColumnVector key, int rowCount, boolean addsPages) {
     long[] values = IntegerColumns.readValues(key, rowCount, keys);
     boolean[] nulls = IntegerColumns.readNulls(key, rowCount, nullScratch);
-    if (!index.findIds(values, rowCount, ids) && addsPages && !isClosed) {
+    if (!index.findCodes(values, rowCount, ids) && addsPages && !isClosed) {
       addPages(values, nulls, rowCount);
     }
     for (int row = 0; nulls != null && row < rowCount; row++) {
@@ -119,35 +136,100 @@ final class DirectAggregationTable {
   }
 
   private void addPages(long[] values, boolean @Nullable [] nulls, int rowCount) {
-    long maxIdCount = getMaxIdCount((long) getGroupCount() + rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      if (ids[row] < 0 && (nulls == null || !nulls[row])) {
-        ids[row] = index.addKey(values[row], isClosed ? 0 : idCapacity);
-        if (ids[row] < 0 && !isClosed && tryGrow(Math.min(maxIdCount, 2L * idCapacity))) {
-          ids[row] = index.addKey(values[row], idCapacity);
-        }
-        isClosed |= ids[row] < 0;
+    long previousPage = Long.MIN_VALUE;
+    for (int row = 0; row < rowCount && !isClosed; row++) {
+      long page = values[row] >> PagedIndex.PAGE_BITS;
+      if (page != previousPage && ids[row] < 0 && (nulls == null || !nulls[row])) {
+        previousPage = page;
+        isClosed = index.findCode(values[row]) < 0 && !tryAddPage(values[row]);
       }
     }
+    index.findCodes(values, rowCount, ids);
+  }
+
+  private boolean tryAddPage(long key) {
+    if (index.getCodeCount() + PAGE_SIZE > idCapacity) {
+      long maxIdCount = getMaxIdCount((long) estimateGroupCount() + MIN_BUDGETED_GROUP_COUNT);
+      if (!tryGrow(Math.min(maxIdCount, 2L * idCapacity) & -PAGE_SIZE)) {
+        return false;
+      }
+    }
+    index.addValue(key);
+    return true;
   }
 
   void addRows(int[] groupIds, RowBatch batch) {
-    index.markUsed(groupIds, batch.rowCount());
     aggregates.addRows(groupIds, batch);
+    recordGroups(groupIds, batch, false);
   }
 
   /** {@code states} has the key and then the states of the calls. */
   void mergeStates(int[] groupIds, RowBatch states) {
-    index.markUsed(groupIds, states.rowCount());
-    aggregates.mergeStates(
-        groupIds, states.columns().subList(1, states.columns().size()), states.rowCount());
+    var columns = states.columns().subList(1, states.getColumnCount());
+    aggregates.mergeStates(groupIds, columns, states.rowCount());
+    recordGroups(groupIds, new RowBatch(columns, states.rowCount()), true);
+  }
+
+  private void recordGroups(int[] groupIds, RowBatch inputs, boolean areStates) {
+    if (!aggregates.marksGroups(inputs, areStates)) {
+      long[] bits = usedBits;
+      for (int row = 0; row < inputs.rowCount(); row++) {
+        bits[groupIds[row] >>> 6] |= 1L << groupIds[row];
+      }
+    }
+    rowsSinceSample += inputs.rowCount();
+  }
+
+  /** Makes {@link #pageBits} non-zero for the groups among {@code count} ids of one page. */
+  private void findGroups(int firstId, int count) {
+    Arrays.fill(pageBits, 0, count, 0);
+    for (int start = 0; start < count; start += Long.SIZE) {
+      long word = usedBits[(firstId + start) >>> 6];
+      for (int i = start; word != 0 && i < Math.min(count, start + Long.SIZE); i++) {
+        pageBits[i] = word >>> (firstId + i) & 1;
+      }
+    }
+    aggregates.getStateWords().collectBits(firstId, count, pageBits);
+  }
+
+  /** An exact count would cost as much per row as a sum. */
+  int estimateGroupCount() {
+    if (rowsSinceSample >= MIN_ROWS_PER_SAMPLE) {
+      long foundCount = 0;
+      for (int i = 0; i < SAMPLED_ID_COUNT; i++) {
+        findGroups(VectorHasher.getPartition(VectorHasher.hashLong(i), index.getCodeCount()), 1);
+        foundCount += pageBits[0] == 0 ? 0 : 1;
+      }
+      sampledGroupCount = foundCount * index.getCodeCount() / SAMPLED_ID_COUNT;
+      rowsSinceSample = 0;
+    }
+    return (int) Math.min(index.getCodeCount(), sampledGroupCount + rowsSinceSample);
   }
 
   /**
-   * Returns the next groups in key order, or null after the last. No row may be added afterwards.
+   * Appends the groups of a page to {@link #keys} and {@link #ids}, and returns their new count.
    */
+  private int selectGroups(int firstId, int oldCount) {
+    findGroups(firstId, PAGE_SIZE);
+    int count = oldCount;
+    for (int i = 0; i < PAGE_SIZE; i++) {
+      ids[count] = firstId + i;
+      count += (int) ((pageBits[i] | -pageBits[i]) >>> 63);
+    }
+    long keyOffset = index.getValue(firstId) - firstId;
+    for (int i = oldCount; i < count; i++) {
+      keys[i] = ids[i] + keyOffset;
+    }
+    return count;
+  }
+
+  /** Returns the next groups, or null after the last. No row may be added afterwards. */
   @Nullable RowBatch drainGroups(boolean outputsStates) {
-    int count = index.readKeys(keys, ids);
+    int count = 0;
+    while (nextDrainedId < index.getCodeCount() && count + PAGE_SIZE <= ids.length) {
+      count = selectGroups(nextDrainedId, count);
+      nextDrainedId += PAGE_SIZE;
+    }
     if (count == 0) {
       return null;
     }
@@ -158,11 +240,7 @@ final class DirectAggregationTable {
     return new RowBatch(columns, count);
   }
 
-  int getGroupCount() {
-    return index.getKeyCount();
-  }
-
   private long getRetainedBytes() {
-    return index.getRetainedBytes() + aggregates.getRetainedBytes();
+    return index.getRetainedBytes() + aggregates.getRetainedBytes() + idCapacity / Byte.SIZE;
   }
 }

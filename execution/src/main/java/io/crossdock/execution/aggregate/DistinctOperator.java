@@ -28,7 +28,7 @@ public final class DistinctOperator implements Operator {
   /** The general operator indexes an array with keys of this many bits. */
   private static final int MAX_ARRAY_BITS = 18;
 
-  /** It addresses one integer directly, if the values turn out to fill this range. */
+  /** It addresses one integer directly if the values are dense, as they can be in such a range. */
   private static final int MAX_DIRECT_BITS = 28;
 
   private static final long MAX_FINAL_BYTES = 256 << 20;

@@ -2,6 +2,8 @@ package io.crossdock.execution.aggregate;
 
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.hash.IdSelection;
+import io.crossdock.execution.hash.IntegerColumns;
+import io.crossdock.execution.hash.PagedIndex;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class NodeAggregator implements AutoCloseable {
   /** The index and the states of fewer groups are in the CPU cache anyway. */
   private static final int MIN_DIRECT_GROUP_COUNT = 40_000;
+
+  /** Keys that arrive in order are known to be dense much sooner, and need no index at all. */
+  private static final int MIN_ORDERED_GROUP_COUNT = 512;
 
   private final PlanNode.Aggregate node;
   private final PlanNode.AggregateStep step;
@@ -68,7 +73,7 @@ final class NodeAggregator implements AutoCloseable {
         FeatureFlag.DIRECT_AGGREGATION.isEnabled()
             && DirectAggregationTable.isSupported(
                 ColumnLayout.getTypes(node.groupKeys()), node.calls());
-    nextDirectGroupCount = allowsDirectTable ? MIN_DIRECT_GROUP_COUNT : Long.MAX_VALUE;
+    nextDirectGroupCount = allowsDirectTable ? MIN_ORDERED_GROUP_COUNT : Long.MAX_VALUE;
     directMemory = new OperatorMemory(context);
   }
 
@@ -85,8 +90,9 @@ final class NodeAggregator implements AutoCloseable {
     return keyIndexes;
   }
 
+  /** The count is an estimate if there is a direct table. */
   int getGroupCount() {
-    return table.getGroupCount() + (directTable == null ? 0 : directTable.getGroupCount());
+    return table.getGroupCount() + (directTable == null ? 0 : directTable.estimateGroupCount());
   }
 
   boolean hasCheapLookups() {
@@ -124,11 +130,13 @@ final class NodeAggregator implements AutoCloseable {
   private int[] addToDirectTable(
       DirectAggregationTable direct, RowBatch batch, boolean hasStates, boolean addsPages) {
     int[] ids = direct.findIds(getKeys(batch, hasStates).getColumn(0), batch.rowCount(), addsPages);
-    int count = selectFoundRows(ids, batch.rowCount());
+    boolean hasRefusedRows = IdSelection.hasNegativeId(ids, batch.rowCount());
+    int count = hasRefusedRows ? selectFoundRows(ids, batch.rowCount()) : batch.rowCount();
+    int[] acceptedIds = hasRefusedRows ? selectedIds : ids;
     if (count > 0 && hasStates) {
-      direct.mergeStates(selectedIds, selectRows(batch, true, count));
+      direct.mergeStates(acceptedIds, selectRows(batch, true, count));
     } else if (count > 0) {
-      direct.addRows(selectedIds, selectRows(batch, false, count));
+      direct.addRows(acceptedIds, selectRows(batch, false, count));
     }
     return ids;
   }
@@ -137,6 +145,13 @@ final class NodeAggregator implements AutoCloseable {
   private void tryStartDirectTable() {
     AggregationTable previous = table;
     FlatVector keys = previous.getKeyColumn(0);
+    int keyCount = keys.getSize();
+    if (keyCount < MIN_DIRECT_GROUP_COUNT
+        && !PagedIndex.hasPageRuns(
+            IntegerColumns.readValues(keys, keyCount, new long[keyCount]), keyCount)) {
+      nextDirectGroupCount = Math.min(4L * keyCount, MIN_DIRECT_GROUP_COUNT);
+      return;
+    }
     DirectAggregationTable candidate =
         new DirectAggregationTable(
             keys.getType(), node.calls(), getRowColumns(), directMemory, maxDirectBytes);

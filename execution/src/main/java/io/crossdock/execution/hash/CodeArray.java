@@ -28,15 +28,15 @@ final class CodeArray {
     usedLength = Math.max(usedLength, codeCount + 1);
   }
 
-  void insertEntry(long code, int id) {
-    entries[(int) code + 1] = id + 1;
+  void insertEntry(int code, int id) {
+    entries[code + 1] = id + 1;
   }
 
   /** Sets each id to that of its code, or to -1. */
-  void findCodes(long[] codes, int count, int[] ids) {
+  void findCodes(int[] codes, int count, int[] ids) {
     int[] table = entries;
     for (int row = 0; row < count; row++) {
-      ids[row] = table[(int) codes[row] + 1] - 1;
+      ids[row] = table[codes[row] + 1] - 1;
     }
   }
 
@@ -46,14 +46,14 @@ final class CodeArray {
    *
    * @return the number of added entries, whose rows start {@code newRows}
    */
-  int addCodes(long[] codes, int count, int[] ids, int[] newRows, int entryCount) {
+  int addCodes(int[] codes, int count, int[] ids, int[] newRows, int entryCount) {
     findCodes(codes, count, ids);
     int pendingCount = IdSelection.selectNegativeRows(ids, count, newRows);
     int[] table = entries;
     int newCount = 0;
     for (int i = 0; i < pendingCount; i++) {
       int row = newRows[i];
-      int position = (int) codes[row] + 1;
+      int position = codes[row] + 1;
       int entry = table[position];
       // Whether a row repeats an earlier one of its batch is unpredictable, so there is no branch.
       int newMask = (entry - 1) >> 31;

@@ -13,7 +13,9 @@ public final class DistinctCodes {
   private static final int PARTITION_COUNT = 1 << PARTITION_BITS;
   private static final int MIN_CAPACITY = 64;
 
-  /** A word is rehashed once per growth, so a partition grows fast while that takes little memory. */
+  /**
+   * A word is rehashed once per growth, so a partition grows fast while that takes little memory.
+   */
   private static final int MAX_SMALL_CAPACITY = 1 << 14;
 
   private static final int SMALL_GROWTH_FACTOR = 16;

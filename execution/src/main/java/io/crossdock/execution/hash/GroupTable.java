@@ -160,7 +160,7 @@ public final class GroupTable {
     int newCount =
         switch (mode) {
           case ARRAY, PAGED ->
-              array.addCodes(lookup.getCodes(), rowCount, groupIds, lookup.rows, getGroupCount());
+              array.addCodes(lookup.arrayCodes, rowCount, groupIds, lookup.rows, getGroupCount());
           case WORDS -> addWords(rowCount, groupIds);
           default -> {
             computeHashes(lookup, keyColumns, rowCount);
@@ -265,12 +265,12 @@ public final class GroupTable {
     }
     state.ensureCapacity(rowCount);
     if (packing != null) {
-      state.packKeys(packing, state.internKeys(keyColumns, rowCount, false), rowCount);
+      packKeys(state, packing, state.internKeys(keyColumns, rowCount, false), rowCount);
     } else if (pagedIndex != null) {
       pagedIndex.computeCodes(state, keyColumns.getFirst(), rowCount, false);
     }
     if (isIndexedDirectly()) {
-      array.findCodes(state.getCodes(), rowCount, groupIds);
+      array.findCodes(state.arrayCodes, rowCount, groupIds);
     } else if (wordTable != null) {
       state.findWords(wordTable, rowCount, groupIds);
     } else {
@@ -304,8 +304,10 @@ public final class GroupTable {
       return integerKeys;
     }
     if (packing != null && chooseMode(packing, groupBound) == mode) {
-      lookup.packKeys(packing, integerKeys, rowCount);
-      if (lookup.areWordsValid(rowCount)) {
+      packKeys(lookup, packing, integerKeys, rowCount);
+      if (mode == Mode.ARRAY
+          ? !IdSelection.hasNegativeId(lookup.arrayCodes, rowCount)
+          : lookup.areWordsValid(rowCount)) {
         return integerKeys;
       }
     }
@@ -322,9 +324,18 @@ public final class GroupTable {
     }
     rebuildIndex(candidate, groupBound);
     if (packing != null) {
-      lookup.packKeys(packing, integerKeys, rowCount);
+      packKeys(lookup, packing, integerKeys, rowCount);
     }
     return integerKeys;
+  }
+
+  private void packKeys(
+      KeyLookup state, KeyPacking current, List<? extends ColumnVector> integerKeys, int rowCount) {
+    if (mode == Mode.ARRAY) {
+      state.packArrayCodes(current, integerKeys, rowCount);
+    } else {
+      state.packKeys(current, integerKeys, rowCount);
+    }
   }
 
   /** Changes to pages and computes the codes of a batch, unless the keys are too sparse. */
@@ -433,12 +444,12 @@ public final class GroupTable {
     int rowCount = batch.rowCount();
     lookup.ensureCapacity(rowCount);
     if (packing != null) {
-      lookup.packKeys(packing, batch.columns(), rowCount);
+      packKeys(lookup, packing, batch.columns(), rowCount);
     } else if (pagedIndex != null) {
       pagedIndex.computeCodes(lookup, batch.getColumn(0), rowCount, false);
     }
     if (isIndexedDirectly()) {
-      long[] codes = lookup.getCodes();
+      int[] codes = lookup.arrayCodes;
       for (int row = 0; row < rowCount; row++) {
         array.insertEntry(codes[row], firstGroupId + row);
       }

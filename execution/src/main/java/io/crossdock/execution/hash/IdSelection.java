@@ -23,7 +23,7 @@ public final class IdSelection {
     return hasNegativeId(ids, count) ? compressNegativeRows(ids, count, rows) : 0;
   }
 
-  private static boolean hasNegativeId(int[] ids, int count) {
+  public static boolean hasNegativeId(int[] ids, int count) {
     IntVector union = IntVector.zero(SPECIES);
     int bound = SPECIES.loopBound(count);
     for (int row = 0; row < bound; row += SPECIES.length()) {

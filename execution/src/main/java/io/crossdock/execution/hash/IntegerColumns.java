@@ -94,6 +94,24 @@ public final class IntegerColumns {
     }
   }
 
+  /** Writes each value's offset in the range of {@code size} values from {@code min}, or -1. */
+  public static void computeOffsets(long[] values, long min, int size, int count, int[] offsets) {
+    long lastOffset = size - 1L;
+    for (int i = 0; i < count; i++) {
+      long offset = values[i] - min;
+      offsets[i] = (int) (offset | ((offset | (lastOffset - offset)) >> 63));
+    }
+  }
+
+  /** Like the other overload. Requires that the range ends within {@code int}. */
+  public static void computeOffsets(int[] values, int min, int size, int count, int[] offsets) {
+    int lastOffset = size - 1;
+    for (int i = 0; i < count; i++) {
+      int offset = values[i] - min;
+      offsets[i] = offset | ((offset | (lastOffset - offset)) >> 31);
+    }
+  }
+
   static void narrowValues(long[] values, int rowCount, int[] output) {
     for (int row = 0; row < rowCount; row++) {
       output[row] = (int) values[row];

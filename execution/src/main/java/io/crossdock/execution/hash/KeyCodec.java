@@ -52,7 +52,8 @@ public final class KeyCodec {
     void widenRange() {
       long spareCount = getMask() - FIRST_VALUE_DIGIT - (maximum - minimum);
       // The id of an absent string, -1, stays outside the range.
-      long lowCount = interner != null ? 0 : minUnsigned(spareCount >>> 1, minimum - Long.MIN_VALUE);
+      long lowCount =
+          interner != null ? 0 : minUnsigned(spareCount >>> 1, minimum - Long.MIN_VALUE);
       minimum -= lowCount;
       maximum += minUnsigned(spareCount - lowCount, Long.MAX_VALUE - maximum);
     }

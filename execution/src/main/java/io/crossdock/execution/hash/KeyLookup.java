@@ -2,6 +2,7 @@ package io.crossdock.execution.hash;
 
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.VectorHasher;
@@ -31,6 +32,10 @@ public final class KeyLookup {
   long[] hashes = new long[0];
 
   long[] homeSlots = new long[0];
+
+  /** The codes of the current batch if they index an array. All are 0 for a key without columns. */
+  int[] arrayCodes = new int[0];
+
   int[] rows = new int[0];
   boolean[] nulls = new boolean[0];
 
@@ -48,6 +53,7 @@ public final class KeyLookup {
     if (rows.length < rowCount) {
       int capacity = Math.max(rowCount, Math.min(2 * rows.length, RowBatch.MAX_ROW_COUNT));
       rows = new int[capacity];
+      arrayCodes = new int[capacity];
       hashes = new long[capacity];
       homeSlots = new long[capacity];
       nulls = new boolean[capacity];
@@ -88,7 +94,22 @@ public final class KeyLookup {
     }
   }
 
-  void resetWords(int wordCount, int rowCount) {
+  /** Like {@link #packKeys} for {@link #arrayCodes}. */
+  void packArrayCodes(KeyPacking packing, List<? extends ColumnVector> integerKeys, int rowCount) {
+    for (int i = 0; i < integerKeys.size(); i++) {
+      ColumnVector column = integerKeys.get(i);
+      int[] digits = i == 0 ? arrayCodes : rows;
+      if (!(column instanceof IntVector ints
+          && packing.tryComputeDigits(i, ints.getValues(), rowCount, digits))) {
+        packing.computeDigits(
+            i, IntegerColumns.readValues(column, rowCount, hashes), rowCount, digits);
+      }
+      packing.appendDigits(
+          i, digits, IntegerColumns.readNulls(column, rowCount, nulls), rowCount, arrayCodes);
+    }
+  }
+
+  private void resetWords(int wordCount, int rowCount) {
     if (words.size() != wordCount) {
       words.clear();
       Stream.generate(() -> new LongVector(DataType.BIGINT)).limit(wordCount).forEach(words::add);
@@ -98,7 +119,7 @@ public final class KeyLookup {
     }
   }
 
-  /** Returns the codes of a one-word packing. They are all 0 if the key has no columns. */
+  /** Returns the codes of a one-word packing. */
   long[] getCodes() {
     return words.getFirst().getValues();
   }
@@ -159,7 +180,7 @@ public final class KeyLookup {
   }
 
   long getRetainedBytes() {
-    long byteCount = rows.length * ((2L + words.size()) * Long.BYTES + Integer.BYTES + 1);
+    long byteCount = rows.length * ((2L + words.size()) * Long.BYTES + 2 * Integer.BYTES + 1);
     for (ValueInterner interner : interners) {
       byteCount += interner == null ? 0 : interner.getRetainedBytes();
     }

@@ -121,6 +121,35 @@ final class KeyPacking {
     }
   }
 
+  /** Writes the digit of each value, or -1. Requires that the codes fit an {@code int}. */
+  void computeDigits(int column, long[] values, int count, int[] digits) {
+    IntegerColumns.computeOffsets(
+        values, minimums[column], (int) valueCounts[column], count, digits);
+  }
+
+  /** Like {@link #computeDigits}. Returns false if the column's range exceeds {@code int}. */
+  boolean tryComputeDigits(int column, int[] values, int count, int[] digits) {
+    long minimum = minimums[column];
+    if (minimum != (int) minimum || minimum + valueCounts[column] > Integer.MAX_VALUE) {
+      return false;
+    }
+    IntegerColumns.computeOffsets(values, (int) minimum, (int) valueCounts[column], count, digits);
+    return true;
+  }
+
+  /** Like {@link #packColumn}. For the first column, {@code digits} must be {@code codes}. */
+  void appendDigits(int column, int[] digits, boolean @Nullable [] nulls, int count, int[] codes) {
+    int radix = (int) valueCounts[column] + 1;
+    for (int i = 0; nulls != null && i < count; i++) {
+      digits[i] = nulls[i] ? radix - 1 : digits[i];
+    }
+    if (column > 0) {
+      for (int i = 0; i < count; i++) {
+        codes[i] = (codes[i] * radix + digits[i]) | ((digits[i] | codes[i]) >> 31);
+      }
+    }
+  }
+
   /**
    * Permutes the codes of a one-word packing and moves them to the high bits, so that a hash
    * identifies its key.

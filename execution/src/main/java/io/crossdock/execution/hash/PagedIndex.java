@@ -2,6 +2,12 @@ package io.crossdock.execution.hash;
 
 import io.crossdock.vector.ColumnVector;
 import java.util.Arrays;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the values of one integer column to dense codes, if they occupy runs of consecutive values,
@@ -23,23 +29,66 @@ public final class PagedIndex {
   /** A low load factor makes the branch on the home slot predictable. */
   private static final int MIN_SLOTS_PER_PAGE = 8;
 
+  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Integer> HALF_INTS =
+      VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, LONGS.vectorBitSize() / 2)));
+
+  private static final int RUN_SAMPLE_COUNT = 8;
+  private static final int RUN_SAMPLE_DISTANCE = 8;
+  private static final int MAX_DIRECTORY_RANGE_PER_PAGE = 8;
+  private static final int MAX_DIRECTORY_RANGE = 1 << 20;
+
   private long[] pagesBySlot = {EMPTY, EMPTY};
 
   /** The first code of the page in each slot, or -1. */
   private int[] codesBySlot = {-1, -1};
 
+  private long[] pagesById = new long[0];
   private int pageCount;
 
-  int getCodeCount() {
+  /**
+   * While the pages are close together, -1 and then the first code of each page from {@link
+   * #firstDirectoryPage}. It takes far less of the CPU cache than the slots.
+   */
+  private int @Nullable [] directory;
+
+  private long firstDirectoryPage;
+
+  public int getCodeCount() {
     return pageCount << PAGE_BITS;
+  }
+
+  /** Returns the value of a code that does not stand for NULL. */
+  public long getValue(int code) {
+    return pagesById[code >>> PAGE_BITS] << PAGE_BITS | (code & OFFSET_MASK);
+  }
+
+  /** Returns the code of {@code value}, or -1 if its page is absent. */
+  public int findCode(long value) {
+    return codesBySlot[findSlot(value >> PAGE_BITS)] | ((int) value & OFFSET_MASK);
+  }
+
+  /** Returns the code of {@code value}, after adding its page if that is absent. */
+  public int addValue(long value) {
+    return addPage(value >> PAGE_BITS) | ((int) value & OFFSET_MASK);
+  }
+
+  /** Returns true if a sample shows that most values are in the page of their predecessors. */
+  public static boolean hasPageRuns(long[] values, int count) {
+    int step = (count - RUN_SAMPLE_DISTANCE) / RUN_SAMPLE_COUNT;
+    int matchCount = 0;
+    for (int i = 0; step > 0 && i < RUN_SAMPLE_COUNT; i++) {
+      long difference = values[i * step] ^ values[i * step + RUN_SAMPLE_DISTANCE];
+      matchCount += difference >>> PAGE_BITS == 0 ? 1 : 0;
+    }
+    return matchCount > RUN_SAMPLE_COUNT / 2;
   }
 
   /** Writes the code of each row to {@code state}. The code of a row without a page is -1. */
   void computeCodes(KeyLookup state, ColumnVector key, int rowCount, boolean addsPages) {
     long[] values = IntegerColumns.readValues(key, rowCount, state.hashes);
     boolean[] nulls = IntegerColumns.readNulls(key, rowCount, state.nulls);
-    state.resetWords(1, rowCount);
-    long[] codes = state.getCodes();
+    int[] codes = state.arrayCodes;
     boolean hasAllPages = findCodes(values, rowCount, codes);
     if (nulls == null && (hasAllPages || !addsPages)) {
       return;
@@ -48,26 +97,73 @@ public final class PagedIndex {
       if (nulls != null && nulls[row]) {
         codes[row] = addsPages ? addPage(NULL_PAGE) : codesBySlot[findSlot(NULL_PAGE)];
       } else if (codes[row] < 0 && addsPages) {
-        codes[row] = addPage(values[row] >> PAGE_BITS) | (values[row] & OFFSET_MASK);
+        codes[row] = addValue(values[row]);
       }
     }
   }
 
-  /** Returns true if every value has a page. */
-  private boolean findCodes(long[] values, int rowCount, long[] codes) {
+  /** Writes the code of each value, or -1. Returns true if every value has a page. */
+  public boolean findCodes(long[] values, int rowCount, int[] codes) {
+    if (LONGS.length() >= 4 && hasPageRuns(values, rowCount)) {
+      findCodesOfRuns(values, rowCount, codes);
+    } else if (directory != null) {
+      findCodesInDirectory(directory, values, rowCount, codes);
+    } else {
+      findCodesInSlots(values, rowCount, codes);
+    }
+    return !IdSelection.hasNegativeId(codes, rowCount);
+  }
+
+  private void findCodesOfRuns(long[] values, int rowCount, int[] codes) {
+    int row = 0;
+    while (row <= rowCount - LONGS.length()) {
+      long firstValue = values[row] & ~OFFSET_MASK;
+      row = convertRun(values, row, rowCount, firstValue, findCode(firstValue), codes);
+    }
+    for (; row < rowCount; row++) {
+      codes[row] = findCode(values[row]);
+    }
+  }
+
+  /** Returns the first row that is in another page, or that no whole vector covers. */
+  private static int convertRun(
+      long[] values, int start, int end, long firstValue, long firstCode, int[] codes) {
+    int row = start;
+    for (; row <= end - LONGS.length(); row += LONGS.length()) {
+      LongVector offsets = LongVector.fromArray(LONGS, values, row).sub(firstValue);
+      ((IntVector) offsets.or(firstCode).convertShape(VectorOperators.L2I, HALF_INTS, 0))
+          .intoArray(codes, row);
+      var isOutside = offsets.compare(VectorOperators.UGT, OFFSET_MASK);
+      if (isOutside.anyTrue()) {
+        return row + isOutside.firstTrue();
+      }
+    }
+    return row;
+  }
+
+  private void findCodesInDirectory(int[] firstCodes, long[] values, int rowCount, int[] codes) {
+    IntegerColumns.computeOffsets(
+        values,
+        firstDirectoryPage << PAGE_BITS,
+        (firstCodes.length - 1) << PAGE_BITS,
+        rowCount,
+        codes);
+    for (int row = 0; row < rowCount; row++) {
+      codes[row] = firstCodes[(codes[row] >> PAGE_BITS) + 1] | (codes[row] & OFFSET_MASK);
+    }
+  }
+
+  private void findCodesInSlots(long[] values, int rowCount, int[] codes) {
     long[] pages = pagesBySlot;
     int[] firstCodes = codesBySlot;
     int shift = getHashShift();
-    long sign = 0;
     for (int row = 0; row < rowCount; row++) {
       long page = values[row] >> PAGE_BITS;
       int slot = (int) ((page * MULTIPLIER) >>> shift);
-      long code =
-          firstCodes[pages[slot] == page ? slot : findSlot(page)] | (values[row] & OFFSET_MASK);
-      codes[row] = code;
-      sign |= code;
+      codes[row] =
+          firstCodes[pages[slot] == page ? slot : findSlot(page)]
+              | ((int) values[row] & OFFSET_MASK);
     }
-    return sign >= 0;
   }
 
   private int getHashShift() {
@@ -91,9 +187,39 @@ public final class PagedIndex {
     int slot = findSlot(page);
     if (pagesBySlot[slot] == EMPTY) {
       pagesBySlot[slot] = page;
-      codesBySlot[slot] = pageCount++ << PAGE_BITS;
+      pagesById[pageCount] = page;
+      codesBySlot[slot] = pageCount << PAGE_BITS;
+      addToDirectory(pageCount++);
     }
     return codesBySlot[slot];
+  }
+
+  private void addToDirectory(int pageId) {
+    long offset = pagesById[pageId] - firstDirectoryPage;
+    if (directory != null && Long.compareUnsigned(offset, directory.length - 1L) < 0) {
+      directory[(int) offset + 1] = pageId << PAGE_BITS;
+    } else if (pagesById[pageId] != NULL_PAGE) {
+      directory = null;
+    }
+  }
+
+  /** Leaves room on both sides for the pages that precede the next rebuild. */
+  private void rebuildDirectory() {
+    var pages =
+        Arrays.stream(pagesById, 0, pageCount)
+            .filter(page -> page != NULL_PAGE)
+            .summaryStatistics();
+    long size = pages.getMax() - pages.getMin() + 1;
+    directory = null;
+    if (pages.getCount() > 0
+        && size <= Math.min(MAX_DIRECTORY_RANGE, MAX_DIRECTORY_RANGE_PER_PAGE * pages.getCount())) {
+      firstDirectoryPage = pages.getMin() - size;
+      directory = new int[3 * (int) size + 1];
+      Arrays.fill(directory, -1);
+      for (int pageId = 0; pageId < pageCount; pageId++) {
+        addToDirectory(pageId);
+      }
+    }
   }
 
   private void growTable() {
@@ -110,9 +236,13 @@ public final class PagedIndex {
         codesBySlot[slot] = oldCodes[oldSlot];
       }
     }
+    pagesById = Arrays.copyOf(pagesById, pagesBySlot.length / MIN_SLOTS_PER_PAGE);
+    rebuildDirectory();
   }
 
-  long getRetainedBytes() {
-    return (long) pagesBySlot.length * (Long.BYTES + Integer.BYTES);
+  public long getRetainedBytes() {
+    return (long) pagesBySlot.length * (Long.BYTES + Integer.BYTES)
+        + (long) pagesById.length * Long.BYTES
+        + (directory == null ? 0 : (long) directory.length * Integer.BYTES);
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.execution.join;
 
+import io.crossdock.execution.hash.ColumnStore;
 import io.crossdock.execution.hash.GroupTable;
 import io.crossdock.execution.hash.ValueRange;
 import io.crossdock.execution.operator.ColumnLayout;
@@ -34,7 +35,7 @@ final class JoinIndexer {
   }
 
   private final PlanNode.Join join;
-  private final BuildColumn[] columns;
+  private final ColumnStore[] columns;
   private final int rowCount;
   private final int[] keyIndexes;
   private final List<FlatVector> keySlices;
@@ -58,7 +59,7 @@ final class JoinIndexer {
 
   JoinIndexer(
       PlanNode.Join join,
-      BuildColumn[] columns,
+      ColumnStore[] columns,
       int rowCount,
       List<ValueRange> keyRanges,
       EvaluationContext context) {
@@ -220,7 +221,7 @@ final class JoinIndexer {
   private JoinTable createTable() {
     Set<Column> readColumns = JoinSemantics.findReadColumns(join);
     List<Column> layout = join.right().getOutputColumns();
-    @Nullable BuildColumn[] keptColumns = new BuildColumn[columns.length];
+    @Nullable ColumnStore[] keptColumns = new ColumnStore[columns.length];
     for (Column column : readColumns) {
       int index = ColumnLayout.findIndex(layout, column);
       if (index >= 0 && keptColumns[index] == null) {

@@ -1,5 +1,6 @@
 package io.crossdock.execution.join;
 
+import io.crossdock.execution.hash.ColumnStore;
 import io.crossdock.execution.hash.GroupTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ public final class JoinTable {
    * The build input's columns; null if the join does not read one. In a LEFT or FULL join, row
    * {@link #rowCount} is all NULL.
    */
-  final @Nullable BuildColumn[] columns;
+  final @Nullable ColumnStore[] columns;
 
   final int rowCount;
 
@@ -41,7 +42,7 @@ public final class JoinTable {
 
   JoinTable(
       GroupTable keys,
-      @Nullable BuildColumn[] columns,
+      @Nullable ColumnStore[] columns,
       int rowCount,
       @Nullable RowIndex rowIndex,
       @Nullable RangeIndex rangeIndex,
@@ -73,7 +74,7 @@ public final class JoinTable {
     long byteCount =
         keys.getRetainedBytes() + (partialKeys == null ? 0 : partialKeys.getRetainedBytes());
     byteCount += rangeIndex == null ? 0 : rangeIndex.getRetainedBytes();
-    for (BuildColumn column : columns) {
+    for (ColumnStore column : columns) {
       byteCount += column == null ? 0 : column.getRetainedBytes();
     }
     for (RuntimeFilter filter : runtimeFilters) {

@@ -1,5 +1,6 @@
 package io.crossdock.execution.join;
 
+import io.crossdock.execution.hash.ColumnStore;
 import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.execution.hash.ValueRange;
 import io.crossdock.execution.operator.BatchSource;
@@ -43,7 +44,7 @@ public final class JoinTableBuilder implements AutoCloseable {
   private final EvaluationContext context;
   private final int[] keyIndexes;
   private final List<ValueRange> keyRanges = new ArrayList<>();
-  private BuildColumn[] columns;
+  private ColumnStore[] columns;
   private long[] valueScratch = new long[0];
   private boolean[] nullScratch = new boolean[0];
   private int rowCount;
@@ -62,7 +63,7 @@ public final class JoinTableBuilder implements AutoCloseable {
     keyIndexes = JoinSemantics.getBuildKeyIndexes(join);
     join.keys().forEach(_ -> keyRanges.add(new ValueRange()));
     columns =
-        join.right().getOutputTypes().stream().map(BuildColumn::new).toArray(BuildColumn[]::new);
+        join.right().getOutputTypes().stream().map(ColumnStore::new).toArray(ColumnStore[]::new);
     memory.setRevocable(policy == OverflowPolicy.STOP);
   }
 
@@ -133,7 +134,7 @@ public final class JoinTableBuilder implements AutoCloseable {
 
   @Override
   public void close() {
-    columns = new BuildColumn[0];
+    columns = new ColumnStore[0];
     indexer = null;
     table = null;
     memory.close();
@@ -184,7 +185,7 @@ public final class JoinTableBuilder implements AutoCloseable {
     table = indexer.runStep();
     if (table != null) {
       indexer = null;
-      columns = new BuildColumn[0];
+      columns = new ColumnStore[0];
       memory.forceReserve(table.getRetainedBytes());
     }
   }

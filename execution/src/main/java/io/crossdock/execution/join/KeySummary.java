@@ -49,22 +49,28 @@ public final class KeySummary implements ValueSet {
       ThreadLocal.withInitial(() -> new Scratch(RowBatch.MAX_ROW_COUNT));
 
   private final ValueRange range;
-  private final boolean isBitmap;
+  private final @Nullable KeyBitmap bitmap;
+
+  /** The Bloom filter; empty if there is a bitmap. */
   private final long[] words;
+
   private final int wordShift;
   private final Set<ScalarValue> listedValues = new LinkedHashSet<>();
 
   /** {@code range} covers all values of an integer column, and is empty for other types. */
   KeySummary(ValueRange range, int rowCount) {
     this.range = range;
-    isBitmap =
+    boolean isBitmap =
         !range.isEmpty()
             && range.getSize()
-                <= Math.max(MIN_BITMAP_LIMIT_BITS, (long) rowCount * BITMAP_LIMIT_BITS_PER_ROW);
+                <= Math.clamp(
+                    (long) rowCount * BITMAP_LIMIT_BITS_PER_ROW,
+                    MIN_BITMAP_LIMIT_BITS,
+                    KeyBitmap.MAX_RANGE_SIZE);
+    bitmap = isBitmap ? new KeyBitmap(range) : null;
     int bloomWordCount =
         Integer.highestOneBit((int) ((long) rowCount * BLOOM_BITS_PER_ROW / Long.SIZE) | 32) * 2;
-    // A bitmap has one more bit than the range, which stays clear and stands for all other values.
-    words = new long[isBitmap ? (int) (range.getSize() >>> 6) + 1 : bloomWordCount];
+    words = new long[isBitmap ? 0 : bloomWordCount];
     wordShift = Long.SIZE - Integer.numberOfTrailingZeros(bloomWordCount);
   }
 
@@ -88,11 +94,8 @@ public final class KeySummary implements ValueSet {
       wordCount = count;
     }
     long[] bits = words;
-    if (isBitmap) {
-      long min = range.getMin();
-      for (int i = 0; i < wordCount; i++) {
-        bits[(int) ((valueWords[i] - min) >>> 6)] |= 1L << (valueWords[i] - min);
-      }
+    if (bitmap != null) {
+      bitmap.addValues(valueWords, wordCount);
     } else {
       for (int i = 0; i < wordCount; i++) {
         long hash = mixWord(valueWords[i]);
@@ -103,7 +106,7 @@ public final class KeySummary implements ValueSet {
 
   @Override
   public long getRetainedBytes() {
-    return (long) words.length * Long.BYTES;
+    return bitmap != null ? bitmap.getRetainedBytes() : (long) words.length * Long.BYTES;
   }
 
   @Override
@@ -137,13 +140,13 @@ public final class KeySummary implements ValueSet {
    */
   public int selectRows(ColumnVector vector, int @Nullable [] rows, int count, int[] selectedRows) {
     Scratch scratch = count <= RowBatch.MAX_ROW_COUNT ? SCRATCH.get() : new Scratch(count);
-    long[] values = readWords(vector, rows, count, scratch.words);
     int[] matches = scratch.matches;
-    if (isBitmap) {
-      computeBitIndexes(values, count, scratch.words);
-      testBitmap(scratch.words, count, matches);
+    if (bitmap != null && rows == null && vector instanceof IntVector ints) {
+      bitmap.testInts(ints.getValues(), count, matches);
+    } else if (bitmap != null) {
+      bitmap.testLongs(readWords(vector, rows, count, scratch.words), count, matches);
     } else {
-      mixWords(values, count, scratch.words);
+      mixWords(readWords(vector, rows, count, scratch.words), count, scratch.words);
       testBloomFilter(scratch.words, count, matches);
     }
     int selectedCount =
@@ -193,23 +196,6 @@ public final class KeySummary implements ValueSet {
       }
     }
     return scratch;
-  }
-
-  private void computeBitIndexes(long[] values, int count, long[] bitIndexes) {
-    long min = range.getMin();
-    long lastBit = ((long) words.length << 6) - 1;
-    for (int i = 0; i < count; i++) {
-      long bit = values[i] - min;
-      long outsideMask = (bit | (lastBit - bit)) >> 63;
-      bitIndexes[i] = (bit & ~outsideMask) | (lastBit & outsideMask);
-    }
-  }
-
-  private void testBitmap(long[] bitIndexes, int count, int[] matches) {
-    long[] bits = words;
-    for (int i = 0; i < count; i++) {
-      matches[i] = (int) (bits[(int) (bitIndexes[i] >>> 6)] >>> bitIndexes[i]) << 31;
-    }
   }
 
   private void testBloomFilter(long[] hashes, int count, int[] matches) {

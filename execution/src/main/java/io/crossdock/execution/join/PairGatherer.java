@@ -1,5 +1,6 @@
 package io.crossdock.execution.join;
 
+import io.crossdock.execution.hash.ColumnStore;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class PairGatherer {
   private final List<Column> columns;
   private final int[] probeIndexes;
-  private final @Nullable BuildColumn[] buildColumns;
+  private final @Nullable ColumnStore[] buildColumns;
   private final RowSelector probeSelector;
   private final FlatVector[] flatVectors;
   private final DictionaryVector[] dictionaryVectors;
@@ -31,7 +32,7 @@ final class PairGatherer {
     List<Column> buildLayout = join.right().getOutputColumns();
     List<DataType> types = ColumnLayout.getTypes(columns);
     probeIndexes = new int[columns.size()];
-    buildColumns = new BuildColumn[columns.size()];
+    buildColumns = new ColumnStore[columns.size()];
     for (int i = 0; i < probeIndexes.length; i++) {
       probeIndexes[i] = ColumnLayout.findIndex(probeLayout, columns.get(i));
       if (probeIndexes[i] < 0 && !columns.get(i).equals(join.markColumn())) {
@@ -57,7 +58,7 @@ final class PairGatherer {
       @Nullable ColumnVector marks) {
     ColumnVector[] output = new ColumnVector[probeIndexes.length];
     for (int i = 0; i < output.length; i++) {
-      BuildColumn column = buildColumns[i];
+      ColumnStore column = buildColumns[i];
       if (column != null) {
         output[i] = column.gatherRows(buildRows, count, flatVectors[i], dictionaryVectors[i]);
       } else if (probeIndexes[i] < 0) {

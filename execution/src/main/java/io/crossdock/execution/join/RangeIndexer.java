@@ -1,6 +1,7 @@
 package io.crossdock.execution.join;
 
 import io.crossdock.execution.expression.ExpressionCompiler;
+import io.crossdock.execution.hash.ColumnStore;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.execution.sort.BatchSorter;
 import io.crossdock.plan.Column;
@@ -30,7 +31,7 @@ final class RangeIndexer {
           new Column(0, "key_id", DataType.INTEGER), new Column(1, "sort_key", DataType.BIGINT));
 
   private final RangeCondition condition;
-  private final BuildColumn[] columns;
+  private final ColumnStore[] columns;
   private final List<FlatVector> slices;
   private final int[] keyIds;
   private final int[] rows;
@@ -49,7 +50,7 @@ final class RangeIndexer {
   RangeIndexer(
       PlanNode.Join join,
       RangeCondition condition,
-      BuildColumn[] buildColumns,
+      ColumnStore[] buildColumns,
       int[] keyIds,
       int[] rows,
       EvaluationContext context) {
@@ -65,7 +66,7 @@ final class RangeIndexer {
         layout.stream()
             .map(column ->
                 buildColumns[ColumnLayout.getIndex(join.right().getOutputColumns(), column)])
-            .toArray(BuildColumn[]::new);
+            .toArray(ColumnStore[]::new);
     slices = layout.stream().map(column -> FlatVector.create(column.type())).toList();
     ExpressionCompiler compiler = new ExpressionCompiler(layout, context);
     sortEncoder = new RangeKeyEncoder(compiler, end.buildOperand(), end.isUpper(), true, false);

@@ -1,6 +1,7 @@
 package io.crossdock.execution.sort;
 
 import com.google.common.primitives.Ints;
+import io.crossdock.execution.hash.ColumnStore;
 import io.crossdock.execution.hash.GroupTable;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
@@ -9,10 +10,11 @@ import io.crossdock.plan.RankBound;
 import io.crossdock.plan.SortKey;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.RowSelector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,10 +41,17 @@ final class PartitionBuffer {
   private final int[] keyIndexes;
   private final GroupTable partitions;
 
-  /** The input columns that {@link #rows} has. The others are keys of {@link #partitions}. */
+  /** The input columns that {@link #stores} has. The others are keys of {@link #partitions}. */
   private final int[] storedIndexes;
 
-  private final RowBuffer rows;
+  private final List<ColumnStore> stores;
+  private final List<FlatVector> flatOutputs;
+  private final List<DictionaryVector> dictionaryOutputs;
+  private int storedRowCount;
+
+  /** The stored columns and the partition ids, once the sort has started. */
+  private final List<FlatVector> sortedColumns = new ArrayList<>();
+
   private final IntVector partitionIds = new IntVector(DataType.INTEGER);
   private final BatchSorter sorter;
   private final BatchSorter keySorter;
@@ -82,7 +91,10 @@ final class PartitionBuffer {
             .toArray();
     List<Column> storedColumns =
         new ArrayList<>(Arrays.stream(storedIndexes).mapToObj(columns::get).toList());
-    rows = new RowBuffer(ColumnLayout.getTypes(storedColumns));
+    List<DataType> storedTypes = ColumnLayout.getTypes(storedColumns);
+    stores = storedTypes.stream().map(ColumnStore::new).toList();
+    flatOutputs = storedTypes.stream().map(FlatVector::create).toList();
+    dictionaryOutputs = storedTypes.stream().map(DictionaryVector::new).toList();
     storedColumns.add(PARTITION_ID);
     List<SortKey> sortKeys =
         Stream.concat(Stream.of(SortKey.ofAscending(PARTITION_ID)), node.sortKeys().stream())
@@ -104,7 +116,7 @@ final class PartitionBuffer {
     int[] ids = batchIds.getValues();
     partitions.addRows(batch.selectColumns(keyIndexes).columns(), rowCount, ids);
     if (rankFilter == null) {
-      rows.appendBatch(batch.selectColumns(storedIndexes));
+      storeRows(batch);
       partitionIds.appendRange(batchIds, 0, rowCount);
       return;
     }
@@ -120,35 +132,42 @@ final class PartitionBuffer {
       batchRows[count] = row;
       count += rankFilter.acceptsRow(ids[row], rowPrefixes[row]) ? 1 : 0;
     }
-    rows.appendRows(batch.selectColumns(storedIndexes), batchRows, 0, count);
+    storeRows(selector.selectRows(batch, batchRows, count));
     partitionIds.appendRows(batchIds, batchRows, 0, count);
     prefixes.appendRows(batchPrefixes, batchRows, 0, count);
   }
 
+  private void storeRows(RowBatch batch) {
+    for (int i = 0; i < storedIndexes.length; i++) {
+      stores.get(i).appendRows(batch.getColumn(storedIndexes[i]), batch.rowCount());
+    }
+    storedRowCount += batch.rowCount();
+  }
+
   long getRequiredBytes() {
     // An array exists twice while it grows.
-    return (rows.getRetainedBytes()
+    return (stores.stream().mapToLong(ColumnStore::getBytesWithFlatView).sum()
                 + partitions.getRetainedBytes()
                 + partitionIds.getRetainedBytes()
                 + prefixes.getRetainedBytes())
             * 5
             / 3
-        + ((long) rows.getRowCount() + partitions.getGroupCount()) * SCRATCH_BYTES_PER_ROW
+        + ((long) storedRowCount + partitions.getGroupCount()) * SCRATCH_BYTES_PER_ROW
         + (rankFilter == null ? 0 : rankFilter.getRetainedBytes());
   }
 
   /** Returns null after the last row. */
   @Nullable RowBatch pollUnsortedRows() {
-    int count = Math.min(batchRows.length, rows.getRowCount() - readOffset);
+    int count = Math.min(batchRows.length, storedRowCount - readOffset);
     Arrays.setAll(batchRows, i -> readOffset + i);
     return count == 0 ? null : readRows(count);
   }
 
   /** Returns the next rows, or null after a step of the sort. */
   @Nullable RowBatch pollSortedRows() {
-    if (countedRowCount < rows.getRowCount()) {
+    if (countedRowCount < storedRowCount) {
       countRows();
-    } else if (placedRowCount < rows.getRowCount()) {
+    } else if (placedRowCount < storedRowCount) {
       placeRows();
     } else if (!sorter.isFinished()) {
       sorter.runStep();
@@ -170,9 +189,11 @@ final class PartitionBuffer {
   private void countRows() {
     if (countedRowCount == 0) {
       orderPartitions();
+      stores.forEach(store -> sortedColumns.add(store.createFlatView()));
+      sortedColumns.add(partitionIds);
     }
     int[] ids = partitionIds.getValues();
-    int end = Math.min(rows.getRowCount(), countedRowCount + ROWS_PER_STEP);
+    int end = Math.min(storedRowCount, countedRowCount + ROWS_PER_STEP);
     for (int row = countedRowCount; row < end; row++) {
       if (rankFilter == null || rankFilter.acceptsRow(ids[row], prefixes.getValues()[row])) {
         ids[row] = ordinalsById[ids[row]];
@@ -209,7 +230,7 @@ final class PartitionBuffer {
       groupedRows = new int[start];
     }
     int[] ordinals = partitionIds.getValues();
-    int end = Math.min(rows.getRowCount(), placedRowCount + ROWS_PER_STEP);
+    int end = Math.min(storedRowCount, placedRowCount + ROWS_PER_STEP);
     for (int row = placedRowCount; row < end; row++) {
       if (ordinals[row] >= 0) {
         groupedRows[endsByOrdinal[ordinals[row]]++] = row;
@@ -227,9 +248,7 @@ final class PartitionBuffer {
         && endsByOrdinal[nextOrdinal] - start <= RowBatch.MAX_ROW_COUNT);
     chunkRows = Arrays.copyOfRange(groupedRows, start, endsByOrdinal[nextOrdinal - 1]);
     readOffset = 0;
-    List<ColumnVector> columns = new ArrayList<>(rows.getBatch().columns());
-    columns.add(partitionIds);
-    sorter.startSort(new RowBatch(columns, rows.getRowCount()), chunkRows, chunkRows.length);
+    sorter.startSort(new RowBatch(sortedColumns, storedRowCount), chunkRows, chunkRows.length);
   }
 
   /**
@@ -254,7 +273,13 @@ final class PartitionBuffer {
       int storedIndex = Ints.indexOf(storedIndexes, i);
       output[i] =
           storedIndex >= 0
-              ? selector.selectRows(i, rows.getColumn(storedIndex), batchRows, rowCount)
+              ? stores
+                  .get(storedIndex)
+                  .gatherRows(
+                      batchRows,
+                      rowCount,
+                      flatOutputs.get(storedIndex),
+                      dictionaryOutputs.get(storedIndex))
               : selector.selectRows(
                   i, partitions.getKeyColumn(Ints.indexOf(keyIndexes, i)), ids, rowCount);
     }

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,14 +36,14 @@ class DistinctOperatorTest {
         int maxStringBits = phase == 0 ? 6 : 17;
         List<RandomColumn> columns =
             types.stream().map(type -> createColumn(type, maxStringBits, random)).toList();
-        for (int i = random.nextInt(30_000); i >= 0; i--) {
+        for (int i = random.nextInt(45_000); i >= 0; i--) {
           rows.add(
               !rows.isEmpty() && random.nextInt(3) == 0
                   ? rows.get(random.nextInt(rows.size()))
                   : columns.stream().map(column -> column.generateValue(random)).toList());
         }
       }
-      TestContext context = hasLittleMemory ? new TestContext(400_000, 150_000) : new TestContext();
+      TestContext context = hasLittleMemory ? new TestContext(500_000, 400_000) : new TestContext();
       checkDistinctRows(types, rows, context, seed);
       if (context.getMetric("distinct_packed_rows") > 0) {
         packedRunCount++;

@@ -87,6 +87,45 @@ class HashAggregationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"count", "sum", "min"})
+  void findsOrderedGroupsWhoseStatesAreEmptyOrZero(String function) {
+    for (int seed = 0; seed < 6; seed++) {
+      Random random = new Random(seed);
+      List<List<Object>> rows = new ArrayList<>();
+      for (int run = 0; run < 4; run++) {
+        long key = seed < 2 ? Long.MAX_VALUE - 9000 : -5000;
+        boolean hasNulls = run == seed % 4;
+        for (int i = 0; i < 12_000; i++) {
+          key += seed >= 4 && i % 300 == 0 ? 1 << 20 : random.nextInt(4);
+          Long value = hasNulls && random.nextBoolean() ? null : random.nextLong(-1, 2);
+          rows.add(TestRows.createRow(key, value, null, null));
+        }
+      }
+      PlanRunner runner = new PlanRunner(new TestContext(), seed);
+      PlanNode.TableScan table =
+          runner.createTable(
+              List.of(DataType.BIGINT, DataType.BIGINT, DataType.TEXT, DataType.BOOLEAN), rows);
+      List<Column> keys = table.outputs().subList(0, 1);
+      int callIndex = List.of("count", "sum", "min").indexOf(function);
+      List<AggregateCall> calls =
+          List.of(
+              AggregationPlans.createCall(
+                  runner, function, table.outputs().get(Math.min(callIndex, 1))));
+      PlanNode plan =
+          seed % 2 == 0
+              ? AggregationPlans.createSingle(table, keys, calls)
+              : AggregationPlans.createPartialAndFinal(runner, table, keys, calls);
+      List<List<Object>> expected =
+          aggregateRows(rows, 1).stream()
+              .map(row -> TestRows.createRow(row.getFirst(), row.get(1 + callIndex)))
+              .toList();
+      assertThat(TestRows.countRows(runner.runPlan(plan)).equals(TestRows.countRows(expected)))
+          .as("seed %d", seed)
+          .isTrue();
+    }
+  }
+
   @Test
   void stateThatExceedsThePoolFailsWithOutOfMemory() {
     TestContext context = new TestContext(100_000, 10_000);

@@ -50,6 +50,14 @@ public interface Accumulator {
     return true;
   }
 
+  /**
+   * Returns true only if adding {@code inputs} leaves a word other than 0 in the {@link StateWords}
+   * of each row's group, until they are cleared.
+   */
+  default boolean marksGroups(List<? extends ColumnVector> inputs, boolean areStates) {
+    return false;
+  }
+
   /** Removes all groups and keeps the arrays for reuse. */
   void clear();
 

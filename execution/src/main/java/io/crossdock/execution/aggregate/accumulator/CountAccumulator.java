@@ -36,6 +36,11 @@ public final class CountAccumulator extends WordAccumulator {
     }
   }
 
+  @Override
+  public boolean marksGroups(List<? extends ColumnVector> inputs, boolean areStates) {
+    return !areStates && !mayHaveNulls(inputs);
+  }
+
   private static boolean mayHaveNulls(List<? extends ColumnVector> arguments) {
     for (ColumnVector argument : arguments) {
       if (argument.mayHaveNulls()) {

@@ -30,6 +30,17 @@ public final class StateWords {
     return groupCount;
   }
 
+  /** Sets in {@code bits[i]} the bits of all words of group {@code firstGroupId + i}. */
+  public void collectBits(int firstGroupId, int count, long[] bits) {
+    long[] input = words;
+    int step = stride;
+    for (int start = firstGroupId * step; start < (firstGroupId + 1) * step; start++) {
+      for (int i = 0; i < count; i++) {
+        bits[i] |= input[start + i * step];
+      }
+    }
+  }
+
   void ensureGroupCount(int newGroupCount) {
     int length = Math.multiplyExact(newGroupCount, stride);
     if (length > words.length) {

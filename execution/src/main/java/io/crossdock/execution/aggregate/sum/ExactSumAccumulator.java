@@ -73,6 +73,11 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
         rows.getGroupIds(), IntegerColumns.readValues(rows.getColumn(0), count, scratch), count);
   }
 
+  @Override
+  public boolean marksGroups(List<? extends ColumnVector> inputs, boolean areStates) {
+    return !inputs.getFirst().mayHaveNulls();
+  }
+
   void addValues(int[] groupIds, long[] values, int count) {
     long magnitudeBits = 0;
     for (int row = 0; row < count; row++) {

@@ -47,6 +47,9 @@ public final class CostModel {
   /** The rows that a copy does not cover are shuffled to all partitions. */
   private static final int MAX_CACHE_PARTITION_COUNT = 2048;
 
+  /** A producer copies each row once for up to this many partitions, and otherwise twice. */
+  private static final int SINGLE_PASS_PARTITION_COUNT = 64;
+
   /**
    * A producer divides its buffer between the partitions. With less memory than this for each, a
    * block has a few rows, and it is cheaper to let the consumers spill.
@@ -94,7 +97,7 @@ public final class CostModel {
         Math.min(
             byteCount / CACHE_PARTITION_BYTES,
             Math.max(
-                MAX_CACHE_PARTITIONS_PER_CORE * settings.coreCount(),
+                getMaxCachePartitionCount(),
                 Math.min(byteCount / SHARED_CACHE_PARTITION_BYTES, MIN_PARTITION_LIMIT)));
     // The coordinator merges partitions that turn out small, so the minimum allows for a low
     // estimate.
@@ -143,6 +146,11 @@ public final class CostModel {
       factor *= 2;
     }
     return factor * bucketCount;
+  }
+
+  private double getMaxCachePartitionCount() {
+    return Math.max(
+        SINGLE_PASS_PARTITION_COUNT, MAX_CACHE_PARTITIONS_PER_CORE * settings.coreCount());
   }
 
   public double getScanCost(double rowCount) {

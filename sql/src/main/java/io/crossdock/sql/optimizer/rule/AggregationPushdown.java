@@ -163,17 +163,19 @@ public final class AggregationPushdown {
         position = descend(position)) {
       List<Column> lowerKeys = List.copyOf(position.keys());
       double rowCount = estimator.getRowCount(position.node());
+      double passedRowCount = rowCount * estimatePassedFraction(position);
+      double upperCost = position.upperCost() - (rowCount - passedRowCount);
       double cost =
-          costModel.getAggregationCost(rowCount, lowerKeys)
-              + position.upperCost() * estimatePartialRows(position.node(), lowerKeys) / rowCount;
+          costModel.getAggregationCost(passedRowCount, lowerKeys)
+              + upperCost * estimatePartialRows(position.node(), lowerKeys) / rowCount;
       // Without keys, the partial step returns a row even for no input.
       if (!lowerKeys.isEmpty()
           && rowCount > CostModel.SINGLE_TASK_ROW_COUNT
           && lowerKeys.stream().allMatch(Column::hasExactEquality)
-          && cost < MAX_RELATIVE_COST * position.upperCost()
-          && position.upperCost() - cost > bestSaving) {
+          && cost < MAX_RELATIVE_COST * upperCost
+          && upperCost - cost > bestSaving) {
         best = position;
-        bestSaving = position.upperCost() - cost;
+        bestSaving = upperCost - cost;
       }
     }
     if (best == null) {
@@ -187,6 +189,20 @@ public final class AggregationPushdown {
     return new States(
         new Aggregate(states.node(), keys, states.calls(), AggregateStep.INTERMEDIATE),
         states.calls());
+  }
+
+  /** Returns the part of the rows at {@code position} that the runtime filter of a join leaves. */
+  private double estimatePassedFraction(Position position) {
+    return position.parent() != null
+            && position.parent().node() instanceof Join join
+            && costModel.prefersBroadcast(
+                estimator.getSize(join.left()), estimator.getSize(join.right()), false, false)
+            && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
+            && join.filter() == null
+            && join.left() == position.node()
+            && position.node() instanceof PlanNode.TableScan
+        ? Math.min(1, estimator.getRowCount(join) / estimator.getRowCount(position.node()))
+        : 1;
   }
 
   private double estimatePartialRows(PlanNode input, List<Column> keys) {

@@ -1,6 +1,5 @@
-package io.crossdock.execution.join;
+package io.crossdock.execution.hash;
 
-import io.crossdock.execution.hash.ValueInterner;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
@@ -10,11 +9,11 @@ import io.crossdock.vector.PhysicalType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One column of a join's build side. Strings that arrive dictionary-encoded and have few distinct
- * values stay encoded, so that later operators can cache their work per value. Read-only once the
- * build is finished.
+ * The buffered rows of one column, for random access. Strings that arrive dictionary-encoded and
+ * have few distinct values stay encoded, so that later operators can cache their work per value.
+ * Any number of threads can read it after the last append.
  */
-final class BuildColumn {
+public final class ColumnStore {
   private static final int MAX_DISTINCT_COUNT = 4096;
 
   private final DataType type;
@@ -22,12 +21,12 @@ final class BuildColumn {
   private @Nullable ValueInterner interner;
   private IntVector valueIds = new IntVector(DataType.INTEGER);
 
-  BuildColumn(DataType type) {
+  public ColumnStore(DataType type) {
     this.type = type;
     values = FlatVector.create(type);
   }
 
-  void appendRows(ColumnVector source, int rowCount) {
+  public void appendRows(ColumnVector source, int rowCount) {
     if (interner == null
         && values.getSize() == 0
         && source instanceof DictionaryVector
@@ -50,7 +49,7 @@ final class BuildColumn {
   }
 
   /** Replaces the contents of {@code output} with a range of rows, and returns it. */
-  FlatVector readRange(int offset, int count, FlatVector output) {
+  public FlatVector readRange(int offset, int count, FlatVector output) {
     output.clear();
     if (interner == null) {
       output.appendRange(values, offset, count);
@@ -64,7 +63,8 @@ final class BuildColumn {
    * Returns the first {@code count} of {@code rows} in one of the two scratch vectors. Strings and
    * nested values are not copied.
    */
-  ColumnVector gatherRows(int[] rows, int count, FlatVector flat, DictionaryVector dictionary) {
+  public ColumnVector gatherRows(
+      int[] rows, int count, FlatVector flat, DictionaryVector dictionary) {
     if (type.getPhysicalType() != PhysicalType.BYTES && !type.isNested()) {
       flat.clear();
       flat.appendRows(values, rows, 0, count);
@@ -82,7 +82,18 @@ final class BuildColumn {
     return dictionary;
   }
 
-  long getRetainedBytes() {
+  /** Returns all rows. Strings are not copied. */
+  public FlatVector createFlatView() {
+    return interner == null
+        ? values
+        : FlatVector.create(type).selectRows(values, valueIds.getValues(), valueIds.getSize());
+  }
+
+  public long getBytesWithFlatView() {
+    return getRetainedBytes() + 2L * Integer.BYTES * valueIds.getSize();
+  }
+
+  public long getRetainedBytes() {
     return values.getRetainedBytes() + valueIds.getRetainedBytes();
   }
 }
