@@ -19,6 +19,10 @@ public record DataFileInfo(
     @Nullable DeletionVectorLocation deletionVector,
     @Nullable Long firstRowId,
     @Nullable Long sequenceNumber) {
+  public long countLiveRows() {
+    return rowCount - (deletionVector == null ? 0 : deletionVector.deletedRowCount());
+  }
+
   /** Returns a split of the rows that are not deleted. */
   public FileSplit toSplit() {
     return new FileSplit(

@@ -136,6 +136,11 @@ public final class IcebergTable {
     return TableOptions.formatOptions(metadata);
   }
 
+  /** Returns a text that differs for each partition spec that the table can have. */
+  public String getPartitionSpecKey() {
+    return metadata.defaultSpecId() + metadata.spec().fields().stream().map(field -> field.transform() + " " + field.sourceId()).toList().toString();
+  }
+
   public long countDataFiles() {
     return getDataManifests().stream().mapToLong(Manifest::countFiles).sum();
   }
@@ -173,7 +178,7 @@ public final class IcebergTable {
         streamDeleteFiles().map(DeleteFile::location));
   }
 
-  private DataFileInfo describeFile(DataFile file) {
+  DataFileInfo describeFile(DataFile file) {
     List<ScalarValue> partitionValues = new ArrayList<>();
     for (NestedField field : metadata.spec(file.specId()).partitionType().fields()) {
       partitionValues.add(

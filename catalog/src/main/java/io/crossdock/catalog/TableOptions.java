@@ -1,5 +1,7 @@
 package io.crossdock.catalog;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WriteTarget.Compression;
@@ -97,8 +99,19 @@ final class TableOptions {
     Map<String, String> properties = new HashMap<>(MAINTENANCE_PROPERTIES);
     properties.put(TableProperties.FORMAT_VERSION, "3");
     Schema schema = IcebergTypes.createSchema(columns, properties);
-    PartitionSpec spec = PartitionSpec.unpartitioned();
-    SortOrder sortOrder = SortOrder.unsorted();
+    Layout layout = parseOptions(schema, options);
+    properties.putAll(layout.properties());
+    return TableMetadata.newTableMetadata(schema, Objects.requireNonNullElse(layout.spec(), PartitionSpec.unpartitioned()),
+        Objects.requireNonNullElse(layout.sortOrder(), SortOrder.unsorted()), rootDirectory, properties);
+  }
+
+  /** The parsed options. One that was not given is null or absent. */
+  record Layout(@Nullable PartitionSpec spec, @Nullable SortOrder sortOrder, Map<String, String> properties) {}
+
+  static Layout parseOptions(Schema schema, Map<String, String> options) {
+    Map<String, String> properties = new HashMap<>();
+    PartitionSpec spec = null;
+    SortOrder sortOrder = null;
     for (Map.Entry<String, String> option : options.entrySet()) {
       String value = option.getValue().strip();
       try {
@@ -109,7 +122,7 @@ final class TableOptions {
               properties.put(TableProperties.PARQUET_COMPRESSION, parseCodec(value));
           case "target_file_size_bytes" ->
               properties.put(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, parseSize(value));
-          case RETENTION_OPTION -> properties.putAll(parseChangedOptions(Map.ofEntries(option)));
+          case RETENTION_OPTION -> properties.put(TableProperties.MAX_SNAPSHOT_AGE_MS, parseRetention(value));
           default ->
               throw new IllegalArgumentException(
                   "the table options are partitioning, sorted_by, compression, target_file_size_bytes and snapshot_retention");
@@ -122,28 +135,15 @@ final class TableOptions {
             failure);
       }
     }
-    return TableMetadata.newTableMetadata(schema, spec, sortOrder, rootDirectory, properties);
+    return new Layout(spec, sortOrder, properties);
   }
 
-  /** Returns the properties for the options of ALTER TABLE SET. */
-  static Map<String, String> parseChangedOptions(Map<String, String> options) {
-    Map<String, String> properties = new HashMap<>();
-    options.forEach((name, value) -> {
-      if (!name.equalsIgnoreCase(RETENTION_OPTION)) {
-        throw QueryException.createUnsupported("changing the table option " + name);
-      }
-      long micros =
-          Durations.toMicros(
-              (ScalarValue.Int128Value) ValueText.parse(DataType.INTERVAL, value, ZoneOffset.UTC));
-      if (micros < 0) {
-        throw new QueryException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "invalid table option %s = '%s': expected an interval that is not negative and has no months"
-                .formatted(name, value));
-      }
-      properties.put(TableProperties.MAX_SNAPSHOT_AGE_MS, Long.toString(micros / 1000));
-    });
-    return properties;
+  private static String parseRetention(String value) {
+    long micros = Durations.toMicros((ScalarValue.Int128Value) ValueText.parse(DataType.INTERVAL, value, ZoneOffset.UTC));
+    if (micros < 0) {
+      throw new IllegalArgumentException("expected an interval that is not negative and has no months");
+    }
+    return Long.toString(micros / 1000);
   }
 
   /** The inverse of {@link #createMetadata}, without the options that are not set. */
@@ -336,6 +336,6 @@ final class TableOptions {
         sortFields,
         compression,
         fileSizeBytes,
-        SplitPlanner.getRowGroupsPerSplit(metadata));
+        SplitPlanner.getRowGroupsPerSplit(metadata), metadata.defaultSpecId());
   }
 }

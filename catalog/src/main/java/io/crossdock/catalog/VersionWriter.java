@@ -198,7 +198,7 @@ final class VersionWriter {
         return TableEdit.Operation.ROLLBACK;
       }
       case TableEdit.SetOptions(Map<String, String> options) ->
-          staged.setProperties(TableOptions.parseChangedOptions(options));
+          LayoutEditor.applyOptions(staged, options);
       case TableEdit.ExpireSnapshots(Instant cutoff) -> {
         expirePoints(cutoff);
         removeDeletedBounds();

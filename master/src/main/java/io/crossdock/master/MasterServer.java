@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import io.crossdock.master.catalog.TableCompactor;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
@@ -191,6 +192,7 @@ public final class MasterServer implements AutoCloseable {
             streams,
             segments,
             derivedCatalog);
+    TableCompactor compactor = new TableCompactor(services);
     DurableJobManager durableJobs = new DurableJobManager(services, scheduler, admission);
     sessionFactory = new MasterSessionFactory(services, this::waitForLeader);
 
@@ -229,7 +231,7 @@ public final class MasterServer implements AutoCloseable {
             overload,
             durableJobs,
             streams,
-            expirer,
+            expirer, compactor,
             collector,
             leases,
             workers,
@@ -255,6 +257,7 @@ public final class MasterServer implements AutoCloseable {
                 () -> getLiveWorkerCount() == 0 ? masters.listPeersWithWorkers() : List.of());
             collector.start(warehouse.getLease());
             expirer.start();
+compactor.start();
             durableJobs.start();
             overload.start();
           }

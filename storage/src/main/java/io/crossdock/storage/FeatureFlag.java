@@ -40,6 +40,8 @@ public enum FeatureFlag {
   PACKED_DISTINCT,
   /** A running statement delays the deletion of only the table versions that it reads. */
   NARROW_PINS,
+  /** The leader merges the small files of tables. */
+  TABLE_COMPACTION,
 
   /** Jobs leave a worker that is far slower than the others. */
   SLOW_WORKER_AVOIDANCE,

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataFileWriter implements AutoCloseable {
   private final String path;
+private final @Nullable Integer partitionSpecId;
   private final List<ScalarValue> partitionValues;
   private final BlobStore blobStore;
   private final BlobCache.@Nullable FileCopy cachedCopy;
@@ -54,7 +55,8 @@ public final class DataFileWriter implements AutoCloseable {
       IoScheduler ioScheduler,
       IoClass ioClass,
       String jobId) {
-    this.path = target.directory() + "/" + UUID.randomUUID() + ".parquet";
+    partitionSpecId = target.partitionSpecId();
+this.path = target.directory() + "/" + UUID.randomUUID() + ".parquet";
     this.partitionValues = partitionValues;
     this.blobStore = blobStore;
     this.cachedCopy =
@@ -132,7 +134,7 @@ public final class DataFileWriter implements AutoCloseable {
             getEncoder().getRowCount(),
             partitionValues,
             getEncoder().getSplitOffsets(),
-            getEncoder().getColumnMetrics());
+            getEncoder().getColumnMetrics(), partitionSpecId);
     encoder = null;
     BlobCache.FileCopy copy = cachedCopy;
     if (copy != null) {

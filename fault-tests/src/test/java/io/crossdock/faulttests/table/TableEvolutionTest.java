@@ -131,7 +131,7 @@ class TableEvolutionTest {
     fixture.executeSql("CREATE OR REPLACE TABLE customers AS SELECT 5 AS id");
     waitForDeletion(directories);
     assertSqlState("22023", "ALTER TABLE customers SET (snapshot_retention = '-1 day')");
-    assertSqlState("0A000", "ALTER TABLE customers SET (partitioning = '')");
+    assertSqlState("42703", "ALTER TABLE customers SET (partitioning = 'missing')");
   }
 
   @Test

@@ -49,44 +49,4 @@ record ColumnErasure(QualifiedName tableName) {
     return SqlParser.parseStatements(sql).getFirst();
   }
 
-  /**
-   * Rewrites {@code locations} in separate transactions, as jobs whose statement is shown as {@code
-   * sql}. A conflict halves the set of files, so concurrent row changes cannot undo all progress.
-   */
-  void commitRewrites(
-      String sql, List<String> locations, StatementScope scope, Cancellation cancellation) {
-    if (!tryCommitRewrite(sql, locations, scope, cancellation) && locations.size() > 1) {
-      Lists.partition(locations, Math.ceilDiv(locations.size(), 2))
-          .forEach(half -> commitRewrites(sql, half, scope, cancellation));
-    }
-  }
-
-  private boolean tryCommitRewrite(
-      String sql, List<String> locations, StatementScope callScope, Cancellation cancellation) {
-    StatementServices services = callScope.services();
-    SqlTransaction transaction = new SqlTransaction(services.context(), Instant.now(), null);
-    try (SnapshotPins.Pin _ = transaction.acquireStatementPin()) {
-      StatementScope scope = callScope.withTransaction(transaction.refreshView());
-      List<String> liveLocations =
-          scope
-              .loadTable(scope.getWritableTable(tableName))
-              .describeFiles(Set.copyOf(locations))
-              .stream()
-              .map(DataFileInfo::path)
-              .toList();
-      if (!liveLocations.isEmpty()) {
-        new StatementExecutor(services, transaction, null)
-            .rewriteFiles(sql, new FileRewrite(tableName, liveLocations), scope, cancellation);
-        transaction.commit(cancellation);
-      }
-      return true;
-    } catch (RuntimeException e) {
-      QueryException failure = QueryException.from(e);
-      transaction.rollBack(failure);
-      if (failure.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
-        throw e;
-      }
-      return false;
-    }
-  }
 }

@@ -1,5 +1,7 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.catalog.TableLayout;
+import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.ParquetFileSet;
 import io.crossdock.catalog.PortableFiles;
 import io.crossdock.catalog.RestorePoint;
@@ -33,7 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The procedures of CALL, which adopt existing files, and restore or expire snapshots. */
+/** The procedures of CALL, which adopt or rewrite files, and restore or expire snapshots. */
 final class Procedures {
   private Procedures() {}
 
@@ -42,6 +44,18 @@ final class Procedures {
     return call.name().toString().equals(TableProcedures.EXPIRY) && call.arguments().size() == 1
         ? Optional.of(new ColumnErasure(SqlParser.parseName(call.arguments().getFirst())))
         : Optional.empty();
+  }
+
+  static List<List<DataFileInfo>> selectRewrittenFiles(Statement.Call call, StatementScope scope) {
+    List<String> arguments = call.arguments();
+    if (arguments.isEmpty() || arguments.size() > 2) {
+      throw createUndefinedError(call);
+    }
+    return new TableLayout(scope.loadTable(scope.getWritableTable(SqlParser.parseName(arguments.getFirst())))).selectFiles(isArgumentTrue(arguments, 1, scope));
+  }
+
+  private static boolean isArgumentTrue(List<String> arguments, int index, StatementScope scope) {
+    return index < arguments.size() && parseArgument(DataType.BOOLEAN, arguments.get(index), scope).equals(new ScalarValue.BooleanValue(true));
   }
 
   /** Returns the rewrite that the statement must also execute, if any. */
@@ -59,10 +73,7 @@ final class Procedures {
       return addFiles(SqlParser.parseName(arguments.get(0)), arguments.get(1), scope, transaction);
     } else if (name.equals(TableProcedures.ROLLBACK)
         && (arguments.size() == 2 || arguments.size() == 3)) {
-      boolean isForced =
-          arguments.size() == 3
-              && parseArgument(DataType.BOOLEAN, arguments.get(2), scope)
-                  .equals(new ScalarValue.BooleanValue(true));
+      boolean isForced = isArgumentTrue(arguments, 2, scope);
       rollBackTable(
           SqlParser.parseName(arguments.get(0)),
           parseLong(DataType.BIGINT, arguments.get(1), scope),
@@ -78,12 +89,15 @@ final class Procedures {
                   parseLong(DataType.TIMESTAMPTZ, arguments.get(1), scope), ChronoUnit.MICROS);
       expireSnapshots(SqlParser.parseName(arguments.get(0)), cutoff, scope, transaction);
     } else {
-      throw new QueryException(
-          SqlState.UNDEFINED_FUNCTION,
-          "procedure %s with %d arguments does not exist; the procedures are system.register_table(schema, table, location), system.add_files(table, location), system.rollback_to_snapshot(table, snapshot_id [, force]) and system.expire_snapshots(table [, older_than])"
-              .formatted(name, arguments.size()));
+      throw createUndefinedError(call);
     }
     return Optional.empty();
+  }
+
+  private static QueryException createUndefinedError(Statement.Call call) {
+    return new QueryException(SqlState.UNDEFINED_FUNCTION,
+          "procedure %s with %d arguments does not exist; the procedures are system.register_table(schema, table, location), system.add_files(table, location), system.rewrite_data_files(table [, all]), system.rollback_to_snapshot(table, snapshot_id [, force]) and system.expire_snapshots(table [, older_than])"
+              .formatted(call.name(), call.arguments().size()));
   }
 
   private static void registerTable(

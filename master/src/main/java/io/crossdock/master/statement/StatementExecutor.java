@@ -1,5 +1,11 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.sql.api.SqlParser;
+import io.crossdock.master.statement.ddl.LayoutStatements;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.master.statement.authorization.TableProcedures;
+import io.crossdock.vector.SqlState;
+import io.crossdock.catalog.DataFileInfo;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -176,6 +182,10 @@ public final class StatementExecutor {
                               cancellation),
                       this::getCopyChannel,
                       scope));
+      case Statement.Call call when call.name().toString().equals(TableProcedures.REWRITE) -> {
+        rewriteDataFiles(parsed.sql(), call, scope, cancellation);
+        yield MaterializedResult.ofCommand("CALL");
+      }
       case Statement.WaitForJob wait -> {
         JobStatements.waitForJob(wait.name(), scope, cancellation);
         yield MaterializedResult.ofCommand("WAIT FOR JOB");
@@ -349,13 +359,11 @@ public final class StatementExecutor {
       String sql, ColumnErasure erasure, StatementScope firstScope, Cancellation cancellation) {
     StatementScope scope = firstScope;
     List<String> locations = erasure.findFiles(scope);
-    // A separate commit changes no row, but would conflict with what this transaction has done.
+    
     if (!locations.isEmpty()
-        && !transaction.hasChanges()
-        && !transaction.holdsResources()
-        && !transaction.getReads().hasQueried(scope.getWritableTable(erasure.tableName()))) {
+        && canCommitSeparately(erasure.tableName(), scope)) {
       transaction.getStatementPin().narrowTo(List.of());
-      erasure.commitRewrites(sql, locations, scope, cancellation);
+      new RewriteCommitter(erasure.tableName(), false).commitRewrites(sql, locations, scope, cancellation);
       transaction.getStatementPin().widen();
       transaction.getReads().discardStatementReads();
       scope = scope.withTransaction(transaction.refreshView());
@@ -364,6 +372,22 @@ public final class StatementExecutor {
     if (!locations.isEmpty()) {
       var _ = executeWrite(erasure.buildUpdate(scope), List.of(), scope, cancellation);
     }
+  }
+
+  /** A separate commit changes no row, but would conflict with what this transaction has done. */
+  private boolean canCommitSeparately(QualifiedName tableName, StatementScope scope) {
+    return !transaction.hasChanges() && !transaction.holdsResources() && !transaction.getReads().hasQueried(scope.getWritableTable(tableName));
+  }
+
+  private void rewriteDataFiles(String sql, Statement.Call call, StatementScope scope, Cancellation cancellation) {
+    List<List<DataFileInfo>> groups = Procedures.selectRewrittenFiles(call, scope);
+    QualifiedName tableName = SqlParser.parseName(call.arguments().getFirst());
+    if (!canCommitSeparately(tableName, scope)) {
+      throw new QueryException(SqlState.ACTIVE_SQL_TRANSACTION, "%s commits in steps, so it must be the first statement of a READ COMMITTED transaction".formatted(call.name()));
+    }
+    transaction.getStatementPin().narrowTo(List.of());
+    new RewriteCommitter(tableName, false).commitGroups(sql, groups, scope, cancellation);
+    transaction.getReads().discardStatementReads();
   }
 
   /** Runs and stages {@code rewrite}, as a job whose statement is shown as {@code sql}. */
@@ -542,7 +566,7 @@ public final class StatementExecutor {
         yield "ALTER TABLE";
       }
       case Statement.SetOptions set when set.kind() == ObjectKind.TABLE -> {
-        scope.stageEdit(set.name(), new TableEdit.SetOptions(set.options()), transaction);
+        LayoutStatements.setOptions(set, scope, transaction);
         yield "ALTER TABLE";
       }
       case Statement.AddColumn add when add.kind() != ObjectKind.SOURCE ->

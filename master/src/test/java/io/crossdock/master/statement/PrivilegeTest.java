@@ -39,6 +39,9 @@ class PrivilegeTest {
       TABLE m
       TABLE m_errors
       TABLE "t$snapshots"
+      TABLE "t$files"
+      SHOW CREATE TABLE t
+      CALL system.rewrite_data_files('t')
       SELECT * FROM t FOR TIMESTAMP AS OF now()
       SELECT * FROM read_csv('input.csv')
       EXPLAIN TABLE t

@@ -108,6 +108,10 @@ public record OutputSpec(
         newTopic);
   }
 
+  public OutputSpec withTable(WriteTarget newTable) {
+    return new OutputSpec(outputId, jobId, sourceIds, plan, newTable, errorTable, stateDirectory, keyGroupCount, retentionMicros, isCopyOnWrite, topic);
+  }
+
   public OutputSpec withJobId(String newJobId) {
     return new OutputSpec(
         outputId,

@@ -1,5 +1,6 @@
 package io.crossdock.plan.table;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
@@ -9,6 +10,7 @@ import java.util.List;
  *     delete
  * @param sortFields the order in which the plan supplies rows; the writer does not sort
  * @param rowGroupsPerSplit how scans will divide the files, for write-through; 0 means 1
+ * @param partitionSpecId see {@link WrittenFile#partitionSpecId}
  */
 public record WriteTarget(
     String directory,
@@ -17,7 +19,7 @@ public record WriteTarget(
     List<SortField> sortFields,
     Compression compression,
     long targetFileSizeBytes,
-    int rowGroupsPerSplit) {
+    int rowGroupsPerSplit, @Nullable Integer partitionSpecId) {
   public static final long DEFAULT_FILE_SIZE_BYTES = 256L << 20;
 
   /** An Iceberg partition transform. */
@@ -59,7 +61,7 @@ public record WriteTarget(
       List<SortField> sortFields,
       Compression compression,
       long targetFileSizeBytes) {
-    this(directory, columns, partitionFields, sortFields, compression, targetFileSizeBytes, 1);
+    this(directory, columns, partitionFields, sortFields, compression, targetFileSizeBytes, 1, null);
   }
 
   /** Returns an unpartitioned, unsorted target with the default codec and file size. */
@@ -77,7 +79,7 @@ public record WriteTarget(
         sortFields,
         compression,
         targetFileSizeBytes,
-        rowGroupsPerSplit);
+        rowGroupsPerSplit, partitionSpecId);
   }
 
   public WriteTarget withDirectory(String newDirectory) {
@@ -88,6 +90,6 @@ public record WriteTarget(
         sortFields,
         compression,
         targetFileSizeBytes,
-        rowGroupsPerSplit);
+        rowGroupsPerSplit, partitionSpecId);
   }
 }

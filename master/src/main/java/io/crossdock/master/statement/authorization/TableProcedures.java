@@ -11,13 +11,15 @@ public final class TableProcedures {
   public static final String ROLLBACK = "system.rollback_to_snapshot";
   public static final String EXPIRY = "system.expire_snapshots";
 
-  private TableProcedures() {}
+  public static final String REWRITE = "system.rewrite_data_files";
+
+private TableProcedures() {}
 
   /** Returns the table whose owner may make {@code call}. Other calls are for superusers. */
   static Optional<QualifiedName> findOwnedTable(Statement.Call call) {
     return call.arguments().stream()
         .findFirst()
-        .filter(_ -> Set.of(ROLLBACK, EXPIRY).contains(call.name().toString()))
+        .filter(_ -> Set.of(ROLLBACK, EXPIRY, REWRITE).contains(call.name().toString()))
         .map(SqlParser::parseName);
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.dml;
 
+import io.crossdock.catalog.DataFileInfo;
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 
 import io.crossdock.master.statement.query.StatementScope;
@@ -41,9 +42,7 @@ public record FileRewrite(QualifiedName tableName, List<String> locations) {
         .loadTable(scope.getWritableTable(tableName))
         .describeFiles(Set.copyOf(locations))
         .stream()
-        .mapToLong(file ->
-            file.rowCount()
-                - (file.deletionVector() == null ? 0 : file.deletionVector().deletedRowCount()))
+        .mapToLong(DataFileInfo::countLiveRows)
         .sum();
   }
 }

@@ -162,7 +162,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
             }
             return bindRelation(name, null, relation);
           })
-          .or(() -> findSnapshotListing(name));
+          .or(() -> TableListing.findByName(name.name()).map(kind -> buildListing(name, kind)));
     }
     addUnversionedInput("the system table " + name.name());
     SystemCatalog catalog = scope.services().systemCatalog();
@@ -178,17 +178,11 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
                     ::readTable));
   }
 
-  private Optional<Rows> findSnapshotListing(QualifiedName name) {
-    if (!name.name().endsWith(TableVersions.LISTING_SUFFIX)) {
-      return Optional.empty();
-    }
-    String tableName =
-        name.name().substring(0, name.name().lastIndexOf(TableVersions.LISTING_SUFFIX));
+  private Rows buildListing(QualifiedName name, TableListing kind) {
+    String tableName = name.name().substring(0, name.name().lastIndexOf(kind.getSuffix()));
     QualifiedName writtenName = new QualifiedName(name.schema(), tableName);
-    Rows listing = loadVersions(writtenName).buildListing();
-    resolvedInputs.add(
-        new ViewBinding.Input(
-            writtenName, resolveSchema(writtenName), List.of(), TableVersions.LISTING_SUFFIX));
+    Rows listing = kind.buildRows(getVersionedTable(writtenName), scope);
+    resolvedInputs.add(new ViewBinding.Input(writtenName, resolveSchema(writtenName), List.of(), kind.getSuffix()));
     PlanEvaluator evaluator = scope.planEvaluator();
     if (evaluator != null
         && !new AccessControl(scope.transaction(), sessionUserName)
@@ -197,7 +191,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
                     scope.transaction(), resolveSchema(writtenName), tableName))) {
       evaluator.markHiddenRows();
     }
-    return Optional.of(listing);
+    return listing;
   }
 
   @Override
@@ -209,7 +203,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
           expressionSql,
           Relations.getRelation(scope.transaction(), resolveSchema(name), name.name()));
     }
-    TableVersions.Version version = loadVersions(name).getByExpression(expressionSql, isTimestamp);
+    TableVersions.Version version = new TableVersions(getVersionedTable(name), scope).getByExpression(expressionSql, isTimestamp);
     return bindRelation(
         name,
         expressionSql,
@@ -257,11 +251,11 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
     hasUnversionedInput = true;
   }
 
-  private TableVersions loadVersions(QualifiedName name) {
+  private Relation getVersionedTable(QualifiedName name) {
     addUnversionedInput("the snapshots of a table");
     Relation table = Relations.getRelation(scope.transaction(), resolveSchema(name), name.name());
     scope.getAccessControl().checkRelation(table, Statement.Privilege.SELECT);
-    return new TableVersions(table, scope);
+    return table;
   }
 
   @Override

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** The retained versions of a table and of the tables that it replaced, the oldest first. */
 public final class TableVersions {
   /** Follows the name of a table in the name of the relation that lists its versions. */
-  static final String LISTING_SUFFIX = "$snapshots";
+  
 
   private static final List<DataType.Field> LISTING_FIELDS =
       List.of(
@@ -173,6 +173,6 @@ public final class TableVersions {
             new QueryException(
                 SqlState.UNDEFINED_OBJECT,
                 "table \"%1$s\" retains no snapshot %2$s; \"%1$s%3$s\" lists the retained ones"
-                    .formatted(table.name(), description, LISTING_SUFFIX)));
+                    .formatted(table.name(), description, TableListing.SNAPSHOTS.getSuffix())));
   }
 }
