@@ -138,7 +138,11 @@ public final class IcebergTable {
 
   /** Returns a text that differs for each partition spec that the table can have. */
   public String getPartitionSpecKey() {
-    return metadata.defaultSpecId() + metadata.spec().fields().stream().map(field -> field.transform() + " " + field.sourceId()).toList().toString();
+    return metadata.defaultSpecId()
+        + metadata.spec().fields().stream()
+            .map(field -> field.transform() + " " + field.sourceId())
+            .toList()
+            .toString();
   }
 
   public long countDataFiles() {

@@ -1,18 +1,20 @@
 package io.crossdock.catalog;
 
-import org.apache.iceberg.TableMetadata;
 import io.crossdock.vector.QueryException;
-import java.util.Optional;
-import org.apache.iceberg.PartitionSpec;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdatePartitionSpec;
 import org.apache.iceberg.expressions.Expressions;
+import org.jspecify.annotations.Nullable;
 
-/** Applies ALTER TABLE SET. Existing files, and those of running writes, keep their partition spec. */
+/**
+ * Applies ALTER TABLE SET. Existing files, and those of running writes, keep their partition spec.
+ */
 final class LayoutEditor {
   private static final String FIRST_SPEC_PROPERTY = "crossdock.first-spec-id";
 
@@ -20,9 +22,15 @@ final class LayoutEditor {
 
   /** See {@link io.crossdock.plan.table.WrittenFile#partitionSpecId}. */
   static PartitionSpec getSpec(TableMetadata metadata, @Nullable Integer specId) {
-    PartitionSpec spec = metadata.spec(specId != null ? specId : metadata.propertyAsInt(FIRST_SPEC_PROPERTY, metadata.defaultSpecId()));
+    PartitionSpec spec =
+        metadata.spec(
+            specId != null
+                ? specId
+                : metadata.propertyAsInt(FIRST_SPEC_PROPERTY, metadata.defaultSpecId()));
     if (spec == null) {
-      throw new QueryException(SqlState.SERIALIZATION_FAILURE, "the partitioning was changed by a concurrent transaction");
+      throw new QueryException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the partitioning was changed by a concurrent transaction");
     }
     return spec;
   }
@@ -34,7 +42,8 @@ final class LayoutEditor {
       staged.commit(staged.current(), staged.current().replaceSortOrder(layout.sortOrder()));
     }
     if (layout.spec() != null) {
-      staged.setProperties(Map.of(FIRST_SPEC_PROPERTY, Integer.toString(getSpec(staged.current(), null).specId())));
+      staged.setProperties(
+          Map.of(FIRST_SPEC_PROPERTY, Integer.toString(getSpec(staged.current(), null).specId())));
       replaceSpec(staged, layout.spec());
     }
   }
@@ -43,20 +52,38 @@ final class LayoutEditor {
   private static void replaceSpec(StagedTable staged, PartitionSpec next) {
     TableMetadata metadata = staged.current();
     List<PartitionField> currentFields = metadata.spec().fields();
-    List<PartitionField> earlierFields = metadata.specs().stream().flatMap(spec -> spec.fields().stream()).toList();
+    List<PartitionField> earlierFields =
+        metadata.specs().stream().flatMap(spec -> spec.fields().stream()).toList();
     UpdatePartitionSpec update = staged.getTable().updateSpec();
-    currentFields.stream().filter(field -> findEquivalent(next.fields(), field).isEmpty()).forEach(field -> update.removeField(field.name()));
+    currentFields.stream()
+        .filter(field -> findEquivalent(next.fields(), field).isEmpty())
+        .forEach(field -> update.removeField(field.name()));
     for (PartitionField field : next.fields()) {
       if (findEquivalent(currentFields, field).isEmpty()) {
-        String name = findEquivalent(earlierFields, field).map(PartitionField::name)
-            .orElseGet(() -> PartitionNames.findUnusedName(field.name(), candidate -> earlierFields.stream().anyMatch(other -> other.name().equals(candidate))));
-        update.addField(name, Expressions.transform(metadata.schema().findColumnName(field.sourceId()), field.transform()));
+        String name =
+            findEquivalent(earlierFields, field)
+                .map(PartitionField::name)
+                .orElseGet(() ->
+                    PartitionNames.findUnusedName(
+                        field.name(),
+                        candidate ->
+                            earlierFields.stream()
+                                .anyMatch(other -> other.name().equals(candidate))));
+        update.addField(
+            name,
+            Expressions.transform(
+                metadata.schema().findColumnName(field.sourceId()), field.transform()));
       }
     }
     update.commit();
   }
 
-  private static Optional<PartitionField> findEquivalent(List<PartitionField> fields, PartitionField field) {
-    return fields.stream().filter(other -> other.sourceId() == field.sourceId() && other.transform().toString().equals(field.transform().toString())).findFirst();
+  private static Optional<PartitionField> findEquivalent(
+      List<PartitionField> fields, PartitionField field) {
+    return fields.stream()
+        .filter(other ->
+            other.sourceId() == field.sourceId()
+                && other.transform().toString().equals(field.transform().toString()))
+        .findFirst();
   }
 }

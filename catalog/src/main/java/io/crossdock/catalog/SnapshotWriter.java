@@ -58,7 +58,9 @@ final class SnapshotWriter {
           staged.getTable().newOverwrite().overwriteByRowFilter(Expressions.alwaysTrue());
       addedFiles.forEach(overwrite::addFile);
       commitUpdate(overwrite);
-    } else if (change.keepsRows() && !changedFiles.isEmpty() && changedFiles.stream().allMatch(file -> base.findDeletionVector(file) == null)) {
+    } else if (change.keepsRows()
+        && !changedFiles.isEmpty()
+        && changedFiles.stream().allMatch(file -> base.findDeletionVector(file) == null)) {
       applyCompaction(staged.getTable(), change);
     } else if (change.isAppend()) {
       AppendFiles append = staged.getTable().newAppend();
@@ -169,7 +171,9 @@ final class SnapshotWriter {
         metadata,
         change.addedFiles().stream()
             .map(file ->
-                createFileBuilder(LayoutEditor.getSpec(metadata, file.partitionSpecId()), file.partitionValues())
+                createFileBuilder(
+                        LayoutEditor.getSpec(metadata, file.partitionSpecId()),
+                        file.partitionValues())
                     .withPath(file.path())
                     .withFileSizeInBytes(file.sizeBytes())
                     .withMetrics(metrics.convertMetrics(file))

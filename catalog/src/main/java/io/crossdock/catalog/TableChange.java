@@ -16,9 +16,14 @@ public record TableChange(
     List<WrittenFile> addedFiles,
     List<String> removedFilePaths,
     List<WrittenDeletionVector> deletionVectors,
-    boolean replacesAllFiles, boolean keepsRows) {
+    boolean replacesAllFiles,
+    boolean keepsRows) {
   /** Creates a change of rows. */
-  public TableChange(List<WrittenFile> addedFiles, List<String> removedFilePaths, List<WrittenDeletionVector> deletionVectors, boolean replacesAllFiles) {
+  public TableChange(
+      List<WrittenFile> addedFiles,
+      List<String> removedFilePaths,
+      List<WrittenDeletionVector> deletionVectors,
+      boolean replacesAllFiles) {
     this(addedFiles, removedFilePaths, deletionVectors, replacesAllFiles, false);
   }
 

@@ -1,7 +1,5 @@
 package io.crossdock.catalog;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WriteTarget.Compression;
@@ -19,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +32,7 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the {@code WITH} options of a table to Iceberg metadata, and that to a write target. */
 final class TableOptions {
@@ -101,12 +101,19 @@ final class TableOptions {
     Schema schema = IcebergTypes.createSchema(columns, properties);
     Layout layout = parseOptions(schema, options);
     properties.putAll(layout.properties());
-    return TableMetadata.newTableMetadata(schema, Objects.requireNonNullElse(layout.spec(), PartitionSpec.unpartitioned()),
-        Objects.requireNonNullElse(layout.sortOrder(), SortOrder.unsorted()), rootDirectory, properties);
+    return TableMetadata.newTableMetadata(
+        schema,
+        Objects.requireNonNullElse(layout.spec(), PartitionSpec.unpartitioned()),
+        Objects.requireNonNullElse(layout.sortOrder(), SortOrder.unsorted()),
+        rootDirectory,
+        properties);
   }
 
   /** The parsed options. One that was not given is null or absent. */
-  record Layout(@Nullable PartitionSpec spec, @Nullable SortOrder sortOrder, Map<String, String> properties) {}
+  record Layout(
+      @Nullable PartitionSpec spec,
+      @Nullable SortOrder sortOrder,
+      Map<String, String> properties) {}
 
   static Layout parseOptions(Schema schema, Map<String, String> options) {
     Map<String, String> properties = new HashMap<>();
@@ -122,7 +129,8 @@ final class TableOptions {
               properties.put(TableProperties.PARQUET_COMPRESSION, parseCodec(value));
           case "target_file_size_bytes" ->
               properties.put(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, parseSize(value));
-          case RETENTION_OPTION -> properties.put(TableProperties.MAX_SNAPSHOT_AGE_MS, parseRetention(value));
+          case RETENTION_OPTION ->
+              properties.put(TableProperties.MAX_SNAPSHOT_AGE_MS, parseRetention(value));
           default ->
               throw new IllegalArgumentException(
                   "the table options are partitioning, sorted_by, compression, target_file_size_bytes and snapshot_retention");
@@ -139,9 +147,12 @@ final class TableOptions {
   }
 
   private static String parseRetention(String value) {
-    long micros = Durations.toMicros((ScalarValue.Int128Value) ValueText.parse(DataType.INTERVAL, value, ZoneOffset.UTC));
+    long micros =
+        Durations.toMicros(
+            (ScalarValue.Int128Value) ValueText.parse(DataType.INTERVAL, value, ZoneOffset.UTC));
     if (micros < 0) {
-      throw new IllegalArgumentException("expected an interval that is not negative and has no months");
+      throw new IllegalArgumentException(
+          "expected an interval that is not negative and has no months");
     }
     return Long.toString(micros / 1000);
   }
@@ -336,6 +347,7 @@ final class TableOptions {
         sortFields,
         compression,
         fileSizeBytes,
-        SplitPlanner.getRowGroupsPerSplit(metadata), metadata.defaultSpecId());
+        SplitPlanner.getRowGroupsPerSplit(metadata),
+        metadata.defaultSpecId());
   }
 }

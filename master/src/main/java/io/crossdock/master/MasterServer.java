@@ -1,11 +1,11 @@
 package io.crossdock.master;
 
-import io.crossdock.master.catalog.TableCompactor;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.exchange.SegmentClient;
 import io.crossdock.master.catalog.SnapshotExpirer;
+import io.crossdock.master.catalog.TableCompactor;
 import io.crossdock.master.catalog.TableMetadataBroadcast;
 import io.crossdock.master.job.DurableJobManager;
 import io.crossdock.master.migration.CatalogUpgrade;
@@ -231,7 +231,8 @@ public final class MasterServer implements AutoCloseable {
             overload,
             durableJobs,
             streams,
-            expirer, compactor,
+            expirer,
+            compactor,
             collector,
             leases,
             workers,
@@ -257,7 +258,7 @@ public final class MasterServer implements AutoCloseable {
                 () -> getLiveWorkerCount() == 0 ? masters.listPeersWithWorkers() : List.of());
             collector.start(warehouse.getLease());
             expirer.start();
-compactor.start();
+            compactor.start();
             durableJobs.start();
             overload.start();
           }

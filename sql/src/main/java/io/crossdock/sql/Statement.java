@@ -175,16 +175,22 @@ public sealed interface Statement {
   /**
    * A durable job.
    *
-   * @param schedule a cron expression
-   * @param sql the text of {@code statement}
+   * @param sql the text of {@code statements}
    */
   record CreateJob(
-      String name,
-      @Nullable String schedule,
-      @Nullable String timeZone,
-      String sql,
-      Statement statement)
+      String name, boolean orReplace, JobTrigger trigger, String sql, List<Statement> statements)
       implements Statement {}
+
+  /**
+   * When a job runs: on a schedule, after each successful run of another job, or with neither only
+   * on request.
+   *
+   * @param schedule a cron expression
+   */
+  record JobTrigger(
+      @Nullable String schedule, @Nullable String timeZone, @Nullable String predecessorName) {}
+
+  record AlterJob(String name, JobTrigger trigger) implements Statement {}
 
   /** {@code scheduledTime} is the text of the FOR TIMESTAMP literal. */
   record ExecuteJob(String name, @Nullable String scheduledTime) implements Statement {}

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataFileWriter implements AutoCloseable {
   private final String path;
-private final @Nullable Integer partitionSpecId;
+  private final @Nullable Integer partitionSpecId;
   private final List<ScalarValue> partitionValues;
   private final BlobStore blobStore;
   private final BlobCache.@Nullable FileCopy cachedCopy;
@@ -56,7 +56,7 @@ private final @Nullable Integer partitionSpecId;
       IoClass ioClass,
       String jobId) {
     partitionSpecId = target.partitionSpecId();
-this.path = target.directory() + "/" + UUID.randomUUID() + ".parquet";
+    this.path = target.directory() + "/" + UUID.randomUUID() + ".parquet";
     this.partitionValues = partitionValues;
     this.blobStore = blobStore;
     this.cachedCopy =
@@ -134,7 +134,8 @@ this.path = target.directory() + "/" + UUID.randomUUID() + ".parquet";
             getEncoder().getRowCount(),
             partitionValues,
             getEncoder().getSplitOffsets(),
-            getEncoder().getColumnMetrics(), partitionSpecId);
+            getEncoder().getColumnMetrics(),
+            partitionSpecId);
     encoder = null;
     BlobCache.FileCopy copy = cachedCopy;
     if (copy != null) {

@@ -1,35 +1,36 @@
 package io.crossdock.master.catalog;
 
-import io.crossdock.metastore.catalog.TemporarySchema;
-import io.crossdock.vector.QueryException;
-import io.crossdock.sql.QualifiedName;
-import io.crossdock.catalog.IcebergTable;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
-import java.util.HashMap;
-import java.util.Map;
+
+import io.crossdock.catalog.DataFileInfo;
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableLayout;
+import io.crossdock.master.statement.RewriteCommitter;
 import io.crossdock.master.statement.query.StatementScope;
-import io.crossdock.metadata.MetadataLog;
-import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.metadata.Cancellation;
-import java.util.List;
-import java.time.Duration;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.settings.SessionSettings;
-import io.crossdock.master.statement.RewriteCommitter;
-import java.util.Set;
-import io.crossdock.master.statement.query.StatementServices;
-import io.crossdock.storage.FeatureFlag;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.time.Instant;
-import io.crossdock.vector.SqlState;
-import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.metastore.transaction.SqlTransaction;
-import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
-import io.crossdock.metastore.catalog.Relation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs on the leader: merges the small files that frequent statements leave in a table. */
 public final class TableCompactor implements AutoCloseable {
@@ -59,11 +60,18 @@ public final class TableCompactor implements AutoCloseable {
 
   private void runRound() {
     MetadataLog log = services.context().log();
-    List<Relation> tables = log.getLocalSnapshot().list(Relations.KEYSPACE).values().stream()
-        .filter(relation -> relation.kind() == Relation.Kind.TABLE && !relation.isErrorTable() && !TemporarySchema.isTemporaryName(relation.schemaName()))
-        .toList();
-    countedVersions.retainAll(tables.stream().map(Relation::metadataLocation).collect(Collectors.toSet()));
-    examinedFileCounts.keySet().retainAll(tables.stream().map(Relation::id).collect(Collectors.toSet()));
+    List<Relation> tables =
+        log.getLocalSnapshot().list(Relations.KEYSPACE).values().stream()
+            .filter(relation ->
+                relation.kind() == Relation.Kind.TABLE
+                    && !relation.isErrorTable()
+                    && !TemporarySchema.isTemporaryName(relation.schemaName()))
+            .toList();
+    countedVersions.retainAll(
+        tables.stream().map(Relation::metadataLocation).collect(Collectors.toSet()));
+    examinedFileCounts
+        .keySet()
+        .retainAll(tables.stream().map(Relation::id).collect(Collectors.toSet()));
     for (Relation table : tables) {
       String location = requireNonNull(table.metadataLocation());
       if (log.isLeader() && !countedVersions.contains(location)) {
@@ -71,7 +79,8 @@ public final class TableCompactor implements AutoCloseable {
           compactTable(table);
           countedVersions.add(location);
         } catch (RuntimeException e) {
-          LOGGER.info("The compaction of {} will be repeated: {}", table.getQualifiedName(), e.toString());
+          LOGGER.info(
+              "The compaction of {} will be repeated: {}", table.getQualifiedName(), e.toString());
         }
       }
     }
@@ -84,23 +93,35 @@ public final class TableCompactor implements AutoCloseable {
     long fileCount;
     List<List<DataFileInfo>> groups;
     try (SnapshotPins.Pin _ = services.context().pins().acquirePin()) {
-      scope = new StatementScope(services, new SqlTransaction(services.context(), now, null).refreshView(), table.ownerName(), SessionSettings.DEFAULTS, now, now, _ -> {});
+      scope =
+          new StatementScope(
+              services,
+              new SqlTransaction(services.context(), now, null).refreshView(),
+              table.ownerName(),
+              SessionSettings.DEFAULTS,
+              now,
+              now,
+              _ -> {});
       IcebergTable version = scope.loadTable(scope.getWritableTable(name));
       fileCount = version.countDataFiles();
-      if (fileCount < MIN_FILE_COUNT || fileCount < examinedFileCounts.getOrDefault(table.id(), 0L) + MIN_FILE_COUNT / 4) {
+      if (fileCount < MIN_FILE_COUNT
+          || fileCount < examinedFileCounts.getOrDefault(table.id(), 0L) + MIN_FILE_COUNT / 4) {
         examinedFileCounts.computeIfPresent(table.id(), (_, count) -> Math.min(count, fileCount));
         return;
       }
       groups = new TableLayout(version).selectSmallFiles(MIN_FILE_COUNT);
     }
     cancellation = new Cancellation();
-new RewriteCommitter(name, true).commitGroups("-- Automatic compaction of " + table.getQualifiedName(), groups, scope, cancellation);
+    new RewriteCommitter(name, true)
+        .commitGroups(
+            "-- Automatic compaction of " + table.getQualifiedName(), groups, scope, cancellation);
     examinedFileCounts.put(table.id(), fileCount - groups.stream().mapToInt(List::size).sum());
   }
 
   @Override
   public void close() {
-    cancellation.cancel(new QueryException(SqlState.ADMIN_SHUTDOWN, "this master is shutting down"));
+    cancellation.cancel(
+        new QueryException(SqlState.ADMIN_SHUTDOWN, "this master is shutting down"));
     task.close();
   }
 }

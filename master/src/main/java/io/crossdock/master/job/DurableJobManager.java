@@ -51,7 +51,8 @@ public final class DurableJobManager implements AutoCloseable {
       long epoch,
       @Nullable String sqlState,
       @Nullable String error,
-      JobCounters counters) {}
+      JobCounters counters,
+      int statementNumber) {}
 
   private final StatementServices services;
   private final MetadataLog log;
@@ -158,7 +159,7 @@ public final class DurableJobManager implements AutoCloseable {
           job.userName(),
           job.sql(),
           null,
-          "first due at " + job.nextDueTime(),
+          job.describeNextRun(),
           job.createdAt(),
           0,
           0,
@@ -170,9 +171,7 @@ public final class DurableJobManager implements AutoCloseable {
             .orElseGet(() -> job.selectReportedRun(job.runs().getLast()));
     RunProgress progress =
         run.state().isTerminal()
-            ? new RunProgress(
-                job.nextDueTime() == null ? null : "next due at " + job.nextDueTime(),
-                run.counters())
+            ? new RunProgress(job.describeNextRun(), run.counters())
             : fetchProgress(snapshot.get(JobLease.KEYSPACE, job.jobId()).orElseThrow());
     Instant end = Objects.requireNonNullElseGet(run.finishedAt(), Instant::now);
     return new JobSummary(
@@ -230,7 +229,8 @@ public final class DurableJobManager implements AutoCloseable {
                 run.epoch(),
                 run.errorState() == null ? null : run.errorState().getCode(),
                 run.error(),
-                run.counters()));
+                run.counters(),
+                run.statementIndex() + 1));
       }
     }
     return rows;

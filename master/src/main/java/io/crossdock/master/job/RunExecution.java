@@ -63,9 +63,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Executes one run of a durable job in one epoch. Every log entry that it writes is conditional on
- * the lease and on the run being unfinished, and the statement's effect shares one entry with the
- * run's success. So a run takes effect once, however often it is adopted.
+ * Executes one statement of a run of a durable job in one epoch. Every log entry that it writes is
+ * conditional on the lease and on the run being unfinished, and the statement's effect shares one
+ * entry with the run's progress. So a statement takes effect once, however often it is adopted.
  */
 final class RunExecution {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunExecution.class);
@@ -114,13 +114,14 @@ final class RunExecution {
     log = services.context().log();
     runId = job.getRunId(run);
     queries = new JobRegistry.RunQueries(runId);
-    workloadClass = job.settings().getWorkloadClass(WorkloadClass.BATCH);
+    workloadClass = job.getDefinition(run).settings().getWorkloadClass(WorkloadClass.BATCH);
     permit = admission.requestAdmission(workloadClass, job.userName(), false);
   }
 
   JobCounters getCounters() {
     RunningJob current = running;
-    return current == null ? queries.getCounters() : current.getCounters();
+    return run.counters()
+        .addCounters(current == null ? queries.getCounters() : current.getCounters());
   }
 
   @Nullable String getQueueReason() {
@@ -208,14 +209,15 @@ final class RunExecution {
 
   private void executeStatement(SqlTransaction transaction) {
     try (SnapshotPins.Pin pin = transaction.acquireStatementPin()) {
-      ParsedStatement parsed = SqlParser.parseStatements(job.sql()).getFirst();
+      List<ParsedStatement> statements = SqlParser.parseStatements(job.getDefinition(run).sql());
+      ParsedStatement parsed = statements.get(run.statementIndex());
       log.readSnapshot();
       StatementScope scope =
           new StatementScope(
               services,
               transaction.startStatement(parsed.statement(), true),
               job.userName(),
-              job.settings().withValue("workload_class", workloadClass.name()),
+              job.getDefinition(run).settings().withValue("workload_class", workloadClass.name()),
               transaction.getStartTime(),
               run.scheduledTime(),
               _ -> {});
@@ -240,7 +242,15 @@ final class RunExecution {
         }
       }
       JobCounters counters = getCounters();
-      transaction.stageChange(view -> finishRun(view, null, counters));
+      transaction.stageChange(view -> {
+        if (run.statementIndex() == statements.size() - 1) {
+          finishRun(view, null, counters);
+        } else {
+          verifyOwnership(view)
+              .finishStatement(
+                  view, findRun(view).orElseThrow(), counters, services.context().config());
+        }
+      });
       transaction.commit();
     }
   }
@@ -444,6 +454,7 @@ final class RunExecution {
   private Optional<JobRun> findRun(MetadataView view) {
     return view.get(DurableJob.KEYSPACE, job.name())
         .filter(current -> current.jobId().equals(job.jobId()))
-        .flatMap(current -> current.findRun(run.runNumber()));
+        .flatMap(current -> current.findRun(run.runNumber()))
+        .filter(current -> current.statementIndex() == run.statementIndex());
   }
 }

@@ -2,24 +2,13 @@ package io.crossdock.master.statement;
 
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 
-import com.google.common.collect.Lists;
-import io.crossdock.catalog.DataFileInfo;
-import io.crossdock.master.statement.dml.FileRewrite;
 import io.crossdock.master.statement.query.StatementScope;
-import io.crossdock.master.statement.query.StatementServices;
-import io.crossdock.metadata.Cancellation;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
-import io.crossdock.metastore.garbage.SnapshotPins;
-import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.api.SqlParser;
-import io.crossdock.vector.QueryException;
-import io.crossdock.vector.SqlState;
-import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 
 /** Rewrites the files of a table that have the values of a dropped column. */
 record ColumnErasure(QualifiedName tableName) {
@@ -48,5 +37,4 @@ record ColumnErasure(QualifiedName tableName) {
             .formatted(schemaPrefix, quoteIdentifier(tableName.name()), column, column);
     return SqlParser.parseStatements(sql).getFirst();
   }
-
 }

@@ -3,20 +3,12 @@ package io.crossdock.master.statement;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.ddl.CatalogStatements;
-import io.crossdock.master.statement.query.PlanEvaluator;
-import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MetadataLog;
-import io.crossdock.metadata.MetadataTransaction;
-import io.crossdock.metastore.catalog.TemporarySchema;
-import io.crossdock.metastore.job.CronSchedule;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.job.JobRun;
-import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
-import io.crossdock.metastore.lease.JobOwnership;
-import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
@@ -29,76 +21,21 @@ import io.crossdock.vector.text.ValueText;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
-/**
- * CREATE, EXECUTE, CANCEL, DROP and WAIT FOR JOB. They change only the log; the owner follows it.
- */
+/** EXECUTE, CANCEL, DROP and WAIT FOR JOB. They change only the log; the owner follows it. */
 final class JobStatements {
-  private static final int MAX_UNFINISHED_RUNS = 1000;
 
   private JobStatements() {}
 
-  static void createJob(Statement.CreateJob create, StatementScope scope) {
-    if (!isAllowedInJob(create.statement())) {
-      throw QueryException.createUnsupported(
-          "a job of a statement other than a query, a table write, CREATE TABLE, TRUNCATE or DROP TABLE");
-    } else if (TemporarySchema.isCreationTarget(create.statement())) {
-      throw QueryException.createUnsupported("a temporary table in a job");
-    }
-    MetadataTransaction transaction = scope.transaction();
-    if (transaction.get(DurableJob.KEYSPACE, create.name()).isPresent()) {
-      throw new QueryException(
-          SqlState.DUPLICATE_OBJECT, "job \"%s\" already exists".formatted(create.name()));
-    }
-    Instant now = Instant.now();
-    CronSchedule schedule = null;
-    if (create.schedule() != null) {
-      schedule =
-          new CronSchedule(create.schedule(), Objects.requireNonNullElse(create.timeZone(), "UTC"));
-    }
-    if (schedule != null || scope.temporaryAccess() != null) {
-      // An error in the query is reported now, and not at the first due time. So is the name of a
-      // temporary table, which a run would resolve to a permanent table.
-      PlannedQuery.planStatement(
-          create.statement(), List.of(), scope.withPlanEvaluator(PlanEvaluator.DESCRIBING));
-    }
-    JobOwnership ownership = scope.services().context().ownership();
-    DurableJob job =
-        new DurableJob(
-            ownership.generateJobId(),
-            create.name(),
-            scope.userName(),
-            create.sql(),
-            create.timeZone() == null
-                ? scope.settings()
-                : scope.settings().withValue("timezone", create.timeZone()),
-            now,
-            schedule,
-            schedule == null ? null : schedule.getNextDueTime(now),
-            List.of());
-    transaction.put(
-        DurableJob.KEYSPACE, job.name(), schedule == null ? job.withNewRun(now, false, now) : job);
-    ownership.createLease(transaction, job.jobId(), JobKind.BATCH);
-  }
-
-  private static boolean isAllowedInJob(Statement statement) {
-    return SqlTransaction.isTableWrite(statement)
-        || statement instanceof Statement.Query
-        || statement instanceof Statement.CreateTable
-        || statement instanceof Statement.Truncate
-        || (statement instanceof Statement.Drop drop && drop.kind() == Statement.ObjectKind.TABLE);
-  }
-
   static void executeJob(Statement.ExecuteJob execute, StatementScope scope) {
     DurableJob job = getJob(scope, execute.name());
-    if (job.getUnfinishedRuns().size() >= MAX_UNFINISHED_RUNS) {
+    if (job.getUnfinishedRuns().size() >= DurableJob.MAX_UNFINISHED_RUNS) {
       throw new QueryException(
           SqlState.INSUFFICIENT_RESOURCES,
-          "job \"%s\" already has %d unfinished runs".formatted(job.name(), MAX_UNFINISHED_RUNS));
+          "job \"%s\" already has %d unfinished runs"
+              .formatted(job.name(), DurableJob.MAX_UNFINISHED_RUNS));
     }
     Instant scheduledTime = scope.startTime();
     if (execute.scheduledTime() != null) {
@@ -171,6 +108,14 @@ final class JobStatements {
         continue;
       }
       cancelRuns(name.name(), scope);
+      for (String successorName : job.get().listSuccessorNames(scope.transaction())) {
+        if (!drop.names().contains(new QualifiedName(null, successorName))) {
+          throw new QueryException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop job \"%s\" because job \"%s\" runs after it"
+                  .formatted(name, successorName));
+        }
+      }
       scope.transaction().remove(DurableJob.KEYSPACE, name.name());
       scope.transaction().remove(JobLease.KEYSPACE, job.get().jobId());
     }
@@ -183,8 +128,7 @@ final class JobStatements {
   static void waitForJob(String name, StatementScope scope, Cancellation cancellation) {
     DurableJob job = getJob(scope, name);
     if (job.runs().isEmpty()) {
-      scope.addNotice(
-          "job \"%s\" has no run yet; it is first due at %s".formatted(name, job.nextDueTime()));
+      scope.addNotice("job \"%s\" has no run yet; it is %s".formatted(name, job.describeNextRun()));
       return;
     }
     long runNumber = job.runs().getLast().runNumber();
@@ -217,7 +161,7 @@ final class JobStatements {
   }
 
   /** Returns a job that the user may control, or throws. */
-  private static DurableJob getJob(StatementScope scope, String name) {
+  static DurableJob getJob(StatementScope scope, String name) {
     DurableJob job =
         scope
             .transaction()

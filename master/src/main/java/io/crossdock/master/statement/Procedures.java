@@ -1,11 +1,11 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.catalog.TableLayout;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.ParquetFileSet;
 import io.crossdock.catalog.PortableFiles;
 import io.crossdock.catalog.RestorePoint;
 import io.crossdock.catalog.TableEdit;
+import io.crossdock.catalog.TableLayout;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.master.statement.authorization.TableProcedures;
 import io.crossdock.master.statement.ddl.CatalogStatements;
@@ -51,11 +51,15 @@ final class Procedures {
     if (arguments.isEmpty() || arguments.size() > 2) {
       throw createUndefinedError(call);
     }
-    return new TableLayout(scope.loadTable(scope.getWritableTable(SqlParser.parseName(arguments.getFirst())))).selectFiles(isArgumentTrue(arguments, 1, scope));
+    return new TableLayout(
+            scope.loadTable(scope.getWritableTable(SqlParser.parseName(arguments.getFirst()))))
+        .selectFiles(isArgumentTrue(arguments, 1, scope));
   }
 
   private static boolean isArgumentTrue(List<String> arguments, int index, StatementScope scope) {
-    return index < arguments.size() && parseArgument(DataType.BOOLEAN, arguments.get(index), scope).equals(new ScalarValue.BooleanValue(true));
+    return index < arguments.size()
+        && parseArgument(DataType.BOOLEAN, arguments.get(index), scope)
+            .equals(new ScalarValue.BooleanValue(true));
   }
 
   /** Returns the rewrite that the statement must also execute, if any. */
@@ -95,9 +99,10 @@ final class Procedures {
   }
 
   private static QueryException createUndefinedError(Statement.Call call) {
-    return new QueryException(SqlState.UNDEFINED_FUNCTION,
-          "procedure %s with %d arguments does not exist; the procedures are system.register_table(schema, table, location), system.add_files(table, location), system.rewrite_data_files(table [, all]), system.rollback_to_snapshot(table, snapshot_id [, force]) and system.expire_snapshots(table [, older_than])"
-              .formatted(call.name(), call.arguments().size()));
+    return new QueryException(
+        SqlState.UNDEFINED_FUNCTION,
+        "procedure %s with %d arguments does not exist; the procedures are system.register_table(schema, table, location), system.add_files(table, location), system.rewrite_data_files(table [, all]), system.rollback_to_snapshot(table, snapshot_id [, force]) and system.expire_snapshots(table [, older_than])"
+            .formatted(call.name(), call.arguments().size()));
   }
 
   private static void registerTable(

@@ -1,33 +1,40 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.vector.QueryException;
-import io.crossdock.sql.QualifiedName;
-import io.crossdock.metastore.warehouse.WriteIntent;
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import io.crossdock.master.statement.dml.FileRewrite;
-import java.util.Set;
-import io.crossdock.master.statement.query.StatementServices;
-import io.crossdock.master.statement.query.StatementScope;
-import java.time.Instant;
-import io.crossdock.vector.SqlState;
 import io.crossdock.catalog.DataFileInfo;
-import java.util.List;
-import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.master.statement.dml.FileRewrite;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.metastore.warehouse.WriteIntent;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
 /**
  * Rewrites files of a table in transactions of its own.
  *
- * @param yieldsToRowChanges whether a commit fails with 55006 while a statement changes rows of the table
+ * @param yieldsToRowChanges whether a commit fails with 55006 while a statement changes rows of the
+ *     table
  */
 public record RewriteCommitter(QualifiedName tableName, boolean yieldsToRowChanges) {
   /** Bounds the work that a conflict discards, and the disk space of a sort. */
   private static final long STEP_BYTES_PER_WORKER = 1L << 30;
 
   /** Rewrites whole {@code groups} in each step. */
-  public void commitGroups(String sql, List<List<DataFileInfo>> groups, StatementScope scope, Cancellation cancellation) {
-    long maxBytes = STEP_BYTES_PER_WORKER * scope.services().context().membership().getLiveWorkers().size();
+  public void commitGroups(
+      String sql,
+      List<List<DataFileInfo>> groups,
+      StatementScope scope,
+      Cancellation cancellation) {
+    long maxBytes =
+        STEP_BYTES_PER_WORKER * scope.services().context().membership().getLiveWorkers().size();
     List<DataFileInfo> files = new ArrayList<>();
     long sizeBytes = 0;
     for (int index = 0; index < groups.size(); index++) {
@@ -72,7 +79,8 @@ public record RewriteCommitter(QualifiedName tableName, boolean yieldsToRowChang
         String tableId = scope.getWritableTable(tableName).id();
         transaction.stageChange(view -> {
           if (yieldsToRowChanges && WriteIntent.isRewriting(view, tableId)) {
-            throw new QueryException(SqlState.OBJECT_IN_USE, "a statement is changing the rows of " + tableName);
+            throw new QueryException(
+                SqlState.OBJECT_IN_USE, "a statement is changing the rows of " + tableName);
           }
         });
         transaction.commit(cancellation);

@@ -1,24 +1,20 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.sql.api.SqlParser;
-import io.crossdock.master.statement.ddl.LayoutStatements;
-import io.crossdock.sql.QualifiedName;
-import io.crossdock.master.statement.authorization.TableProcedures;
-import io.crossdock.vector.SqlState;
-import io.crossdock.catalog.DataFileInfo;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.catalog.TableEdit;
+import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.master.result.CopyChannel;
 import io.crossdock.master.result.MaterializedResult;
 import io.crossdock.master.result.PreparedStatement;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.authorization.StatementAuthorizer;
+import io.crossdock.master.statement.authorization.TableProcedures;
 import io.crossdock.master.statement.ddl.CatalogStatements;
 import io.crossdock.master.statement.ddl.ColumnStatements;
 import io.crossdock.master.statement.ddl.CommentStatements;
+import io.crossdock.master.statement.ddl.LayoutStatements;
 import io.crossdock.master.statement.ddl.RoleStatements;
 import io.crossdock.master.statement.ddl.SecretStatements;
 import io.crossdock.master.statement.ddl.TableReplacement;
@@ -52,11 +48,14 @@ import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.RunningJob;
 import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.List;
@@ -359,11 +358,11 @@ public final class StatementExecutor {
       String sql, ColumnErasure erasure, StatementScope firstScope, Cancellation cancellation) {
     StatementScope scope = firstScope;
     List<String> locations = erasure.findFiles(scope);
-    
-    if (!locations.isEmpty()
-        && canCommitSeparately(erasure.tableName(), scope)) {
+
+    if (!locations.isEmpty() && canCommitSeparately(erasure.tableName(), scope)) {
       transaction.getStatementPin().narrowTo(List.of());
-      new RewriteCommitter(erasure.tableName(), false).commitRewrites(sql, locations, scope, cancellation);
+      new RewriteCommitter(erasure.tableName(), false)
+          .commitRewrites(sql, locations, scope, cancellation);
       transaction.getStatementPin().widen();
       transaction.getReads().discardStatementReads();
       scope = scope.withTransaction(transaction.refreshView());
@@ -376,14 +375,20 @@ public final class StatementExecutor {
 
   /** A separate commit changes no row, but would conflict with what this transaction has done. */
   private boolean canCommitSeparately(QualifiedName tableName, StatementScope scope) {
-    return !transaction.hasChanges() && !transaction.holdsResources() && !transaction.getReads().hasQueried(scope.getWritableTable(tableName));
+    return !transaction.hasChanges()
+        && !transaction.holdsResources()
+        && !transaction.getReads().hasQueried(scope.getWritableTable(tableName));
   }
 
-  private void rewriteDataFiles(String sql, Statement.Call call, StatementScope scope, Cancellation cancellation) {
+  private void rewriteDataFiles(
+      String sql, Statement.Call call, StatementScope scope, Cancellation cancellation) {
     List<List<DataFileInfo>> groups = Procedures.selectRewrittenFiles(call, scope);
     QualifiedName tableName = SqlParser.parseName(call.arguments().getFirst());
     if (!canCommitSeparately(tableName, scope)) {
-      throw new QueryException(SqlState.ACTIVE_SQL_TRANSACTION, "%s commits in steps, so it must be the first statement of a READ COMMITTED transaction".formatted(call.name()));
+      throw new QueryException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "%s commits in steps, so it must be the first statement of a READ COMMITTED transaction"
+              .formatted(call.name()));
     }
     transaction.getStatementPin().narrowTo(List.of());
     new RewriteCommitter(tableName, false).commitGroups(sql, groups, scope, cancellation);
@@ -604,7 +609,20 @@ public final class StatementExecutor {
       case Statement.Drop drop when drop.kind() == ObjectKind.SECRET ->
           stageChange("DROP SECRET", scope, view -> SecretStatements.dropSecrets(drop, view));
       case Statement.CreateJob create ->
-          stageChange("CREATE JOB", scope, view -> JobStatements.createJob(create, view));
+          stageChange("CREATE JOB", scope, view -> JobDefinitions.createJob(create, view));
+      case Statement.AlterJob alter ->
+          stageChange("ALTER JOB", scope, view -> JobDefinitions.alterJob(alter, view));
+      case Statement.PauseJob pause when JobDefinitions.isBatchJob(pause.name(), scope) ->
+          stageChange(
+              "PAUSE JOB",
+              scope,
+              view -> JobDefinitions.setPaused(pause.name().name(), true, view));
+      case Statement.ResumeJob resume
+          when !resume.skipsMissingOffsets() && JobDefinitions.isBatchJob(resume.name(), scope) ->
+          stageChange(
+              "RESUME JOB",
+              scope,
+              view -> JobDefinitions.setPaused(resume.name().name(), false, view));
       case Statement.ExecuteJob execute ->
           stageChange("EXECUTE JOB", scope, view -> JobStatements.executeJob(execute, view));
       case Statement.CancelJob cancel ->

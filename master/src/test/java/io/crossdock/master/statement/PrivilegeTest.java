@@ -104,6 +104,9 @@ class PrivilegeTest {
       CREATE OR REPLACE SINK k INTO target AS TABLE s
       CREATE JOB x SCHEDULE '* * * * *' AS SELECT 1
       CREATE JOB x AS DROP TABLE IF EXISTS missing
+      CREATE OR REPLACE JOB j AS SELECT 1
+      ALTER JOB j SCHEDULE '* * * * *'
+      PAUSE JOB j
       EXECUTE JOB j
       WAIT FOR JOB j
       CANCEL JOB j

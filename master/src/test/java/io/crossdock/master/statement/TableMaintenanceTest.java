@@ -1,22 +1,23 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.vector.QueryException;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.stream.IntStream;
-import io.crossdock.master.InProcessCluster;
-import java.io.IOException;
-import org.junit.jupiter.api.AfterAll;
-import java.util.Random;
-import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import io.crossdock.vector.SqlState;
-import java.util.List;
 import static io.crossdock.master.InProcessCluster.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
 class TableMaintenanceTest {
@@ -38,26 +39,55 @@ class TableMaintenanceTest {
 
   @Test
   void keepsRowsAcrossRandomLayoutsAndRewrites() {
-    List<String> partitionings = List.of("", "k", "day(ts)", "month(ts), k", "bucket(id, 4)", "bucket(id, 2), day(ts)", "truncate(id, 500)");
+    List<String> partitionings =
+        List.of(
+            "",
+            "k",
+            "day(ts)",
+            "month(ts), k",
+            "bucket(id, 4)",
+            "bucket(id, 2), day(ts)",
+            "truncate(id, 500)");
     Random random = new Random(1);
-    runSql(session, "CREATE TABLE actual (id bigint, k int, ts timestamp); CREATE TABLE expected AS TABLE actual");
+    runSql(
+        session,
+        "CREATE TABLE actual (id bigint, k int, ts timestamp); CREATE TABLE expected AS TABLE actual");
     try (Session writer = cluster.openSession("master-1")) {
       for (int step = 0; step < 25; step++) {
-        String change = random.nextInt(4) == 0
-            ? "DELETE FROM %s WHERE mod(id, 11) = " + random.nextInt(11)
-            : "INSERT INTO %s SELECT i, nullif(mod(i, 3), 0), TIMESTAMP '2026-01-30' + mod(i, 4) * INTERVAL '1 day' FROM generate_series(" + step * 50 + ", " + (step * 50 + 99) + ") g(i)";
+        String change =
+            random.nextInt(4) == 0
+                ? "DELETE FROM %s WHERE mod(id, 11) = " + random.nextInt(11)
+                : "INSERT INTO %s SELECT i, nullif(mod(i, 3), 0), TIMESTAMP '2026-01-30' + mod(i, 4) * INTERVAL '1 day' FROM generate_series("
+                    + step * 50
+                    + ", "
+                    + (step * 50 + 99)
+                    + ") g(i)";
         // The write is planned with the earlier layout, and commits with the later one.
-        runSql(writer, "BEGIN; " + change.formatted("actual") + "; " + change.formatted("expected"));
-        runSql(session, "ALTER TABLE actual SET (partitioning = '%s', sorted_by = '%s')"
-            .formatted(partitionings.get(random.nextInt(partitionings.size())), List.of("", "id DESC", "ts, k").get(random.nextInt(3))));
+        runSql(
+            writer, "BEGIN; " + change.formatted("actual") + "; " + change.formatted("expected"));
+        runSql(
+            session,
+            "ALTER TABLE actual SET (partitioning = '%s', sorted_by = '%s')"
+                .formatted(
+                    partitionings.get(random.nextInt(partitionings.size())),
+                    List.of("", "id DESC", "ts, k").get(random.nextInt(3))));
         runSql(writer, "COMMIT");
         if (random.nextInt(3) == 0) {
-          runSql(session, "CALL system.rewrite_data_files('actual', %s)".formatted(random.nextBoolean()));
-          assertThat(runSql(session, "SELECT count(DISTINCT spec_id) FROM \"actual$files\"")).containsExactly("1");
+          runSql(
+              session,
+              "CALL system.rewrite_data_files('actual', %s)".formatted(random.nextBoolean()));
+          assertThat(runSql(session, "SELECT count(DISTINCT spec_id) FROM \"actual$files\""))
+              .containsExactly("1");
         }
-        for (String query : List.of("SELECT count(*), sum(id) FROM %s WHERE k = 1", "SELECT count(*) FROM %s WHERE id = " + step * 50,
-            "SELECT count(*), sum(id) FROM %s WHERE ts >= '2026-02-01' AND k IS NULL", "SELECT count(*) FROM %1$s a JOIN %1$s b USING (id)")) {
-          assertThat(runSql(session, query.formatted("actual"))).as("step %d: %s", step, query).isEqualTo(runSql(session, query.formatted("expected")));
+        for (String query :
+            List.of(
+                "SELECT count(*), sum(id) FROM %s WHERE k = 1",
+                "SELECT count(*) FROM %s WHERE id = " + step * 50,
+                "SELECT count(*), sum(id) FROM %s WHERE ts >= '2026-02-01' AND k IS NULL",
+                "SELECT count(*) FROM %1$s a JOIN %1$s b USING (id)")) {
+          assertThat(runSql(session, query.formatted("actual")))
+              .as("step %d: %s", step, query)
+              .isEqualTo(runSql(session, query.formatted("expected")));
         }
       }
     }
@@ -67,18 +97,25 @@ class TableMaintenanceTest {
   void refusesFilesWhoseSpecIdAnotherTransactionHasTaken() {
     runSql(session, "CREATE TABLE raced (a int, b int)");
     try (Session writer = cluster.openSession("master-1")) {
-      runSql(writer, "BEGIN; ALTER TABLE raced SET (partitioning = 'a'); INSERT INTO raced VALUES (1, 2)");
+      runSql(
+          writer,
+          "BEGIN; ALTER TABLE raced SET (partitioning = 'a'); INSERT INTO raced VALUES (1, 2)");
       runSql(session, "ALTER TABLE raced SET (partitioning = 'b')");
 
-      assertThatThrownBy(() -> runSql(writer, "COMMIT")).isInstanceOfSatisfying(QueryException.class, e -> assertThat(e.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
+      assertThatThrownBy(() -> runSql(writer, "COMMIT"))
+          .isInstanceOfSatisfying(
+              QueryException.class,
+              e -> assertThat(e.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
     }
   }
 
   @Test
   void mergesSmallFilesOnRequestAndAutomatically() throws InterruptedException {
-    String partitions = "SELECT partition, file_count, row_count FROM \"scans$partitions\" ORDER BY 1";
+    String partitions =
+        "SELECT partition, file_count, row_count FROM \"scans$partitions\" ORDER BY 1";
     runSql(session, "CREATE TABLE scans (id int, hub_id int) WITH (partitioning = 'hub_id')");
-    IntStream.range(0, 3).forEach(id -> runSql(session, "INSERT INTO scans VALUES (%d, 1)".formatted(id)));
+    IntStream.range(0, 3)
+        .forEach(id -> runSql(session, "INSERT INTO scans VALUES (%d, 1)".formatted(id)));
     assertThat(runSql(session, partitions)).containsExactly("hub_id=1|3|3");
     runSql(session, "CALL system.rewrite_data_files('scans')");
     assertThat(runSql(session, partitions)).containsExactly("hub_id=1|1|3");
@@ -92,7 +129,9 @@ class TableMaintenanceTest {
 
   @Test
   void showsADefinitionThatCreatesAnEqualTable() {
-    runSql(session, "CREATE TABLE \"a'b\" (id bigint NOT NULL, \"x'y\" varchar(5), c char(2), n numeric(9, 2), m numeric, t timestamptz(3), d double precision, tags text[], r row(\"A b\" int)) WITH (partitioning = 'bucket(id, 4)', sorted_by = '\"x''y\"', snapshot_retention = '1 day')");
+    runSql(
+        session,
+        "CREATE TABLE \"a'b\" (id bigint NOT NULL, \"x'y\" varchar(5), c char(2), n numeric(9, 2), m numeric, t timestamptz(3), d double precision, tags text[], r row(\"A b\" int)) WITH (partitioning = 'bucket(id, 4)', sorted_by = '\"x''y\"', snapshot_retention = '1 day')");
     String definition = runSql(session, "SHOW CREATE TABLE \"a'b\"").getFirst();
     runSql(session, "DROP TABLE \"a'b\"; " + definition);
 

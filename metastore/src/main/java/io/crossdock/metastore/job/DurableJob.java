@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,11 @@ import org.jspecify.annotations.Nullable;
  * The logged state of a job of CREATE JOB.
  *
  * @param settings those of the session that created the job
- * @param nextDueTime the first due time that has no run yet; null without a schedule
+ * @param nextDueTime the first due time that has no run yet; null without a schedule, or while
+ *     paused
  * @param runs the unfinished runs and the latest finished ones, in order. They run one at a time
+ * @param predecessorName the job whose successful runs each queue a run of this one
+ * @param isPaused whether only EXECUTE JOB queues runs
  */
 public record DurableJob(
     String jobId,
@@ -37,7 +41,9 @@ public record DurableJob(
     Instant createdAt,
     @Nullable CronSchedule schedule,
     @Nullable Instant nextDueTime,
-    List<JobRun> runs)
+    List<JobRun> runs,
+    @Nullable String predecessorName,
+    boolean isPaused)
     implements CatalogObject {
 
   /** Jobs by name. */
@@ -48,6 +54,8 @@ public record DurableJob(
   public static final Keyspace<StageLayout> LAYOUTS =
       new Keyspace<>("stage_layouts", StageLayout.class);
 
+  public static final int MAX_UNFINISHED_RUNS = 1000;
+
   private static final int RETAINED_RUN_COUNT = 100;
   private static final int MAX_FAILED_BACKFILL_COUNT = 1_000;
 
@@ -56,9 +64,15 @@ public record DurableJob(
     return jobId;
   }
 
-  /** Returns the job id under which workers, write intents and pins know a run. */
+  /**
+   * Returns the job id under which workers, write intents and pins know the current statement of a
+   * run.
+   */
   public String getRunId(JobRun run) {
-    return jobId + ".r" + run.runNumber();
+    return jobId
+        + ".r"
+        + run.runNumber()
+        + (run.statementIndex() == 0 ? "" : ".s" + (run.statementIndex() + 1));
   }
 
   /** Returns the directory of the plans that the epochs of {@code run} store. */
@@ -135,7 +149,9 @@ public record DurableJob(
             null,
             null,
             JobCounters.ZERO,
-            isBackfill));
+            isBackfill,
+            0,
+            null));
     next.subList(0, Math.max(0, next.size() - RETAINED_RUN_COUNT))
         .removeIf(run -> run.state().isTerminal() && !failedBackfills.contains(run));
     return withRuns(nextDueTime, next);
@@ -164,7 +180,99 @@ public record DurableJob(
             createdAt,
             schedule,
             nextDueTime,
-            runs);
+            runs,
+            predecessorName,
+            isPaused);
+  }
+
+  /** Returns what {@code run} executes. */
+  public JobRun.Definition getDefinition(JobRun run) {
+    return Objects.requireNonNullElse(
+        run.replacedDefinition(), new JobRun.Definition(sql, settings));
+  }
+
+  /** The run that may have started keeps the previous definition. */
+  public DurableJob withDefinition(String newSql, SessionSettings newSettings) {
+    List<JobRun> newRuns =
+        getUnfinishedRuns().stream()
+            .findFirst()
+            .map(run -> withRun(run.withDefinition(getDefinition(run))).runs())
+            .orElse(runs);
+    return new DurableJob(
+        jobId,
+        name,
+        userName,
+        newSql,
+        newSettings,
+        createdAt,
+        schedule,
+        nextDueTime,
+        newRuns,
+        predecessorName,
+        isPaused);
+  }
+
+  /** An unchanged schedule keeps its missed due times. Those within a pause get no run. */
+  public DurableJob withTrigger(
+      @Nullable CronSchedule newSchedule,
+      @Nullable String newPredecessorName,
+      boolean newIsPaused,
+      Instant now) {
+    Instant dueTime =
+        newSchedule == null
+            ? null
+            : newSchedule.equals(schedule) && nextDueTime != null
+                ? nextDueTime
+                : newSchedule.getNextDueTime(now);
+    return new DurableJob(
+        jobId,
+        name,
+        userName,
+        sql,
+        settings,
+        createdAt,
+        newSchedule,
+        newIsPaused ? null : dueTime,
+        runs,
+        newPredecessorName,
+        newIsPaused);
+  }
+
+  /** Returns null if no run starts by itself. */
+  public @Nullable String describeNextRun() {
+    if (isPaused) {
+      return "paused";
+    } else if (predecessorName != null) {
+      return "due after job " + predecessorName;
+    }
+    return nextDueTime == null
+        ? null
+        : (runs.isEmpty() ? "first due at " : "next due at ") + nextDueTime;
+  }
+
+  /** A new successor also writes this job's entry, so the listing needs no condition. */
+  public List<String> listSuccessorNames(MetadataTransaction transaction) {
+    return transaction.listWithoutCondition(KEYSPACE).values().stream()
+        .filter(job -> name.equals(job.predecessorName))
+        .map(DurableJob::name)
+        .toList();
+  }
+
+  private DurableJob withRunAfter(String finishedJobName, Instant scheduledTime, Instant now) {
+    if (isPaused || !finishedJobName.equals(predecessorName)) {
+      return this;
+    }
+    DurableJob next = withNewRun(scheduledTime, false, now);
+    return getUnfinishedRuns().size() < MAX_UNFINISHED_RUNS
+        ? next
+        : next.withRun(
+            next.runs
+                .getLast()
+                .withOutcome(
+                    new QueryException(
+                        SqlState.INSUFFICIENT_RESOURCES, "too many earlier runs are unfinished"),
+                    JobCounters.ZERO,
+                    now));
   }
 
   public DurableJob withRun(JobRun changed) {
@@ -175,7 +283,17 @@ public record DurableJob(
 
   private DurableJob withRuns(@Nullable Instant dueTime, List<JobRun> newRuns) {
     return new DurableJob(
-        jobId, name, userName, sql, settings, createdAt, schedule, dueTime, List.copyOf(newRuns));
+        jobId,
+        name,
+        userName,
+        sql,
+        settings,
+        createdAt,
+        schedule,
+        dueTime,
+        List.copyOf(newRuns),
+        predecessorName,
+        isPaused);
   }
 
   /**
@@ -192,6 +310,31 @@ public record DurableJob(
       JobCounters counters,
       Instant now,
       MasterConfig config) {
+    releaseStatement(transaction, run, config);
+    DurableJob next = withRun(run.withOutcome(failure, counters, now));
+    transaction.put(KEYSPACE, name, next);
+    if (failure == null) {
+      for (String successorName : listSuccessorNames(transaction)) {
+        transaction
+            .get(KEYSPACE, successorName)
+            .ifPresent(successor ->
+                transaction.put(
+                    KEYSPACE,
+                    successorName,
+                    successor.withRunAfter(name, run.scheduledTime(), now)));
+      }
+    }
+    return next;
+  }
+
+  /** Ends a statement of {@code run} other than its last, whose effect {@code transaction} has. */
+  public void finishStatement(
+      MetadataTransaction transaction, JobRun run, JobCounters counters, MasterConfig config) {
+    releaseStatement(transaction, run, config);
+    transaction.put(KEYSPACE, name, withRun(run.withNextStatement(counters)));
+  }
+
+  private void releaseStatement(MetadataTransaction transaction, JobRun run, MasterConfig config) {
     String runId = getRunId(run);
     WriteIntent.abortWrite(transaction, runId);
     transaction.remove(DurablePin.KEYSPACE, runId);
@@ -203,8 +346,5 @@ public record DurableJob(
       // one.
       Garbage.addDirectory(transaction, getPlanDirectory(run, config));
     }
-    DurableJob next = withRun(run.withOutcome(failure, counters, now));
-    transaction.put(KEYSPACE, name, next);
-    return next;
   }
 }

@@ -20,4 +20,17 @@ public record JobCounters(
     long cpuMs,
     @InternalColumn boolean hasHiddenRows) {
   public static final JobCounters ZERO = new JobCounters(0, 0, 0, 0, 0, 0, 0, 0, false);
+
+  public JobCounters addCounters(JobCounters other) {
+    return new JobCounters(
+        taskCount + other.taskCount,
+        finishedTaskCount + other.finishedTaskCount,
+        retriedTaskCount + other.retriedTaskCount,
+        lostOutputCount + other.lostOutputCount,
+        recomputedTaskCount + other.recomputedTaskCount,
+        shuffledBytes + other.shuffledBytes,
+        spilledBytes + other.spilledBytes,
+        cpuMs + other.cpuMs,
+        hasHiddenRows || other.hasHiddenRows);
+  }
 }

@@ -1,6 +1,7 @@
 package io.crossdock.metastore.job;
 
 import com.google.common.base.Ascii;
+import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Instant;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the last epoch that started tasks; 0 before the first
  * @param planLocation the stored {@code WritePlan}, from before the first task until the run ends
  * @param isBackfill whether the run was queued with FOR TIMESTAMP, after the last CANCEL JOB
+ * @param statementIndex the number of statements that have committed, other than the last
+ * @param replacedDefinition what the run executes if its job has changed since it may have started
  */
 public record JobRun(
     long runNumber,
@@ -27,7 +30,12 @@ public record JobRun(
     @Nullable SqlState errorState,
     @Nullable String error,
     JobCounters counters,
-    boolean isBackfill) {
+    boolean isBackfill,
+    int statementIndex,
+    @Nullable Definition replacedDefinition) {
+  /** The statements of a job, and their settings. */
+  public record Definition(String sql, SessionSettings settings) {}
+
   /** A message can quote a value of any size, and a run whose failure cannot be logged repeats. */
   private static final int MAX_ERROR_LENGTH = 2_000;
 
@@ -44,7 +52,9 @@ public record JobRun(
         null,
         null,
         counters,
-        isBackfill);
+        isBackfill,
+        statementIndex,
+        replacedDefinition);
   }
 
   JobRun withOutcome(@Nullable QueryException failure, JobCounters finalCounters, Instant now) {
@@ -60,18 +70,44 @@ public record JobRun(
         failure == null ? null : failure.getSqlState(),
         failure == null ? null : Ascii.truncate(failure.getMessage(), MAX_ERROR_LENGTH, "..."),
         finalCounters,
-        isBackfill);
+        isBackfill,
+        statementIndex,
+        null);
+  }
+
+  /** The next statement has another run id, so its attempts can reuse the epoch. */
+  JobRun withNextStatement(JobCounters totals) {
+    return new JobRun(
+        runNumber,
+        state,
+        scheduledTime,
+        submittedAt,
+        startedAt,
+        null,
+        0,
+        null,
+        null,
+        null,
+        totals,
+        isBackfill,
+        statementIndex + 1,
+        replacedDefinition);
+  }
+
+  JobRun withDefinition(Definition definition) {
+    return copyRun(counters, isBackfill, definition);
   }
 
   public JobRun withCounters(JobCounters newCounters) {
-    return copyRun(newCounters, isBackfill);
+    return copyRun(newCounters, isBackfill, replacedDefinition);
   }
 
   JobRun withoutBackfill() {
-    return copyRun(counters, false);
+    return copyRun(counters, false, replacedDefinition);
   }
 
-  private JobRun copyRun(JobCounters newCounters, boolean newIsBackfill) {
+  private JobRun copyRun(
+      JobCounters newCounters, boolean newIsBackfill, @Nullable Definition definition) {
     return new JobRun(
         runNumber,
         state,
@@ -84,6 +120,8 @@ public record JobRun(
         errorState,
         error,
         newCounters,
-        newIsBackfill);
+        newIsBackfill,
+        statementIndex,
+        definition);
   }
 }

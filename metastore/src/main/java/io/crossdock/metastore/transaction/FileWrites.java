@@ -70,7 +70,8 @@ public final class FileWrites {
               List.copyOf(addedFiles.values()),
               removedPaths,
               List.of(),
-              writes.getFirst().change.replacesAllFiles(), writes.stream().allMatch(write -> write.change.keepsRows()));
+              writes.getFirst().change.replacesAllFiles(),
+              writes.stream().allMatch(write -> write.change.keepsRows()));
       commit = new TableCommit(owner, tableStore, new TableEdit.WriteFiles(change));
     }
 

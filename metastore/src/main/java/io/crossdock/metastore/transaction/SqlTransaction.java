@@ -346,7 +346,13 @@ public final class SqlTransaction {
           case null, default -> false;
         },
         switch (currentStatement) {
-          case Statement.CreateJob _, Statement.ExecuteJob _, Statement.CancelJob _ -> true;
+          case Statement.CreateJob _,
+              Statement.ExecuteJob _,
+              Statement.AlterJob _,
+              Statement.PauseJob _,
+              Statement.ResumeJob _,
+              Statement.CancelJob _ ->
+              true;
           case Statement.Drop drop -> drop.kind() == Statement.ObjectKind.JOB;
           case null, default -> false;
         });

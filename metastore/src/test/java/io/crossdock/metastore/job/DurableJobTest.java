@@ -98,7 +98,9 @@ class DurableJobTest {
             now,
             null,
             null,
-            List.of());
+            List.of(),
+            null,
+            false);
     for (int day = 0; day < 1_000; day++) {
       job =
           runBackfill(
@@ -136,7 +138,9 @@ class DurableJobTest {
             createdAt,
             schedule,
             schedule.getNextDueTime(createdAt),
-            List.of());
+            List.of(),
+            null,
+            false);
     for (int i = 0; i < 3; i++) {
       job =
           RecordCodec.decode(

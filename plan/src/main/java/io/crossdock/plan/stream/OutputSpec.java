@@ -109,7 +109,18 @@ public record OutputSpec(
   }
 
   public OutputSpec withTable(WriteTarget newTable) {
-    return new OutputSpec(outputId, jobId, sourceIds, plan, newTable, errorTable, stateDirectory, keyGroupCount, retentionMicros, isCopyOnWrite, topic);
+    return new OutputSpec(
+        outputId,
+        jobId,
+        sourceIds,
+        plan,
+        newTable,
+        errorTable,
+        stateDirectory,
+        keyGroupCount,
+        retentionMicros,
+        isCopyOnWrite,
+        topic);
   }
 
   public OutputSpec withJobId(String newJobId) {

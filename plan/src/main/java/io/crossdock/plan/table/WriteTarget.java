@@ -1,7 +1,7 @@
 package io.crossdock.plan.table;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where and how tasks write the data files of one table write.
@@ -19,7 +19,8 @@ public record WriteTarget(
     List<SortField> sortFields,
     Compression compression,
     long targetFileSizeBytes,
-    int rowGroupsPerSplit, @Nullable Integer partitionSpecId) {
+    int rowGroupsPerSplit,
+    @Nullable Integer partitionSpecId) {
   public static final long DEFAULT_FILE_SIZE_BYTES = 256L << 20;
 
   /** An Iceberg partition transform. */
@@ -61,7 +62,8 @@ public record WriteTarget(
       List<SortField> sortFields,
       Compression compression,
       long targetFileSizeBytes) {
-    this(directory, columns, partitionFields, sortFields, compression, targetFileSizeBytes, 1, null);
+    this(
+        directory, columns, partitionFields, sortFields, compression, targetFileSizeBytes, 1, null);
   }
 
   /** Returns an unpartitioned, unsorted target with the default codec and file size. */
@@ -79,7 +81,8 @@ public record WriteTarget(
         sortFields,
         compression,
         targetFileSizeBytes,
-        rowGroupsPerSplit, partitionSpecId);
+        rowGroupsPerSplit,
+        partitionSpecId);
   }
 
   public WriteTarget withDirectory(String newDirectory) {
@@ -90,6 +93,7 @@ public record WriteTarget(
         sortFields,
         compression,
         targetFileSizeBytes,
-        rowGroupsPerSplit, partitionSpecId);
+        rowGroupsPerSplit,
+        partitionSpecId);
   }
 }

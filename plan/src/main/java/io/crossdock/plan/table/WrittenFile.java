@@ -1,8 +1,8 @@
 package io.crossdock.plan.table;
 
-import org.jspecify.annotations.Nullable;
 import io.crossdock.vector.ScalarValue;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A durable, uncommitted data file.
@@ -10,7 +10,8 @@ import java.util.List;
  * @param partitionValues the result of each partition transform of the target
  * @param splitOffsets the start of each row group
  * @param columns the metrics of the columns that are not nested
- * @param partitionSpecId the Iceberg partition spec of {@code partitionValues}. Null means the spec that the table had before any ALTER TABLE, as in a plan of 20858241
+ * @param partitionSpecId the Iceberg partition spec of {@code partitionValues}. Null means the spec
+ *     that the table had before any ALTER TABLE, as in a plan of 20858241
  */
 public record WrittenFile(
     String path,
@@ -18,12 +19,18 @@ public record WrittenFile(
     long rowCount,
     List<ScalarValue> partitionValues,
     List<Long> splitOffsets,
-    List<ColumnMetrics> columns, @Nullable Integer partitionSpecId) {
+    List<ColumnMetrics> columns,
+    @Nullable Integer partitionSpecId) {
   /** Creates a file of the table's first partition spec. */
-  public WrittenFile(String path, long sizeBytes, long rowCount, List<ScalarValue> partitionValues, List<Long> splitOffsets, List<ColumnMetrics> columns) {
+  public WrittenFile(
+      String path,
+      long sizeBytes,
+      long rowCount,
+      List<ScalarValue> partitionValues,
+      List<Long> splitOffsets,
+      List<ColumnMetrics> columns) {
     this(path, sizeBytes, rowCount, partitionValues, splitOffsets, columns, null);
   }
-
 
   /**
    * The statistics of one column of one file.
@@ -47,6 +54,7 @@ public record WrittenFile(
   }
 
   WrittenFile withColumns(List<ColumnMetrics> newColumns) {
-    return new WrittenFile(path, sizeBytes, rowCount, partitionValues, splitOffsets, newColumns, partitionSpecId);
+    return new WrittenFile(
+        path, sizeBytes, rowCount, partitionValues, splitOffsets, newColumns, partitionSpecId);
   }
 }

@@ -9,6 +9,7 @@ import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.ParsedQuery;
+import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ColumnDefinition;
@@ -67,6 +68,7 @@ final class DefinitionParser {
     if (orReplace
         && kind != ObjectKind.VIEW
         && kind != ObjectKind.TABLE
+        && kind != ObjectKind.JOB
         && kind != ObjectKind.SINK) {
       throw QueryException.createUnsupported("CREATE OR REPLACE " + kind.name().replace('_', ' '));
     }
@@ -121,7 +123,7 @@ final class DefinitionParser {
             parseOptions(),
             parseDefiningQuery(List.of()));
       }
-      case JOB -> parseCreateJob(name.name());
+      case JOB -> parseCreateJob(name.name(), orReplace);
       case SCHEMA ->
           new Statement.CreateSchema(
               name.name(),
@@ -167,6 +169,8 @@ final class DefinitionParser {
       return new AccessParser(cursor).parseRole(name.name(), false, null);
     } else if (kind == ObjectKind.SECRET) {
       return new Statement.AlterSecret(name.name(), new AccessParser(cursor).parseSecretValue());
+    } else if (kind == ObjectKind.JOB && (cursor.isAt("schedule") || cursor.isAt("after"))) {
+      return new Statement.AlterJob(name.name(), parseJobTrigger());
     } else if (cursor.acceptTokens("rename", "to")) {
       return new Statement.Rename(kind, name, cursor.parseIdentifier());
     } else if (kind == ObjectKind.TABLE && !cursor.isAt("set", "(")) {
@@ -381,14 +385,32 @@ final class DefinitionParser {
         "watermarks other than the column minus a constant, non-negative interval without months");
   }
 
-  private Statement parseCreateJob(String name) throws ParseException {
-    String schedule = cursor.acceptTokens("schedule") ? cursor.parseString() : null;
-    String timeZone =
-        schedule != null && cursor.acceptTokens("time", "zone") ? cursor.parseString() : null;
+  private Statement parseCreateJob(String name, boolean orReplace) throws ParseException {
+    Statement.JobTrigger trigger = parseJobTrigger();
     cursor.expectTokens("as");
     SqlToken first = cursor.peekToken();
+    if (first.category == SqlToken.Category.STRING) {
+      String script = cursor.parseString();
+      return new Statement.CreateJob(
+          name,
+          orReplace,
+          trigger,
+          script.strip(),
+          TextParser.parseStatements(script).stream().map(ParsedStatement::statement).toList());
+    }
     Statement statement = statementParser.parseStatement();
-    return new Statement.CreateJob(name, schedule, timeZone, cursor.getTextFrom(first), statement);
+    return new Statement.CreateJob(
+        name, orReplace, trigger, cursor.getTextFrom(first), List.of(statement));
+  }
+
+  private Statement.JobTrigger parseJobTrigger() throws ParseException {
+    return cursor.acceptTokens("schedule")
+        ? new Statement.JobTrigger(
+            cursor.parseString(),
+            cursor.acceptTokens("time", "zone") ? cursor.parseString() : null,
+            null)
+        : new Statement.JobTrigger(
+            null, null, cursor.acceptTokens("after") ? cursor.parseIdentifier() : null);
   }
 
   List<ColumnDefinition> parseExternalColumns() throws ParseException {

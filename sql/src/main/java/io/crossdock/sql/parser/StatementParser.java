@@ -279,8 +279,11 @@ final class StatementParser {
       return new Statement.SetVariable(parseVariableName(), null, false);
     } else if (cursor.acceptTokens("show", "create", "table")) {
       QualifiedName name = cursor.parseQualifiedName();
-      String prefix = name.schema() == null ? "" : QualifiedName.quoteIdentifier(name.schema()) + ".";
-      return new Statement.Query(new ParsedQuery("TABLE " + prefix + QualifiedName.quoteIdentifier(name.name() + "$definition")));
+      String prefix =
+          name.schema() == null ? "" : QualifiedName.quoteIdentifier(name.schema()) + ".";
+      return new Statement.Query(
+          new ParsedQuery(
+              "TABLE " + prefix + QualifiedName.quoteIdentifier(name.name() + "$definition")));
     } else if (cursor.acceptTokens("show")) {
       return new Statement.ShowVariable(parseVariableName());
     } else if (cursor.acceptTokens("deallocate")) {

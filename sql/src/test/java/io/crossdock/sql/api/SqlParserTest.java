@@ -59,14 +59,15 @@ class SqlParserTest {
         .isEqualTo(
             new Statement.CreateJob(
                 "nightly",
-                "0 2 * * *",
-                "UTC",
+                false,
+                new Statement.JobTrigger("0 2 * * *", "UTC", null),
                 insert,
-                new Statement.ChangeRows(
-                    Statement.RowCommand.INSERT,
-                    new QualifiedName(null, "t"),
-                    Set.of(Statement.RowAction.INSERT, Statement.RowAction.DELETE),
-                    insert)));
+                List.of(
+                    new Statement.ChangeRows(
+                        Statement.RowCommand.INSERT,
+                        new QualifiedName(null, "t"),
+                        Set.of(Statement.RowAction.INSERT, Statement.RowAction.DELETE),
+                        insert))));
   }
 
   @Test

@@ -34,7 +34,7 @@ public final class StatementAuthorizer {
     switch (statement) {
       case Statement.Explain explain -> checkStatement(explain.statement());
       case Statement.CreateJob create -> {
-        checkStatement(create.statement());
+        create.statements().forEach(this::checkStatement);
         // Listing the transaction's relations would conflict with every checkpoint.
         new AccessControl(scope.transaction().getSnapshot(), scope.userName())
             .checkAnyPrivilege("create a job");
@@ -124,6 +124,7 @@ public final class StatementAuthorizer {
           Statement.PauseJob _,
           Statement.ResumeJob _,
           Statement.ExecuteJob _,
+          Statement.AlterJob _,
           Statement.WaitForJob _,
           Statement.CancelJob _,
           Statement.SetVariable _,

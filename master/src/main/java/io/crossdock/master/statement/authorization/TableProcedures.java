@@ -13,7 +13,7 @@ public final class TableProcedures {
 
   public static final String REWRITE = "system.rewrite_data_files";
 
-private TableProcedures() {}
+  private TableProcedures() {}
 
   /** Returns the table whose owner may make {@code call}. Other calls are for superusers. */
   static Optional<QualifiedName> findOwnedTable(Statement.Call call) {

@@ -1,8 +1,8 @@
 package io.crossdock.master.statement.dml;
 
-import io.crossdock.catalog.DataFileInfo;
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 
+import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.plan.Split;

@@ -303,7 +303,12 @@ public record WritePlan(
     FileWrites.Write write =
         new FileWrites.Write(
             owner.getPreparingChangeIndex(),
-            new TableChange(files, removedFiles, List.of(), mode == Mode.OVERWRITE, mode == Mode.APPEND && !replacedFiles.isEmpty()));
+            new TableChange(
+                files,
+                removedFiles,
+                List.of(),
+                mode == Mode.OVERWRITE,
+                mode == Mode.APPEND && !replacedFiles.isEmpty()));
     List<TableColumn> filledColumns =
         job.plan().stages().stream()
             .flatMap(stage -> stage.root().findNodes(PlanNode.TableWrite.class).stream())

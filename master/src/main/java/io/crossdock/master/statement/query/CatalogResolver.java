@@ -182,7 +182,9 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
     String tableName = name.name().substring(0, name.name().lastIndexOf(kind.getSuffix()));
     QualifiedName writtenName = new QualifiedName(name.schema(), tableName);
     Rows listing = kind.buildRows(getVersionedTable(writtenName), scope);
-    resolvedInputs.add(new ViewBinding.Input(writtenName, resolveSchema(writtenName), List.of(), kind.getSuffix()));
+    resolvedInputs.add(
+        new ViewBinding.Input(
+            writtenName, resolveSchema(writtenName), List.of(), kind.getSuffix()));
     PlanEvaluator evaluator = scope.planEvaluator();
     if (evaluator != null
         && !new AccessControl(scope.transaction(), sessionUserName)
@@ -203,7 +205,9 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
           expressionSql,
           Relations.getRelation(scope.transaction(), resolveSchema(name), name.name()));
     }
-    TableVersions.Version version = new TableVersions(getVersionedTable(name), scope).getByExpression(expressionSql, isTimestamp);
+    TableVersions.Version version =
+        new TableVersions(getVersionedTable(name), scope)
+            .getByExpression(expressionSql, isTimestamp);
     return bindRelation(
         name,
         expressionSql,

@@ -1,22 +1,23 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.plan.table.TableColumn;
-import com.google.common.base.Ascii;
-import java.util.Optional;
-import io.crossdock.catalog.IcebergTable;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.plan.table.TypeModifier;
-import io.crossdock.catalog.TableLayout;
-import io.crossdock.vector.DataType;
-import io.crossdock.catalog.DataFileInfo;
-import java.util.stream.Collectors;
-import java.util.List;
-import io.crossdock.metastore.catalog.Relation;
-import io.crossdock.sql.Relation.Rows;
-import io.crossdock.vector.ScalarValue.LongValue;
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
+
+import com.google.common.base.Ascii;
+import io.crossdock.catalog.DataFileInfo;
+import io.crossdock.catalog.IcebergTable;
+import io.crossdock.catalog.TableLayout;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.TypeModifier;
+import io.crossdock.sql.Relation.Rows;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.ScalarValue.LongValue;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The relations {@code "table$suffix"}, which describe a table. */
 enum TableListing {
@@ -40,40 +41,98 @@ enum TableListing {
     }
     return switch (this) {
       case SNAPSHOTS -> new TableVersions(table, scope).buildListing();
-      case FILES -> new Rows(listFields(new DataType.Field("file_path", DataType.TEXT)),
-          streamPartitions(table, scope).flatMap(partition -> partition.files().stream().map(file -> buildRow(partition, ScalarValue.ofText(file.path()), List.of(file)))).toList());
-      case PARTITIONS -> new Rows(listFields(new DataType.Field("file_count", DataType.BIGINT)),
-          streamPartitions(table, scope).map(partition -> buildRow(partition, new LongValue(partition.files().size()), partition.files())).toList());
-      case DEFINITION -> new Rows(List.of(new DataType.Field("definition", DataType.TEXT)), List.of(List.of(ScalarValue.ofText(formatDefinition(table, scope.loadTable(table))))));
+      case FILES ->
+          new Rows(
+              listFields(new DataType.Field("file_path", DataType.TEXT)),
+              streamPartitions(table, scope)
+                  .flatMap(partition ->
+                      partition.files().stream()
+                          .map(file ->
+                              buildRow(partition, ScalarValue.ofText(file.path()), List.of(file))))
+                  .toList());
+      case PARTITIONS ->
+          new Rows(
+              listFields(new DataType.Field("file_count", DataType.BIGINT)),
+              streamPartitions(table, scope)
+                  .map(partition ->
+                      buildRow(
+                          partition, new LongValue(partition.files().size()), partition.files()))
+                  .toList());
+      case DEFINITION ->
+          new Rows(
+              List.of(new DataType.Field("definition", DataType.TEXT)),
+              List.of(
+                  List.of(ScalarValue.ofText(formatDefinition(table, scope.loadTable(table))))));
     };
   }
 
-  private static Stream<TableLayout.Partition> streamPartitions(Relation table, StatementScope scope) {
+  private static Stream<TableLayout.Partition> streamPartitions(
+      Relation table, StatementScope scope) {
     return new TableLayout(scope.loadTable(table)).listPartitions().stream();
   }
 
   private static List<DataType.Field> listFields(DataType.Field detail) {
-    return List.of(new DataType.Field("spec_id", DataType.INTEGER), new DataType.Field("partition", DataType.TEXT), detail,
-        new DataType.Field("row_count", DataType.BIGINT), new DataType.Field("size_bytes", DataType.BIGINT));
+    return List.of(
+        new DataType.Field("spec_id", DataType.INTEGER),
+        new DataType.Field("partition", DataType.TEXT),
+        detail,
+        new DataType.Field("row_count", DataType.BIGINT),
+        new DataType.Field("size_bytes", DataType.BIGINT));
   }
 
-  private static List<ScalarValue> buildRow(TableLayout.Partition partition, ScalarValue detail, List<DataFileInfo> files) {
-    return List.of(new LongValue(partition.specId()), ScalarValue.ofText(partition.name()), detail,
-        new LongValue(files.stream().mapToLong(DataFileInfo::countLiveRows).sum()), new LongValue(files.stream().mapToLong(DataFileInfo::sizeBytes).sum()));
+  private static List<ScalarValue> buildRow(
+      TableLayout.Partition partition, ScalarValue detail, List<DataFileInfo> files) {
+    return List.of(
+        new LongValue(partition.specId()),
+        ScalarValue.ofText(partition.name()),
+        detail,
+        new LongValue(files.stream().mapToLong(DataFileInfo::countLiveRows).sum()),
+        new LongValue(files.stream().mapToLong(DataFileInfo::sizeBytes).sum()));
   }
 
   private static String formatDefinition(Relation table, IcebergTable version) {
-    String columns = version.getColumns().stream()
-        .map(column -> "  %s %s%s".formatted(quoteIdentifier(column.name()), formatType(column), column.nullable() ? "" : " NOT NULL"))
-        .collect(Collectors.joining(",\n"));
-    String options = new TreeMap<>(version.getOptions()).entrySet().stream()
-        .map(option -> "%s = '%s'".formatted(option.getKey(), option.getValue().replace("'", "''")))
-        .collect(Collectors.joining(", "));
-    return "CREATE TABLE %s.%s (\n%s\n)%s".formatted(quoteIdentifier(table.schemaName()), quoteIdentifier(table.name()), columns, options.isEmpty() ? "" : " WITH (" + options + ")");
+    String columns =
+        version.getColumns().stream()
+            .map(column ->
+                "  %s %s%s"
+                    .formatted(
+                        quoteIdentifier(column.name()),
+                        formatType(column),
+                        column.nullable() ? "" : " NOT NULL"))
+            .collect(Collectors.joining(",\n"));
+    String options =
+        new TreeMap<>(version.getOptions())
+            .entrySet().stream()
+                .map(option ->
+                    "%s = '%s'".formatted(option.getKey(), option.getValue().replace("'", "''")))
+                .collect(Collectors.joining(", "));
+    return "CREATE TABLE %s.%s (\n%s\n)%s"
+        .formatted(
+            quoteIdentifier(table.schemaName()),
+            quoteIdentifier(table.name()),
+            columns,
+            options.isEmpty() ? "" : " WITH (" + options + ")");
   }
 
   private static String formatType(TableColumn column) {
     TypeModifier modifier = column.modifier();
-    return modifier == null || modifier.hasInferredScale() || modifier.isPaddedLength() || column.type().isNested() ? column.type().toString() : modifier.toString();
+    return modifier == null
+            || modifier.hasInferredScale()
+            || modifier.isPaddedLength()
+            || column.type().isNested()
+        ? formatType(column.type())
+        : modifier.toString();
+  }
+
+  private static String formatType(DataType type) {
+    return switch (type.kind()) {
+      case ARRAY -> formatType(type.getElementType()) + "[]";
+      case ROW ->
+          type.fields().stream()
+              .map(field -> quoteIdentifier(field.name()) + " " + formatType(field.type()))
+              .collect(Collectors.joining(", ", "row(", ")"));
+      case NUMERIC -> type.precision() == 0 ? "numeric" : type.toString();
+      default -> type.isBpchar() ? "bpchar" : type.toString();
+    };
   }
 }

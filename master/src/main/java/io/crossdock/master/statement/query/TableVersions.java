@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** The retained versions of a table and of the tables that it replaced, the oldest first. */
 public final class TableVersions {
   /** Follows the name of a table in the name of the relation that lists its versions. */
-  
-
   private static final List<DataType.Field> LISTING_FIELDS =
       List.of(
           new DataType.Field("snapshot_id", DataType.BIGINT),
