@@ -44,7 +44,12 @@ final class SinkTopic {
 
   /** Waits until the sink has published every event, and returns all messages. */
   List<ConsumerRecord<String, String>> readRecords() throws Exception {
-    fixture.waitUntilCommitted(name);
+    // A sink that reads only tables has no offsets.
+    if (!fixture
+        .queryRows("SELECT 1 FROM system.source_offsets WHERE view_name = '%s'".formatted(name))
+        .isEmpty()) {
+      fixture.waitUntilCommitted(name);
+    }
     TestCluster.waitUntil(
         name + " has published every checkpoint",
         () -> {

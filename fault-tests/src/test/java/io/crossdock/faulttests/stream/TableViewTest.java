@@ -50,6 +50,7 @@ class TableViewTest {
             "INSERT INTO history VALUES (1500), (2500), (NULL); INSERT INTO labels VALUES (4, 'new'), (4, 'new')",
             "DELETE FROM history WHERE v = 7; UPDATE labels SET label = 'changed' WHERE k = 1",
             "UPDATE history SET v = v + 1 WHERE v = 8; ALTER TABLE labels ADD COLUMN other INTEGER",
+            "DELETE FROM history WHERE v IN (9, 999)",
             "CREATE OR REPLACE TABLE labels AS SELECT 'replaced' AS label, 1 AS k",
             "PAUSE JOB united; INSERT OVERWRITE history VALUES (3), (4)",
             "TRUNCATE history")) {
@@ -90,7 +91,9 @@ class TableViewTest {
         "SELECT count(*), sum(v) FROM (SELECT v FROM archive UNION ALL SELECT v FROM recent) u");
     for (int i = 0; i < 10; i++) {
       fixture.sendValues("recent", i);
-      fixture.executeSql("INSERT INTO archive VALUES (%d)".formatted(i));
+      fixture.executeSql(
+          "INSERT INTO archive VALUES (%d)".formatted(i),
+          "DELETE FROM archive WHERE v = " + (100 + 70_000 * i));
       fixture.waitForCheckpoints("recent_count", 1);
     }
     waitForEqualRows();

@@ -136,4 +136,31 @@ class ErasureTest {
     fixture.executeSql("CALL system.expire_snapshots('\"Customers\"')");
     assertThat(fixture.queryRows(snapshotQuery)).hasSize(1).isEqualTo(snapshotIds);
   }
+
+  @Test
+  void erasesTheDeletedRowsOfAnUpsertSourceAndOfATableFromTheirJoin() throws Exception {
+    fixture.createTopic("accounts", 1);
+    fixture.executeSql(
+        fixture.formatCreateSource(
+            "accounts", "accounts", "id INTEGER PRIMARY KEY, email TEXT", "envelope = 'upsert'"),
+        "CREATE TABLE addresses AS SELECT * FROM (VALUES (1, 'kept'), (2, 'Rt5#Yu8!Lm'), (3, 'kept')) t (id, address)",
+        "CREATE MATERIALIZED VIEW contacts AS SELECT * FROM accounts JOIN addresses USING (id)");
+    for (int id = 1; id <= 3; id++) {
+      fixture.sendChange(
+          "accounts",
+          0,
+          Integer.toString(id),
+          "{'email': '%s'}".formatted(id == 1 ? "Hb3#Nc6!Vd" : "kept"));
+    }
+    fixture.waitUntilCommitted("contacts");
+
+    fixture.sendChange("accounts", 0, "1", null);
+    fixture.executeSql(
+        "DELETE FROM addresses WHERE id = 2", "CALL system.expire_snapshots('addresses')");
+    fixture.waitForRows("TABLE contacts", "3|kept|kept");
+    fixture.executeSql("CALL system.expire_snapshots('contacts')");
+    TestCluster.waitUntil(
+        "no file has a deleted value",
+        () -> !isInWarehouse("Hb3#Nc6!Vd") && !isInWarehouse("Rt5#Yu8!Lm"));
+  }
 }

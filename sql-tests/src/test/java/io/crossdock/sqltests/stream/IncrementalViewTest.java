@@ -1,5 +1,6 @@
 package io.crossdock.sqltests.stream;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -10,6 +11,7 @@ import io.crossdock.testing.NestedQueryGenerator;
 import io.crossdock.vector.VectorHasher;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +45,56 @@ class IncrementalViewTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void viewsEqualTheirBatchQueries(long seed, @TempDir Path directory) throws IOException {
+    compareViews(seed, directory, "x", "y", List.of("x", "y"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void viewsOfUpsertsAndTablesEqualTheirBatchQueries(long seed, @TempDir Path directory)
+      throws IOException {
+    switch ((int) (seed % 4)) {
+      case 0 -> compareViews(seed, directory, "upserts", "x", List.of("upserts", "x"));
+      case 1 ->
+          compareViews(
+              seed,
+              directory,
+              "(SELECT * FROM stored UNION ALL SELECT * FROM x)",
+              "y",
+              List.of("stored", "x", "y"));
+      default -> compareViews(seed, directory, "upserts", "stored", List.of("upserts", "stored"));
+    }
+  }
+
+  private static List<List<Object>> generateEvents(
+      SimulatedJob job, String name, List<List<Object>> rows, int step, Random random) {
+    List<List<Object>> events = new ArrayList<>();
+    for (List<Object> row : rows) {
+      List<Object> event = new ArrayList<>(row);
+      if (name.equals("stored")) {
+        event.add(1L);
+      } else if (name.equals("upserts")) {
+        event.set(1, requireNonNullElse(row.get(1), 0L));
+        // The partition, the offset, the timestamp and whether the key is deleted.
+        event.addAll(
+            List.of(
+                random.nextLong(3),
+                step * 10_000L + events.size(),
+                step + random.nextLong(3),
+                random.nextInt(4) == 0));
+      }
+      events.add(event);
+    }
+    if (name.equals("stored")) {
+      job.runQuery("SELECT * FROM stored").stream()
+          .filter(_ -> random.nextInt(4) == 0)
+          .forEach(row -> events.add(Stream.concat(row.stream(), Stream.of(-1L)).toList()));
+    }
+    return events;
+  }
+
+  private static void compareViews(
+      long seed, Path directory, String firstInput, String secondInput, List<String> changingNames)
+      throws IOException {
     Random random = new Random(VectorHasher.hashLong(seed));
     NestedQueryGenerator generator = new NestedQueryGenerator(random);
     int keyCount = random.nextBoolean() ? 12 : 400;
@@ -50,7 +102,8 @@ class IncrementalViewTest {
     int maxEventCount = depth == 1 ? 1500 : 60;
     Map<String, String> queries = new LinkedHashMap<>();
     try (SimulatedJob job = new SimulatedJob(directory, random)) {
-      queries.put("base", generator.generateQuery(listInputs("x", "y", random), depth));
+      queries.put(
+          "base", generator.generateQuery(listInputs(firstInput, secondInput, random), depth));
       SimulatedOutput base = createView(job, "base", queries, seed);
       int chainStep = random.nextInt(2 * STEP_COUNT);
       long nowMicros = SimulatedJob.START_MICROS;
@@ -61,13 +114,19 @@ class IncrementalViewTest {
         }
         nowMicros += TimeUnit.SECONDS.toMicros(random.nextInt(60));
         StepTime time = new StepTime(nowMicros, nowMicros);
+        int stepIndex = step;
         Map<String, List<List<Object>>> events =
             Maps.toMap(
-                List.of("x", "y"),
-                _ ->
-                    Stream.generate(() -> generator.generateEvent(time.nowMicros(), keyCount))
-                        .limit(random.nextInt(random.nextBoolean() ? 4 : maxEventCount))
-                        .toList());
+                changingNames,
+                name ->
+                    generateEvents(
+                        job,
+                        name,
+                        Stream.generate(() -> generator.generateEvent(time.nowMicros(), keyCount))
+                            .limit(random.nextInt(random.nextBoolean() ? 4 : maxEventCount))
+                            .toList(),
+                        stepIndex,
+                        random));
         String description = "seed %d, step %d: %s".formatted(seed, step, queries);
         assertThatCode(
                 () -> {
@@ -91,6 +150,8 @@ class IncrementalViewTest {
   @ValueSource(
       strings = {
         "SELECT count(*) FROM x, y",
+        "WITH w AS (SELECT k, count(*) AS n FROM x GROUP BY k) SELECT k FROM w WHERE n = (SELECT max(n) FROM w)",
+        "WITH w AS (SELECT k FROM upserts UNION SELECT k FROM x) SELECT a.k FROM w a JOIN w b ON a.k = b.k + 1",
         "SELECT row_number() OVER () FROM x",
         "SELECT count(*) FROM (SELECT DISTINCT k FROM x) a",
         "SELECT count(*) FROM (SELECT DISTINCT ON (k) * FROM x) a",

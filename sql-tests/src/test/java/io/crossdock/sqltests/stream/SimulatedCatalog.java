@@ -58,6 +58,20 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
         fields);
   }
 
+  /** Adds a source with the primary key {@code k}, whose rows also have the columns of a change. */
+  void addKeyedSource(String name, List<DataType.Field> fields) {
+    addRelation(
+        name,
+        new ScanSource.Kafka(
+            new SourceDefinition(
+                name, fields, null, 0, Map.of(), List.of(), Map.of(), List.of("k"))),
+        fields);
+  }
+
+  void addTable(String name, List<DataType.Field> fields) {
+    addRelation(name, new ScanSource.IcebergTable(name, ""), fields);
+  }
+
   StreamPlan planOutput(String name, String sql, StreamTarget target) {
     IdAllocator ids = new IdAllocator();
     EvaluationContext context = createContext(0).toStreamContext();
@@ -71,7 +85,7 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
             ids,
             target,
             scan -> views.get(getName(scan)));
-    addRelation(name, new ScanSource.IcebergTable(name, ""), logical.fields());
+    addTable(name, logical.fields());
     views.put(
         name,
         new ViewInput(
@@ -112,8 +126,10 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
   /** Returns the values of the columns of {@code scan} in whole rows of its relation. */
   List<List<Object>> selectColumns(PlanNode.TableScan scan, List<List<Object>> rows) {
     List<String> names =
-        ((Relation.Scan) relations.get(getName(scan)))
-            .columns().stream().map(TableColumn::name).toList();
+        scan.source() instanceof ScanSource.Kafka(SourceDefinition source)
+            ? source.listScanColumns().stream().map(DataType.Field::name).toList()
+            : ((Relation.Scan) relations.get(getName(scan)))
+                .columns().stream().map(TableColumn::name).toList();
     return rows.stream()
         .map(row ->
             scan.columns().stream()
@@ -151,6 +167,9 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
   }
 
   private PlanNode insertRows(PlanNode node, Function<String, List<List<Object>>> rowsByName) {
+    if (node instanceof PlanNode.Materialize shared) {
+      return Plans.selectColumns(insertRows(shared.input(), rowsByName), shared.outputs());
+    }
     if (!(node instanceof PlanNode.TableScan scan)) {
       return node.mapInputs(input -> insertRows(input, rowsByName));
     }

@@ -1,5 +1,6 @@
 package io.crossdock.sqltests.stream;
 
+import com.google.common.collect.Maps;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.plan.stream.OutputSpec;
@@ -27,8 +28,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * The outputs over the sources {@code x} and {@code y}, which have the columns of {@link
- * NestedQueryGenerator}.
+ * The outputs over the sources {@code x} and {@code y}, the source {@code upserts} with a primary
+ * key, and the table {@code stored}, whose events are weighted changes, which have the columns of
+ * {@link NestedQueryGenerator}.
  */
 final class SimulatedJob implements AutoCloseable {
   static final long START_MICROS =
@@ -50,7 +52,7 @@ final class SimulatedJob implements AutoCloseable {
   private final SegmentStore store;
   private final SimulatedCatalog catalog = new SimulatedCatalog();
   private final Map<String, List<List<Object>>> eventsBySource =
-      Map.of("x", new ArrayList<>(), "y", new ArrayList<>());
+      Maps.toMap(List.of("x", "y", "upserts", "stored"), _ -> new ArrayList<>());
   private final Map<String, SimulatedOutput> outputs = new LinkedHashMap<>();
 
   /** The outputs that have not read the earlier rows of their inputs. */
@@ -71,7 +73,10 @@ final class SimulatedJob implements AutoCloseable {
             ioScheduler,
             BlobStores.create(null),
             transport);
-    eventsBySource.keySet().forEach(name -> catalog.addSource(name, FIELDS));
+    catalog.addSource("x", FIELDS);
+    catalog.addSource("y", FIELDS);
+    catalog.addKeyedSource("upserts", FIELDS);
+    catalog.addTable("stored", FIELDS);
   }
 
   SimulatedOutput createOutput(String name, String sql, StreamTarget target) {
@@ -122,7 +127,7 @@ final class SimulatedJob implements AutoCloseable {
       output.commitStep();
       output.startMerges();
     }
-    events.forEach((name, rows) -> eventsBySource.get(name).addAll(rows));
+    events.forEach((name, rows) -> rows.forEach(row -> applyEvent(name, row)));
     newOutputNames.clear();
     time = endTime;
   }
@@ -151,8 +156,21 @@ final class SimulatedJob implements AutoCloseable {
                 endTime)));
   }
 
+  private void applyEvent(String name, List<Object> event) {
+    List<List<Object>> rows = eventsBySource.get(name);
+    if (!name.equals("stored")) {
+      rows.add(event);
+    } else if (event.getLast().equals(1L)) {
+      rows.add(event.subList(0, FIELDS.size()));
+    } else {
+      rows.remove(event.subList(0, FIELDS.size()));
+    }
+  }
+
   private Stream<List<Object>> readAsChanges(String name) {
-    boolean isWeighted = outputs.containsKey(name) && !outputs.get(name).getPlan().isAppendOnly();
+    boolean isWeighted =
+        name.equals("stored")
+            || (outputs.containsKey(name) && !outputs.get(name).getPlan().isAppendOnly());
     return readRows(name).stream()
         .map(row -> isWeighted ? Stream.concat(row.stream(), Stream.of(1L)).toList() : row);
   }

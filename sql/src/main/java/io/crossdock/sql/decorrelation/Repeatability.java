@@ -9,6 +9,7 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides whether copies of a logical plan return the same rows. Each copy keeps only the columns
@@ -22,6 +23,14 @@ public final class Repeatability {
   private Repeatability() {}
 
   public static boolean isRepeatable(PlanNode node) {
+    return isRepeatable(node, _ -> false);
+  }
+
+  /** Treats the subplans that {@code isFixed} accepts as repeatable. */
+  public static boolean isRepeatable(PlanNode node, Predicate<PlanNode> isFixed) {
+    if (isFixed.test(node)) {
+      return true;
+    }
     boolean isRepeatable =
         switch (node) {
           case PlanNode.TableScan scan -> !(scan.source() instanceof ScanSource.Kafka);
@@ -39,7 +48,8 @@ public final class Repeatability {
               aggregate.calls().stream().allMatch(Repeatability::ignoresOrder);
           default -> !hasVolatileCall(node);
         };
-    return isRepeatable && node.getInputs().stream().allMatch(Repeatability::isRepeatable);
+    return isRepeatable
+        && node.getInputs().stream().allMatch(input -> isRepeatable(input, isFixed));
   }
 
   /** Returns true if a volatile function applies to rows that depend on {@code outerColumns}. */

@@ -10,12 +10,17 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.KeyedInput;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Expands a source with a primary key into operators that batch queries and streams both have. */
 public final class KeyedSources {
@@ -55,6 +60,53 @@ public final class KeyedSources {
   static boolean isKeyed(PlanNode.TableScan scan) {
     return scan.source() instanceof ScanSource.Kafka(SourceDefinition source)
         && !source.primaryKey().isEmpty();
+  }
+
+  /** Returns true if {@code node} is a result of {@link #selectCurrentRows}. */
+  static boolean isExpansion(PlanNode node) {
+    return node instanceof PlanNode.Barrier(PlanNode.Filter(_, Expression.Not(Column isDeleted)))
+        && StreamPlan.findLeaf(node) instanceof PlanNode.TableScan scan
+        && isKeyed(scan)
+        && scan.columns().stream()
+            .anyMatch(column ->
+                column.column().equals(isDeleted)
+                    && column.source().name().equals(SourceDefinition.IS_DELETED.name()));
+  }
+
+  /**
+   * If {@code input} is the first window of {@link #selectCurrentRows} and {@code window} is the
+   * second, returns one stage for both, which stores each row once. Otherwise returns null.
+   */
+  static @Nullable Flow extendLastChanges(Flow input, PlanNode.Window window) {
+    Flow.Branch branch = input.branches().getFirst();
+    if (input.branches().size() > 1
+        || !(branch.head()
+            instanceof
+            StageHead.Keyed(List<KeyedInput> inputs, KeyedFunction.Recomputation lastChanges))
+        || lastChanges.storedRows() != KeyedFunction.StoredRows.RESULT
+        || lastChanges.locality() != null
+        || inputs.getFirst().bound() != null) {
+      return null;
+    }
+    List<Column> columns = StreamPlan.findLeaf(lastChanges.plan()).getOutputColumns();
+    List<Integer> keyIndexes =
+        inputs.getFirst().keyIndexes().stream()
+            .filter(index -> !columns.get(index).name().equals(SourceDefinition.PARTITION.name()))
+            .toList();
+    boolean onlySelectsColumns =
+        columns.containsAll(input.columns())
+            && StreamPlan.listSteps(branch.transform()).stream()
+                .allMatch(PlanNode.Project.class::isInstance);
+    if (!onlySelectsColumns
+        || keyIndexes.equals(inputs.getFirst().keyIndexes())
+        || !keyIndexes.stream().map(columns::get).toList().equals(window.partitionKeys())) {
+      return null;
+    }
+    return RecomputationPlanner.createFlow(
+        new KeyedInput(inputs.getFirst().stageIds(), keyIndexes),
+        window.mapInputs(_ -> lastChanges.plan()),
+        KeyedFunction.StoredRows.RESULT,
+        null);
   }
 
   private static PlanNode selectLastRows(

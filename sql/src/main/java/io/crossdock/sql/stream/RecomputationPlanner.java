@@ -136,6 +136,12 @@ final class RecomputationPlanner {
     if (ranks.isEmpty() || hasConstantRank) {
       plan = PlanNode.Project.ofColumns(plan, input.columns());
     }
+    Flow extended = hasConstantRank ? KeyedSources.extendLastChanges(input, window) : null;
+    if (extended != null) {
+      return extended
+          .addFilter(List.of(condition))
+          .selectColumns(Plans.concatenate(input.columns(), ranks));
+    }
     boolean acceptsAnyRow =
         hasConstantRank
             && window.calls().getFirst().name().equals("row_number")

@@ -8,6 +8,8 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.sql.decorrelation.Repeatability;
+import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.QueryException;
 import java.util.List;
 import java.util.function.Function;
@@ -68,7 +70,7 @@ public final class StreamPlanner {
       StreamTarget target,
       Function<PlanNode.TableScan, @Nullable ViewInput> views,
       boolean expiresEvents) {
-    PlanNode checked = ClockConditions.insertPlaceholders(query);
+    PlanNode checked = ClockConditions.insertPlaceholders(inlineSharedRows(query));
     List<PlanNode.TableScan> scans = query.findNodes(PlanNode.TableScan.class);
     boolean readsSource =
         scans.stream().anyMatch(scan -> scan.source() instanceof ScanSource.Kafka);
@@ -82,9 +84,7 @@ public final class StreamPlanner {
               ? "a sink that only appends and reads no source or materialized view"
               : "a materialized view or sink that reads no source or table");
     }
-    if (!query.findNodes(PlanNode.Materialize.class).isEmpty()) {
-      throw refuse("a second read of rows that depend on LIMIT or on the order of ties");
-    }
+
     PlanNode root = optimizer.apply(checked);
     StageGraph graph = new StageGraph();
     FlowPlanner planner = new FlowPlanner(graph, ids, target, views, expiresEvents);
@@ -98,6 +98,19 @@ public final class StreamPlanner {
     graph.addStages(planner.planOutput(root));
     graph.getStages().forEach(stage -> ClockConditions.checkNoClock(stage.transform()));
     return new StreamPlan(graph.getStages(), context);
+  }
+
+  /** All scans of a source read the same offsets in a stream, so they need not share their rows. */
+  private static PlanNode inlineSharedRows(PlanNode node) {
+    if (!(node instanceof PlanNode.Materialize shared)) {
+      return node.mapInputs(StreamPlanner::inlineSharedRows);
+    }
+    if (!Repeatability.isRepeatable(
+        shared.input(),
+        input -> input instanceof PlanNode.TableScan || KeyedSources.isExpansion(input))) {
+      throw refuse("a second read of rows that depend on LIMIT or on the order of ties");
+    }
+    return Plans.selectColumns(inlineSharedRows(shared.input()), shared.outputs());
   }
 
   /** Returns true if the only state of {@code plan} is that of windows, which can expire whole. */

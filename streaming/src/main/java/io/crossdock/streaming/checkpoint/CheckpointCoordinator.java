@@ -502,6 +502,7 @@ public final class CheckpointCoordinator {
     // Only the tasks of a new epoch can use an earlier retention clock.
     if (needsResize
         || current.isOutdated(getUsableWorkers())
+        || current.tableReaders().needsNewEpoch()
         || current.publications().needsNewEpoch(log.getLocalSnapshot())
         || readRetentionMicros() < interval.nowMicros()) {
       // Right after a commit, a restart repeats the least work.

@@ -2,7 +2,6 @@ package io.crossdock.streaming.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -16,9 +15,7 @@ import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.ViewCursor;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.Split;
 import io.crossdock.plan.stream.StageHead;
-import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.KeyGroupId;
@@ -40,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * {@link ViewCursor}. Not thread-safe.
  */
 final class TableReaders implements AutoCloseable {
+  /** A larger difference starts a new epoch, in which it does not delay the other outputs. */
+  private static final long MAX_INTERVAL_BYTES = 64L << 20;
+
   /** A stage of table changes. */
   private static final class Reader {
     final StreamOutput output;
@@ -67,11 +67,14 @@ final class TableReaders implements AutoCloseable {
   private final StreamTables tables;
   private final List<Reader> readers = new ArrayList<>();
   private final NavigableMap<Long, SnapshotPins.Pin> pinsByCheckpoint = new TreeMap<>();
+  private final boolean hasSeveralOutputs;
   private boolean isFirstInterval = true;
+  private boolean needsNewEpoch;
 
   TableReaders(MetadataSnapshot start, StreamTables tables, List<StreamOutput> outputs) {
     this.start = start;
     this.tables = tables;
+    hasSeveralOutputs = outputs.size() > 1;
     for (StreamOutput output : outputs) {
       for (StreamStage stage : output.spec().plan().listStages(StageHead.TableChanges.class)) {
         readers.add(new Reader(start, output, stage));
@@ -86,10 +89,8 @@ final class TableReaders implements AutoCloseable {
       return 0;
     }
     return selected.stream()
-        .flatMap(
-            reader -> planDifference(reader, findTable(new RelationIndex(start), reader)).stream())
-        .flatMap(scan -> scan.files().stream())
-        .mapToLong(file -> file.endOffset() - file.startOffset())
+        .mapToLong(reader ->
+            countBytes(planDifference(reader, findTable(new RelationIndex(start), reader))))
         .sum();
   }
 
@@ -120,7 +121,7 @@ final class TableReaders implements AutoCloseable {
     RelationIndex relations = new RelationIndex(snapshot);
 
     Map<String, List<ViewScan>> scans = new HashMap<>();
-    List<String> locations = new ArrayList<>();
+    Map<Reader, String> locations = new HashMap<>();
     for (Reader reader : readers) {
       Relation table = findTable(relations, reader);
       String location = requireNonNull(table.metadataLocation());
@@ -130,14 +131,29 @@ final class TableReaders implements AutoCloseable {
         scans
             .computeIfAbsent(reader.output.getId(), _ -> new ArrayList<>())
             .addAll(planDifference(reader, table));
-        reader.plannedLocation = location;
-        reader.pendingLocations.put(checkpointId, location);
-        locations.add(location);
+        locations.put(reader, location);
       }
     }
-    pin.narrowTo(locations);
+    // All tables advance together, or a checkpoint could have half of a transaction.
+    if (!isFirstInterval
+        && hasSeveralOutputs
+        && scans.values().stream()
+            .anyMatch(outputScans -> countBytes(outputScans) > MAX_INTERVAL_BYTES)) {
+      needsNewEpoch = true;
+      scans.clear();
+      locations.clear();
+    }
+    locations.forEach((reader, location) -> {
+      reader.plannedLocation = location;
+      reader.pendingLocations.put(checkpointId, location);
+    });
+    pin.narrowTo(List.copyOf(locations.values()));
     isFirstInterval = false;
     return scans;
+  }
+
+  boolean needsNewEpoch() {
+    return needsNewEpoch;
   }
 
   /**
@@ -199,25 +215,13 @@ final class TableReaders implements AutoCloseable {
                 reader.output.getId(), "the table %s was dropped".formatted(name)));
   }
 
-  /**
-   * A split with another deletion vector is another split, so its file is scanned with both
-   * weights.
-   */
   private List<ViewScan> planDifference(Reader reader, Relation table) {
-    CheckpointInterval.JoinedTable current = bindScan(reader, table);
-    if (reader.plannedLocation == null) {
-      return List.of(planScan(reader, 1, current, Set.of()));
-    }
-    CheckpointInterval.JoinedTable previous =
-        bindScan(reader, table.withMetadataLocation(reader.plannedLocation));
-    // A table that has replaced another can read other fields of the same file.
-    Set<Split> unchangedSplits =
-        previous.scan().columns().equals(current.scan().columns())
-            ? Sets.intersection(Set.copyOf(previous.splits()), Set.copyOf(current.splits()))
-            : Set.of();
-    return List.of(
-        planScan(reader, -1, previous, unchangedSplits),
-        planScan(reader, 1, current, unchangedSplits));
+    return TableDifference.planScans(
+        reader.stage,
+        reader.plannedLocation == null
+            ? null
+            : bindScan(reader, table.withMetadataLocation(reader.plannedLocation)),
+        bindScan(reader, table));
   }
 
   private CheckpointInterval.JoinedTable bindScan(Reader reader, Relation table) {
@@ -228,19 +232,10 @@ final class TableReaders implements AutoCloseable {
     }
   }
 
-  /** The stage applies the filter, so that a row on which it fails goes to the error table. */
-  private static ViewScan planScan(
-      Reader reader, int weight, CheckpointInterval.JoinedTable version, Set<Split> skippedSplits) {
-    PlanNode.TableScan scan = version.scan();
-    return new ViewScan(
-        reader.stage.id(),
-        ViewDifference.addWeight(
-            PlanNode.TableScan.of(scan.scanId(), scan.source(), scan.columns()),
-            StreamPlan.findLeaf(reader.stage.transform()).getOutputColumns().getLast(),
-            weight),
-        version.splits().stream()
-            .filter(split -> !skippedSplits.contains(split))
-            .map(split -> ((Split.File) split).file())
-            .toList());
+  private static long countBytes(List<ViewScan> scans) {
+    return scans.stream()
+        .flatMap(scan -> scan.files().stream())
+        .mapToLong(file -> file.endOffset() - file.startOffset())
+        .sum();
   }
 }

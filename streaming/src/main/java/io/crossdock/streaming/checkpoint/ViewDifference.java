@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.IcebergTable;
-import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
@@ -87,23 +86,33 @@ final class ViewDifference {
   }
 
   private ViewScan scanWithWeight(int weight, List<FileSplit> files) {
+    return new ViewScan(stage.id(), createWeightedScan(source, columns, weight, false), files);
+  }
+
+  /**
+   * Returns {@code columns}, then {@code weight}, and with {@code hasPosition} the row's position
+   * in its file.
+   */
+  static PlanNode createWeightedScan(
+      ScanSource source, List<TableColumn> columns, int weight, boolean hasPosition) {
+    IdAllocator ids = new IdAllocator();
     PlanNode.TableScan scan =
         PlanNode.TableScan.of(
             ids.createScanId(),
             source,
-            columns.stream()
+            Stream.concat(
+                    columns.stream(),
+                    hasPosition ? Stream.of(TableColumn.ROW_POSITION) : Stream.empty())
                 .map(column ->
                     new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
                 .toList());
-    return new ViewScan(
-        stage.id(), addWeight(scan, ids.createColumn("weight", DataType.BIGINT), weight), files);
-  }
-
-  static PlanNode addWeight(PlanNode.TableScan scan, Column column, int weight) {
     List<PlanNode.Assignment> assignments =
         new ArrayList<>(PlanNode.Project.ofColumns(scan, scan.outputs()).assignments());
     assignments.add(
-        new PlanNode.Assignment(column, Expression.Literal.ofLong(DataType.BIGINT, weight)));
+        columns.size(),
+        new PlanNode.Assignment(
+            ids.createColumn("weight", DataType.BIGINT),
+            Expression.Literal.ofLong(DataType.BIGINT, weight)));
     return new PlanNode.Project(scan, assignments);
   }
 }

@@ -94,7 +94,7 @@ final class KeyedTask extends StreamTask {
     KeyedOperator operator =
         node.stage().head() instanceof StageHead.Keyed
             ? restoreOperator(context)
-            : new ViewScanOperator(job, node, context);
+            : new ViewScanOperator(job, node, viewWriter, context);
     List<List<DataType>> inputTypes =
         IntStream.range(0, node.stage().getInputs().size())
             .mapToObj(

@@ -1,11 +1,16 @@
 package io.crossdock.worker.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.execution.join.SharedJoinBuilds;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SequentialSource;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.state.KeyedOperator;
 import io.crossdock.execution.state.StateSnapshot;
+import io.crossdock.execution.state.ViewSink;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.FileSplit;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.ViewScan;
@@ -25,10 +30,12 @@ final class ViewScanOperator implements KeyedOperator {
   private final SharedJoinBuilds builds;
   private final DeployedJob job;
   private final JobGraph.Node node;
+  private final ViewSink sink;
   private final TaskContext context;
   private SourceOperator rows;
 
-  ViewScanOperator(DeployedJob job, JobGraph.Node node, TaskContext context) {
+  ViewScanOperator(DeployedJob job, JobGraph.Node node, ViewSink sink, TaskContext context) {
+    this.sink = sink;
     this.job = job;
     this.node = node;
     this.context = context;
@@ -55,16 +62,28 @@ final class ViewScanOperator implements KeyedOperator {
     return SequentialSource.concatenate(
         scans
             .filter(part -> part.stageId() == node.stage().id() && !part.files().isEmpty())
-            .<Supplier<SourceOperator>>map(part ->
-                () ->
-                    SplitOperatorFactory.createSource(
-                        part.plan(),
-                        List.of(SplitOperatorFactory.BoundScan.ofFiles(part.plan(), part.files())),
-                        job.getWorker(),
-                        builds,
-                        context,
-                        _ -> {}))
+            .<Supplier<SourceOperator>>flatMap(part ->
+                part.selectedRows().isEmpty()
+                    ? Stream.of(() -> openFiles(part.plan(), part.files()))
+                    : part.files().stream().map(file -> () -> openSelectedRows(part, file)))
             .toList());
+  }
+
+  private SourceOperator openFiles(PlanNode plan, List<FileSplit> files) {
+    return SplitOperatorFactory.createSource(
+        plan,
+        List.of(SplitOperatorFactory.BoundScan.ofFiles(plan, files)),
+        job.getWorker(),
+        builds,
+        context,
+        _ -> {});
+  }
+
+  private SourceOperator openSelectedRows(ViewScan scan, FileSplit file) {
+    return new PositionFilter(
+        openFiles(scan.plan(), List.of(file)),
+        scan.plan().getOutputTypes(),
+        sink.readDeletionVector(requireNonNull(scan.selectedRows().get(file.path()))));
   }
 
   @Override
