@@ -15,7 +15,9 @@ import org.apache.iceberg.ManifestFile;
 
 /** Reads and writes immutable metadata files through a cache of their bytes. Thread-safe. */
 final class MetadataFiles {
-  private static final long CACHE_BYTES = 16 << 20;
+  /** Each commit reads the files of the previous one, and 300 views write 10 MB in one round. */
+  private static final long CACHE_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 32, 16 << 20, 256 << 20);
 
   private final BlobStore blobStore;
 

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -30,6 +31,7 @@ final class StagedTable implements TableOperations {
   private final StagedFileIo fileIo;
   private final long version;
   private TableMetadata metadata;
+  private UnaryOperator<String> directoryResolver = UnaryOperator.identity();
 
   StagedTable(MetadataFiles metadataFiles, TableMetadata base) {
     this.fileIo = new StagedFileIo(metadataFiles);
@@ -58,6 +60,11 @@ final class StagedTable implements TableOperations {
         .distinct()
         .flatMap(manifest -> manifest.loadEntries(List.of()).dataFiles().stream())
         .filter(file -> !ownsFile(file.location()));
+  }
+
+  /** See {@link TableStore#withMetadataDirectories}. */
+  void setDirectoryResolver(UnaryOperator<String> resolver) {
+    directoryResolver = resolver;
   }
 
   Table getTable() {
@@ -133,7 +140,7 @@ final class StagedTable implements TableOperations {
 
   @Override
   public String metadataFileLocation(String fileName) {
-    return metadata.location() + "/metadata/" + fileName;
+    return directoryResolver.apply(metadata.location() + "/metadata") + "/" + fileName;
   }
 
   @Override

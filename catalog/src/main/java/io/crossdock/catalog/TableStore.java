@@ -2,6 +2,7 @@ package io.crossdock.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Streams;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
@@ -19,14 +20,17 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.types.Types.NestedField;
@@ -60,12 +64,8 @@ public final class TableStore implements ScanPlanner {
   private final StagedFileIo readOnlyIo;
   private final ParquetFileFinder parquetFileFinder;
   private final AdoptedFileVersions adoptedFileVersions;
-  private final Cache<String, IcebergTable> tables =
-      Caffeine.newBuilder()
-          .maximumSize(MAX_CACHED_TABLE_COUNT)
-          .expireAfterAccess(CACHE_IDLE_TIMEOUT)
-          .softValues()
-          .build();
+  private final Cache<String, IcebergTable> tables;
+  private final UnaryOperator<String> directoryResolver;
 
   public TableStore(BlobStore blobStore) {
     this(blobStore, _ -> {});
@@ -91,6 +91,53 @@ public final class TableStore implements ScanPlanner {
     this.readOnlyIo = new StagedFileIo(metadataFiles);
     this.adoptedFileVersions = new AdoptedFileVersions(blobStore);
     this.parquetFileFinder = new ParquetFileFinder(blobStore);
+    this.tables =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_TABLE_COUNT)
+            .expireAfterAccess(CACHE_IDLE_TIMEOUT)
+            .softValues()
+            .build();
+    this.directoryResolver = UnaryOperator.identity();
+  }
+
+  private TableStore(TableStore shared, UnaryOperator<String> directoryResolver) {
+    this.blobStore = shared.blobStore;
+    this.metadataFiles = shared.metadataFiles;
+    this.readOnlyIo = shared.readOnlyIo;
+    this.adoptedFileVersions = shared.adoptedFileVersions;
+    this.parquetFileFinder = shared.parquetFileFinder;
+    this.tables = shared.tables;
+    this.directoryResolver = directoryResolver;
+  }
+
+  /**
+   * Returns a store with the same caches, whose commits write to the subdirectory that {@code
+   * resolver} gives for a table's metadata directory.
+   */
+  public TableStore withMetadataDirectories(UnaryOperator<String> resolver) {
+    return new TableStore(this, resolver);
+  }
+
+  UnaryOperator<String> getDirectoryResolver() {
+    return directoryResolver;
+  }
+
+  /** Returns the metadata, data and delete files of all snapshots of a version. */
+  public Stream<String> streamReachableFiles(String metadataLocation) {
+    TableMetadata metadata = loadTable(metadataLocation).getMetadata();
+    Map<String, Manifest> manifests = new HashMap<>();
+    metadata
+        .snapshots()
+        .forEach(snapshot ->
+            Manifest.listManifests(metadata, snapshot, readOnlyIo)
+                .forEach(manifest -> manifests.put(manifest.getFile().path(), manifest)));
+    return Streams.concat(
+        Stream.of(metadataLocation),
+        metadata.snapshots().stream().map(Snapshot::manifestListLocation),
+        manifests.keySet().stream(),
+        Manifest.streamEntries(List.copyOf(manifests.values()), List.of())
+            .flatMap(ManifestEntries::streamFiles)
+            .map(file -> file.location()));
   }
 
   /**

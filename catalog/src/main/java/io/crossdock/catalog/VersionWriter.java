@@ -2,6 +2,7 @@ package io.crossdock.catalog;
 
 import com.google.common.collect.Maps;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.FilePack;
 import io.crossdock.vector.QueryException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -52,6 +53,7 @@ final class VersionWriter {
     this.metadataFiles = metadataFiles;
     base = store.loadTable(baseLocation);
     staged = new StagedTable(metadataFiles, ClockSkew.limitTimestamps(base.getMetadata()));
+    staged.setDirectoryResolver(store.getDirectoryResolver());
     staged.setProperties(
         Maps.difference(TableOptions.MAINTENANCE_PROPERTIES, base.getMetadata().properties())
             .entriesOnlyOnLeft());
@@ -293,7 +295,10 @@ final class VersionWriter {
     ConcurrentCalls.mapLazily(snapshots, staged::listManifests)
         .flatMap(List::stream)
         .forEachOrdered(manifest -> referencedNames.add(getFileName(manifest.getFile().path())));
-    return metadataFiles.listFiles(base.getRootDirectory() + "/metadata").stream()
+    // A listing omits the base while it is packed.
+    return Stream.concat(
+            metadataFiles.listFiles(base.getRootDirectory() + "/metadata").stream(),
+            Stream.of(base.getMetadataLocation()).filter(FilePack::isMember))
         .filter(file ->
             StagedTable.parseVersion(file) >= 0
                 || file.endsWith(BlobStore.TEMPORARY_SUFFIX)

@@ -59,9 +59,9 @@ import io.crossdock.scheduler.stage.RecentQueries;
 import io.crossdock.scheduler.stage.StageSummary;
 import io.crossdock.scheduler.stage.WorkerWarmer;
 import io.crossdock.sql.api.SqlPlanner;
-import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoScheduler;
+import io.crossdock.storage.PackingBlobStore;
 import io.crossdock.streaming.OverloadController;
 import io.crossdock.streaming.StreamManager;
 import io.crossdock.streaming.StreamService;
@@ -123,7 +123,7 @@ public final class MasterServer implements AutoCloseable {
         .name("planner-warm-up")
         .start(() -> SqlPlanner.warmUp(RecordCodec::encode));
     log = new RaftMetadataLog(config, transport, SNAPSHOT_INTERVAL);
-    BlobStore blobStore = BlobStores.create(config.s3());
+    PackingBlobStore blobStore = new PackingBlobStore(BlobStores.create(config.s3()));
     SnapshotPins pins = new SnapshotPins(log);
     AdmissionController admission =
         new AdmissionController(

@@ -9,7 +9,7 @@ import io.crossdock.metastore.transaction.TransactionServices;
 import io.crossdock.metastore.warehouse.WarehouseLease;
 import io.crossdock.rpc.Transport;
 import io.crossdock.scheduler.membership.Membership;
-import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.PackingBlobStore;
 
 /**
  * The services of a master that coordinators share. A coordinator registers handlers for its own
@@ -20,7 +20,7 @@ import io.crossdock.storage.BlobStore;
 public record MasterContext(
     MasterConfig config,
     Transport transport,
-    BlobStore blobStore,
+    PackingBlobStore blobStore,
     TableStore tableStore,
     MetadataLog log,
     SnapshotPins pins,

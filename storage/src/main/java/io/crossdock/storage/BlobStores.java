@@ -3,7 +3,6 @@ package io.crossdock.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -39,70 +38,24 @@ public final class BlobStores {
     return S3_SCHEME.matcher(location).replaceFirst(S3BlobStore.SCHEME);
   }
 
-  private record RoutingBlobStore(BlobStore fileStore, BlobStore s3Store) implements BlobStore {
-    private BlobStore selectStore(String location) {
+  private static final class RoutingBlobStore extends ForwardingBlobStore {
+    private final BlobStore fileStore;
+    private final BlobStore s3Store;
+
+    RoutingBlobStore(BlobStore fileStore, BlobStore s3Store) {
+      this.fileStore = fileStore;
+      this.s3Store = s3Store;
+    }
+
+    @Override
+    BlobStore selectStore(String location) {
       return isRemote(location) ? s3Store : fileStore;
-    }
-
-    @Override
-    public BlobReader openReader(String location, long contentVersion) throws IOException {
-      return selectStore(location).openReader(location, contentVersion);
-    }
-
-    @Override
-    public BlobWriter createWriter(String location) throws IOException {
-      return selectStore(location).createWriter(location);
-    }
-
-    @Override
-    public BlobWriter createReplacingWriter(String location) throws IOException {
-      return selectStore(location).createReplacingWriter(location);
-    }
-
-    @Override
-    public List<BlobInfo> list(String directory) throws IOException {
-      return selectStore(directory).list(directory);
-    }
-
-    @Override
-    public Optional<BlobInfo> findInfo(String location) throws IOException {
-      return selectStore(location).findInfo(location);
-    }
-
-    @Override
-    public void delete(String location) throws IOException {
-      selectStore(location).delete(location);
     }
 
     @Override
     public void deleteAll(List<String> locations) throws IOException {
       s3Store.deleteAll(locations.stream().filter(BlobStores::isRemote).toList());
       fileStore.deleteAll(locations.stream().filter(location -> !isRemote(location)).toList());
-    }
-
-    @Override
-    public void deleteDirectory(String directory) throws IOException {
-      selectStore(directory).deleteDirectory(directory);
-    }
-
-    @Override
-    public void abortUploads(String directory) throws IOException {
-      selectStore(directory).abortUploads(directory);
-    }
-
-    @Override
-    public List<String> listTemporaryFiles(String directory) throws IOException {
-      return selectStore(directory).listTemporaryFiles(directory);
-    }
-
-    @Override
-    public void abortUpload(String location, String uploadId) throws IOException {
-      selectStore(location).abortUpload(location, uploadId);
-    }
-
-    @Override
-    public byte[] readAll(String location) throws IOException {
-      return selectStore(location).readAll(location);
     }
 
     @Override

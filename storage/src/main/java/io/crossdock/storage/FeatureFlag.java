@@ -49,6 +49,12 @@ public enum FeatureFlag {
   /** On a slow blob store, a view that writes little runs with one key group. */
   KEY_GROUP_MERGING,
 
+  /**
+   * With many outputs, the small files of a checkpoint share one object per node. See
+   * journal/stream-object-count.md.
+   */
+  CHECKPOINT_PACKS,
+
   /** In a large cluster, queries and batch jobs avoid the few workers that run streams. */
   STREAM_WORKER_RESERVATION,
 

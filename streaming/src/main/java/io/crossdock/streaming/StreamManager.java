@@ -21,6 +21,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
+import io.crossdock.storage.FilePack;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator.Event;
 import io.crossdock.streaming.checkpoint.IcebergStreamTables;
@@ -89,7 +90,10 @@ public final class StreamManager implements StreamService {
         new IcebergStreamTables(
             context.tableStore(),
             context.pins(),
-            WarehouseOwnership.getMarkerLocation(context.config()));
+            new IcebergStreamTables.Warehouse(
+                context.blobStore(),
+                WarehouseOwnership.getMarkerLocation(context.config()),
+                context.config().resolveInWarehouse(FilePack.DIRECTORY_NAME)));
   }
 
   public static StreamService start(MasterContext context) {

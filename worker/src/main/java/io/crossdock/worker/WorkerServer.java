@@ -35,12 +35,12 @@ import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.rpc.TransportConfig;
-import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.storage.LocalFiles;
+import io.crossdock.storage.PackingBlobStore;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.HeapGuard;
 import io.crossdock.vector.memory.MemoryClass;
@@ -107,7 +107,7 @@ public final class WorkerServer implements AutoCloseable {
     // An S3 request takes tens of milliseconds, so more of them must overlap to keep a core busy.
     IoScheduler ioScheduler =
         new IoScheduler(Math.max(2, config.coreCount()) * (config.s3() == null ? 4 : 16));
-    BlobStore blobStore = BlobStores.create(config.s3());
+    PackingBlobStore blobStore = new PackingBlobStore(BlobStores.create(config.s3()));
     WorkerInfo info =
         new WorkerInfo(
             config.name(),

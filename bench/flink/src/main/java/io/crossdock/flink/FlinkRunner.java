@@ -1,5 +1,6 @@
 package io.crossdock.flink;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +14,9 @@ import org.apache.flink.table.api.Table;
 import org.apache.flink.table.api.TableEnvironment;
 import org.apache.flink.table.api.TableResult;
 import org.apache.flink.table.functions.ScalarFunction;
-import org.apache.flink.types.Row;
-import org.apache.flink.util.CloseableIterator;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.hadoop.HadoopTables;
+import org.apache.iceberg.io.CloseableIterable;
 
 /** Runs Flink jobs in this JVM. Each input line is a command with tab-separated arguments, and gets one line in reply. */
 public final class FlinkRunner {
@@ -82,11 +84,12 @@ public final class FlinkRunner {
     inserts.addInsert("sink.results." + name, query);
   }
 
-  private long countRows(String name) throws Exception {
+  private static long countRows(String tableLocation) throws IOException {
     long rowCount = 0;
-    try (CloseableIterator<Row> updates = environment.executeSql("SELECT count(*) FROM sink.results." + name).collect()) {
-      while (updates.hasNext()) {
-        rowCount = updates.next().<Long>getFieldAs(0);
+    try (CloseableIterable<?> rows =
+        IcebergGenerics.read(new HadoopTables().load(tableLocation)).build()) {
+      for (Object row : rows) {
+        rowCount++;
       }
     }
     return rowCount;

@@ -106,7 +106,8 @@ final class FlinkPeer implements AutoCloseable {
 
   /** Reads a table of the latest job. */
   long countRows(String viewName) throws IOException {
-    return Long.parseLong(sendCommand("count", viewName));
+    return Long.parseLong(
+        sendCommand("count", dataDirectory.resolve("tables/results/" + viewName).toString()));
   }
 
   private String sendCommand(String... fields) throws IOException {

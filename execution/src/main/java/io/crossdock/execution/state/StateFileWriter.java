@@ -63,10 +63,11 @@ final class StateFileWriter implements AutoCloseable {
 
     OutputSpec spec = context.spec();
     name = checkpoint.createSegmentName();
+    String directory = spec.getKeyedDirectory(spec.stateDirectory(), checkpoint.getCheckpointId());
     blobLocation =
         "%s/%s.segment"
             .formatted(
-                spec.getKeyedDirectory(spec.stateDirectory(), checkpoint.getCheckpointId()), name);
+                context.sink().resolveDirectory(directory, checkpoint.getCheckpointId()), name);
     segmentWriter =
         context
             .segmentStore()

@@ -51,4 +51,11 @@ public interface ViewSink {
    */
   CompletableFuture<List<WrittenDeletionVector>> writeDeletionVectors(
       Table table, long checkpointId, Map<String, BitSet> positionsByPath);
+
+  /**
+   * Returns the directory in which a checkpoint creates the files that belong to {@code directory}.
+   */
+  default String resolveDirectory(String directory, long checkpointId) {
+    return directory;
+  }
 }

@@ -4,20 +4,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
+import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.catalog.PortableMetadata;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.garbage.ReaderLeases;
+import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.Statement.Privilege;
+import io.crossdock.storage.FilePack;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The Iceberg tables, materialized views included, as other engines see them. As in {@code
@@ -70,7 +76,12 @@ public final class ExternalCatalog implements AutoCloseable {
     // The first check keeps a user without privileges from delaying the deletion of files.
     var _ = authorizeRead(userName, schemaName, tableName);
     leases.acquireLease();
-    String location = authorizeRead(userName, schemaName, tableName);
+    String location;
+    try (SnapshotPins.Pin _ = context.pins().acquirePin()) {
+      Relation table = authorizeRead(userName, schemaName, tableName);
+      location = requireNonNull(table.metadataLocation());
+      unpackVersion(table.id(), location);
+    }
     try {
       String json = new String(context.blobStore().readAll(location), UTF_8);
       return new TableVersion(
@@ -84,12 +95,40 @@ public final class ExternalCatalog implements AutoCloseable {
     }
   }
 
-  /** Returns the table's current metadata location. */
-  private String authorizeRead(String userName, String schemaName, String tableName) {
+  /** Other engines need each file at its own location. */
+  private void unpackVersion(String tableId, String metadataLocation) {
+    Set<String> groups =
+        Maps.filterValues(
+                context.log().getLocalSnapshot().list(PackGroup.KEYSPACE),
+                group -> group.tableIds().contains(tableId))
+            .keySet();
+    if (!groups.isEmpty()) {
+      List<String> files =
+          context
+              .tableStore()
+              .streamReachableFiles(metadataLocation)
+              .filter(file -> FilePack.findGroup(file).filter(groups::contains).isPresent())
+              .distinct()
+              .toList();
+      var _ = ConcurrentCalls.mapAll(files, this::unpackFile);
+    }
+  }
+
+  private String unpackFile(String location) {
+    try {
+      context.blobStore().unpackFile(location);
+      return location;
+    } catch (IOException failure) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not unpack %s: %s".formatted(location, failure), failure);
+    }
+  }
+
+  private Relation authorizeRead(String userName, String schemaName, String tableName) {
     MetadataSnapshot snapshot = context.log().readSnapshot();
     Relation table = getTable(snapshot, schemaName, tableName);
     new AccessControl(snapshot, userName).checkRelation(table, Privilege.SELECT);
-    return requireNonNull(table.metadataLocation());
+    return table;
   }
 
   private static Relation getTable(MetadataSnapshot snapshot, String schemaName, String tableName) {

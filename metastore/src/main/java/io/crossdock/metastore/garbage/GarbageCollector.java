@@ -3,6 +3,7 @@ package io.crossdock.metastore.garbage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -58,7 +59,8 @@ public final class GarbageCollector implements AutoCloseable {
   private enum Kind {
     FILES,
     DIRECTORIES,
-    STORED
+    STORED,
+    PACKS
   }
 
   /** The progress of one entry that no later statement can reach. */
@@ -79,6 +81,7 @@ public final class GarbageCollector implements AutoCloseable {
   private final BlobStore blobStore;
   private final Function<String, PinnedFiles> pinsByMaster;
   private final PinnedVersions pinnedVersions;
+  private final PackExpiry packs;
   private final PeriodicTask task = new PeriodicTask();
   private final Map<Kind, ExecutorService> executors;
   private final Map<String, Deletion> deletions = new HashMap<>();
@@ -115,6 +118,7 @@ public final class GarbageCollector implements AutoCloseable {
     this.pinsByMaster = pinsByMaster;
     pinnedVersions = new PinnedVersions(tableStore);
     executors = Maps.toMap(EnumSet.allOf(Kind.class), _ -> executorFactory.get());
+    packs = new PackExpiry(log, blobStore, requireNonNull(executors.get(Kind.PACKS)));
   }
 
   /** Sets the callback for the locations of deleted files and directories. */
@@ -160,15 +164,19 @@ public final class GarbageCollector implements AutoCloseable {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     List<PinnedFiles> localPins =
         snapshot.list(MasterRegistration.KEYSPACE).keySet().stream().map(pinsByMaster).toList();
+    long releasedIndex = localPins.stream().mapToLong(PinnedFiles::oldestIndex).min().orElse(0);
     long oldestIndex =
-        Math.min(
-            localPins.stream().mapToLong(PinnedFiles::oldestIndex).min().orElse(0),
-            ReaderLeases.getOldestIndex(snapshot));
+        Longs.min(
+            releasedIndex,
+            ReaderLeases.getOldestIndex(snapshot),
+            PackExpiry.getUnpackedIndex(snapshot));
     if (oldestIndex == PinnedFiles.ALL.oldestIndex()) {
       // The versions of a master whose status is unknown must not count as released.
       return;
     }
     List<Version> versions = pinnedVersions.startRound(listPinnedLocations(localPins));
+    // The files of external readers are unpacked when they load a table.
+    packs.runRound(snapshot, releasedIndex, versions, deletionGuard);
     SortedMap<String, Garbage> entries = snapshot.list(Garbage.KEYSPACE);
     deletions.keySet().retainAll(entries.keySet());
     long newestIndex =

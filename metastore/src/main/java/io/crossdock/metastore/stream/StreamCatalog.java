@@ -79,6 +79,10 @@ public final class StreamCatalog {
   public static final Keyspace<Watermark> HIGHEST_CLOCKS =
       new Keyspace<>("stream_highest_clocks", Watermark.class);
 
+  /** By job id, while tasks can write packs for the uncommitted checkpoints. */
+  public static final Keyspace<PackPrefix> PACK_PREFIXES =
+      new Keyspace<>("stream_pack_prefixes", PackPrefix.class);
+
   private StreamCatalog() {}
 
   public static String buildStateKey(String outputId, String name) {
@@ -234,6 +238,14 @@ public final class StreamCatalog {
         directories.add(spec.getKeyedDirectory(parent, progress.nextCheckpointId() + i));
       }
     }
+    transaction
+        .get(PACK_PREFIXES, spec.jobId())
+        .ifPresent(prefix -> {
+          transaction.remove(PACK_PREFIXES, spec.jobId());
+          for (int i = 0; i < JobProgress.UNCOMMITTED_CHECKPOINT_COUNT; i++) {
+            directories.add(prefix.location() + (progress.nextCheckpointId() + i));
+          }
+        });
     new Garbage(List.of(), directories, List.of()).addTo(transaction);
   }
 }

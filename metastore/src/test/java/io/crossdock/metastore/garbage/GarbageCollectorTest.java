@@ -22,9 +22,12 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.sql.Statement.Privilege;
+import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.BlobWriter;
+import io.crossdock.storage.FilePack;
+import io.crossdock.storage.PackingBlobStore;
 import io.crossdock.vector.DataType;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -60,6 +63,40 @@ class GarbageCollectorTest {
     log.update(transaction ->
         transaction.put(
             MasterRegistration.KEYSPACE, "master", new MasterRegistration("master", 2, true)));
+  }
+
+  @Test
+  void unpacksOnlyNeededFilesAndThenDeletesLaterGarbage() throws IOException {
+    PackingBlobStore store = new PackingBlobStore(blobStore);
+    String parent;
+    try (FilePack pack = store.openPack(directory + "/packs/job-1/0")) {
+      parent = pack.resolveDirectory(directory + "/table/data");
+      store.writeAll(parent + "/live", new byte[] {1});
+      store.writeAll(parent + "/replaced", new byte[] {2});
+      store.writeAll(parent + "/large", new byte[1 << 20]);
+      pack.commit();
+    }
+    log.update(transaction ->
+        transaction.put(PackGroup.KEYSPACE, directory + "/packs/job-1", new PackGroup(List.of())));
+    try (SnapshotPins.Pin _ = pins.acquirePin()) {
+      log.update(transaction ->
+          Garbage.addFiles(transaction, List.of(parent + "/replaced", parent + "/large")));
+      IntStream.range(0, 2 * PackExpiry.RETAINED_ROUNDS).forEach(_ -> collector.runRound());
+      assertThat(blobStore.list(parent))
+          .extracting(BlobInfo::location)
+          .containsExactly(parent + "/large");
+      assertThat(new PackingBlobStore(blobStore).readAll(parent + "/replaced")).containsExactly(2);
+    }
+
+    IntStream.range(0, PackExpiry.BATCH_ROUNDS).forEach(_ -> collector.runRound());
+    assertThat(blobStore.list(directory.toString()))
+        .extracting(BlobInfo::location)
+        .containsExactly(parent + "/large", parent + "/live");
+
+    IntStream.range(0, 2).forEach(_ -> collector.runRound());
+    assertThat(store.findInfo(parent + "/large")).isEmpty();
+    assertThat(store.readAll(parent + "/live")).containsExactly(1);
+    assertThat(log.readSnapshot().list(PackGroup.KEYSPACE)).isEmpty();
   }
 
   @Test

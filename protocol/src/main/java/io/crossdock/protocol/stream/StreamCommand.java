@@ -10,6 +10,7 @@ import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.rpc.NodeAddress;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A message from a coordinator. A worker ignores it if it has seen a higher epoch of the job. */
 public sealed interface StreamCommand {
@@ -22,6 +23,8 @@ public sealed interface StreamCommand {
    * @param sources by relation id
    * @param workers the workers of the job, which divide the partitions of each source
    * @param workerIndex the receiver's index in {@code workers}
+   * @param packPrefix with a checkpoint id, the directory of the packs of small files; null if
+   *     there are none
    */
   record Deploy(
       JobEpoch job,
@@ -29,7 +32,8 @@ public sealed interface StreamCommand {
       List<NodeAddress> workers,
       int workerIndex,
       List<OutputState> outputs,
-      CheckpointInterval interval)
+      CheckpointInterval interval,
+      @Nullable String packPrefix)
       implements StreamCommand {
     /**
      * Returns the index of the worker that reads a partition. Each source starts at another worker.

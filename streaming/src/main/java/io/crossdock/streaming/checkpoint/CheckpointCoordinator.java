@@ -2,35 +2,23 @@ package io.crossdock.streaming.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
-import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.CheckpointSummary;
-import io.crossdock.metastore.stream.JoinedVersions;
 import io.crossdock.metastore.stream.OutputFailedException;
 import io.crossdock.metastore.stream.StreamCatalog;
-import io.crossdock.metastore.stream.StreamJobs;
-import io.crossdock.metastore.stream.StreamOptions;
-import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.JobEpoch;
-import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.streaming.placement.JobHistory;
-import io.crossdock.streaming.placement.KafkaReachability;
-import io.crossdock.streaming.placement.Placement;
-import io.crossdock.streaming.placement.SlowWorkerDetector;
+import io.crossdock.streaming.placement.SmallOutputs;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -60,22 +48,7 @@ public final class CheckpointCoordinator {
   /** The first interval is short, because the view is already stale by the time of the restart. */
   private static final long MAX_FIRST_INTERVAL_MILLIS = 1000;
 
-  private static final int MAX_OUTPUT_FAILURE_COUNT = 5;
-  private static final String RESOURCE_ERROR_CLASS = "53";
-
   private static final long IDLE_CHECK_MILLIS = 1000;
-
-  /**
-   * The SQLSTATE classes of failures of the environment: connection, operator intervention and
-   * system error.
-   */
-  private static final Set<String> TRANSIENT_ERROR_CLASSES = Set.of("08", "57", "58");
-
-  /**
-   * The SQLSTATE classes of failures that a restart may resolve: insufficient resources and
-   * internal error.
-   */
-  private static final Set<String> RETRYABLE_ERROR_CLASSES = Set.of(RESOURCE_ERROR_CLASS, "XX");
 
   public enum State {
     STARTING,
@@ -120,10 +93,9 @@ public final class CheckpointCoordinator {
   private final StreamTables tables;
   private final CheckpointLog checkpointLog;
   private final JobHistory history;
-  private final Map<String, String> outputErrors = new TreeMap<>();
-  private final Map<String, JoinedVersions> failedJoins = new TreeMap<>();
-  private final SlowWorkerDetector slowWorkers = new SlowWorkerDetector();
-  private final KafkaReachability kafkaReachability = new KafkaReachability();
+  private final EpochFailures failures;
+  private final WorkerHealth workerHealth;
+
   private State state = State.STARTING;
   private long deadlineMillis;
   private CheckpointLog.@Nullable EpochStart start;
@@ -146,6 +118,8 @@ public final class CheckpointCoordinator {
     this.tables = tables;
     this.history = history;
     job = new JobEpoch(lease.jobId(), lease.epoch());
+    failures = new EpochFailures(job, log, tables, history);
+    workerHealth = new WorkerHealth(job, history);
     checkpointLog = new CheckpointLog(log, tables, lease, executor);
     deadlineMillis = environment.getMonotonicMillis() + history.getRestartDelay().toMillis();
   }
@@ -183,15 +157,9 @@ public final class CheckpointCoordinator {
     } catch (JobLease.FencedException e) {
       stop();
     } catch (OutputFailedException e) {
-      outputErrors.put(e.getOutputId(), String.valueOf(e.getMessage()));
-      abortEpoch(String.valueOf(e.getMessage()));
+      abortEpoch(failures.handleFailure(e));
     } catch (TableCommitException e) {
-      QueryException error = QueryException.from(e);
-      handleOutputFailure(
-          "the access to a table",
-          List.of(e.getOutputId()),
-          classifyTableError(error.getSqlState()),
-          error.getMessage());
+      abortEpoch(failures.handleFailure(e));
     } catch (RuntimeException | StackOverflowError e) {
       LOGGER.debug("Stream job {} failed in state {}", job, state, e);
       if (state == State.ENDING) {
@@ -221,7 +189,7 @@ public final class CheckpointCoordinator {
         abortEpoch(error);
       }
       case ENDING -> {
-        checkpointLog.endEpoch(outputErrors, failedJoins);
+        failures.endEpoch(checkpointLog);
         transitionTo(State.STOPPED, Long.MAX_VALUE);
       }
       case IDLE -> {
@@ -254,76 +222,34 @@ public final class CheckpointCoordinator {
   }
 
   private void deployTasks(CheckpointLog.EpochStart epochStart, List<NodeAddress> usableWorkers) {
-    List<StreamOutput> outputs = epochStart.outputs();
-    DependencyChecks.checkOutputs(epochStart.snapshot(), outputs);
-    int maxWorkerCount =
-        Math.max(
-            epochStart.sources().values().stream()
-                .mapToInt(StreamOptions::getParallelism)
-                .max()
-                .orElse(1),
-            outputs.stream().mapToInt(output -> output.spec().keyGroupCount()).max().orElse(0));
-    List<NodeAddress> workers = Placement.selectWorkers(job.jobId(), usableWorkers, maxWorkerCount);
-    Map<KeyGroupId, Integer> keyGroupWorkers =
-        Placement.assignTasks(outputs.stream().map(StreamOutput::spec).toList(), workers);
-    keyGroupWorkers.putAll(epochStart.views().assignTasks(workers.size()));
-    keyGroupWorkers.putAll(epochStart.tableReaders().assignTasks(workers.size()));
-    long intervalMillis =
-        StreamJobs.getCheckpointInterval(epochStart.snapshot(), job.jobId()).toMillis();
-    deployment =
-        new Deployment(
-            outputs,
-            workers,
-            maxWorkerCount,
-            keyGroupWorkers,
-            intervalMillis,
-            new JoinedTableTracker(
-                log,
-                tables,
-                outputs.stream()
-                    .filter(output -> !epochStart.rewrites().containsKey(output.getId()))
-                    .toList()),
-            new CompactionScheduler(log, tables, job, epochStart),
-            new StateRewrites(
-                epochStart.rewrites(), keyGroupWorkers, environment.getMonotonicMillis()),
-            epochStart.views(),
-            epochStart.tableReaders(),
-            epochStart.publications());
-    epochStart.views().pinVersions();
+    Deployment current =
+        Deployment.create(
+            job, epochStart, usableWorkers, log, tables, history, environment.getMonotonicMillis());
+    deployment = current;
+    List<NodeAddress> workers = current.workers();
     history
         .getRetentionClock()
         .restoreValue(
             TimeUnit.MICROSECONDS.toMillis(epochStart.progress().nowMicros()),
             environment.getMonotonicMillis());
-    interval = buildInterval(epochStart.progress().nextCheckpointId(), readRetentionMicros());
-    List<List<StreamCommand.OutputState>> outputStates =
-        outputs.stream()
-            .map(output -> getDeployment().buildOutputStates(epochStart.snapshot(), output))
-            .toList();
-    for (int i = 0; i < workers.size(); i++) {
-      int workerIndex = i;
-      environment.sendCommand(
-          workers.get(i),
-          new StreamCommand.Deploy(
-              job,
-              epochStart.sources(),
-              workers,
-              i,
-              outputStates.stream().map(states -> states.get(workerIndex)).toList(),
-              interval));
-    }
+    interval =
+        current.buildInterval(log, epochStart.progress().nextCheckpointId(), readRetentionMicros());
+    current
+        .buildCommands(job, epochStart, interval, checkpointLog.getPackPrefix())
+        .forEach(command -> environment.sendCommand(workers.get(command.workerIndex()), command));
     releaseOtherWorkers(workers);
     startPublications(epochStart.snapshot());
-    history.recordDeployment(workers.size() + keyGroupWorkers.size());
+    history.recordDeployment(workers.size() + current.keyGroupWorkers().size());
     LOGGER.info(
         "Stream job {} runs {} outputs on {} from checkpoint {}",
         job,
-        outputs.size(),
+        current.outputs().size(),
         workers,
         interval.checkpointId());
     transitionTo(
         State.RUNNING,
-        environment.getMonotonicMillis() + Math.min(intervalMillis, MAX_FIRST_INTERVAL_MILLIS));
+        environment.getMonotonicMillis()
+            + Math.min(current.intervalMillis(), MAX_FIRST_INTERVAL_MILLIS));
   }
 
   /** The previous owner may be frozen, and so never stop its tasks. */
@@ -341,27 +267,14 @@ public final class CheckpointCoordinator {
             .advanceClock(environment.getEpochMillis(), environment.getMonotonicMillis()));
   }
 
-  private CheckpointInterval buildInterval(long checkpointId, long nowMicros) {
-    return new CheckpointInterval(
-        checkpointId,
-        nowMicros,
-        Watermarks.readTimes(
-            log.getLocalSnapshot(), StreamCatalog.HIGHEST_CLOCKS, getDeployment().outputs()),
-        Watermarks.readTimes(
-            log.getLocalSnapshot(), StreamCatalog.WATERMARKS, getDeployment().outputs()),
-        getDeployment().joinedTables().findChangedTables(checkpointId),
-        getDeployment()
-            .tableReaders()
-            .planInterval(log, checkpointId, getDeployment().rewrites().getOutputIds()));
-  }
-
   private void triggerCheckpoint() {
     Deployment current = getDeployment();
     nextTriggerMillis = environment.getMonotonicMillis() + current.intervalMillis();
     long startMillis = environment.getEpochMillis();
     long checkpointId = interval.checkpointId();
     interval =
-        buildInterval(checkpointId + 1, Math.max(interval.nowMicros(), readRetentionMicros()));
+        current.buildInterval(
+            log, checkpointId + 1, Math.max(interval.nowMicros(), readRetentionMicros()));
     pending =
         new PendingCheckpoint(
             checkpointId,
@@ -383,13 +296,19 @@ public final class CheckpointCoordinator {
     }
     getDeployment().rewrites().recordReport(report, environment.getMonotonicMillis());
     switch (report) {
-      case StreamReport.TaskFailed failure -> handleTaskFailure(failure);
+      case StreamReport.TaskFailed failure ->
+          abortEpoch(
+              failures.handleTaskFailure(
+                  failure, getDeployment(), environment.getMonotonicMillis()));
       case StreamReport.FilesCompacted result -> getDeployment().compactions().recordResult(result);
       case StreamReport.MessagesPublished result -> {
         getDeployment().publications().recordSuccess(result);
         history.setPublicationError(result.outputId(), null);
       }
-      case StreamReport.PublicationFailed failure -> handlePublicationFailure(failure);
+      case StreamReport.PublicationFailed failure -> {
+        getDeployment().publications().recordFailure(failure.outputId());
+        failures.handlePublicationFailure(failure).ifPresent(this::abortEpoch);
+      }
       case StreamReport.KeyGroupBlocked blocked -> {
         if (pending != null) {
           pending.markBlocked(blocked.task());
@@ -417,23 +336,6 @@ public final class CheckpointCoordinator {
     getDeployment()
         .publications()
         .startPublications(job, snapshot, getDeployment().workers(), environment::sendCommand);
-  }
-
-  /** An outage of a sink's brokers does not restart the job. */
-  private void handlePublicationFailure(StreamReport.PublicationFailed failure) {
-    getDeployment().publications().recordFailure(failure.outputId());
-    SqlState sqlState = classifyTableError(failure.sqlState());
-    if (TRANSIENT_ERROR_CLASSES.contains(sqlState.getCode().substring(0, 2))) {
-      LOGGER.warn(
-          "Stream job {} will publish output {} again: {}",
-          job,
-          failure.outputId(),
-          failure.message());
-      history.setPublicationError(failure.outputId(), failure.message());
-    } else {
-      handleOutputFailure(
-          "a publication", List.of(failure.outputId()), sqlState, failure.message());
-    }
   }
 
   private void requestCheckpoint() {
@@ -475,32 +377,19 @@ public final class CheckpointCoordinator {
         .max()
         .ifPresent(millis ->
             history.getRetentionClock().recordKafkaTime(millis, environment.getMonotonicMillis()));
-    // A new epoch would repeat a rewrite, whose load also distorts the times of the tasks.
+    // A new epoch would repeat a rewrite.
     boolean hasRewrites = !current.rewrites().getOutputIds().isEmpty();
     if (!hasRewrites) {
       current.views().close();
     }
-    if (!hasRewrites && FeatureFlag.SLOW_WORKER_AVOIDANCE.isEnabled()) {
-      for (int index :
-          slowWorkers.findSlowWorkers(checkpoint.listKeyedTimes(), checkpoint.listSourceTimes())) {
-        LOGGER.warn("Stream job {} avoids the slow worker {}", job, current.workers().get(index));
-        history.excludeSlowWorker(current.workers().get(index), environment.getMonotonicMillis());
-      }
-    }
-    for (int index :
-        kafkaReachability.findIsolatedWorkers(
-            checkpoint.getSources(), environment.getMonotonicMillis())) {
-      LOGGER.warn(
-          "Stream job {} avoids worker {}, which cannot reach Kafka",
-          job,
-          current.workers().get(index));
-      history.excludeSlowWorker(current.workers().get(index), environment.getMonotonicMillis());
-    }
+    workerHealth.recordCheckpoint(checkpoint, current, environment.getMonotonicMillis());
     if (hasRewrites ? finishRewrites() : resumeFailedJoins()) {
       return;
     }
     // Only the tasks of a new epoch can use an earlier retention clock.
     if (needsResize
+        || (checkpointLog.getPackPrefix() != null)
+            != SmallOutputs.needsPacks(log.getLocalSnapshot())
         || current.isOutdated(getUsableWorkers())
         || current.tableReaders().needsNewEpoch()
         || current.publications().needsNewEpoch(log.getLocalSnapshot())
@@ -555,73 +444,6 @@ public final class CheckpointCoordinator {
     return true;
   }
 
-  private void handleTaskFailure(StreamReport.TaskFailed failure) {
-    NodeAddress worker = getDeployment().workers().get(failure.workerIndex());
-    Long loadId = failure.loadCheckpointId();
-    // Another worker may find a missing state file, if this one has not mounted the warehouse.
-    boolean isIoError =
-        failure.sqlState() == SqlState.IO_ERROR
-            || (failure.sqlState() == SqlState.UNDEFINED_FILE && loadId == null);
-    if (failure.sqlState() == SqlState.DISK_FULL || (isIoError && history.getLastError() != null)) {
-      history.excludeWorker(worker, environment.getMonotonicMillis());
-    }
-    NodeAddress receiver = failure.unreachableWorker();
-    if (receiver != null && history.getLastError() != null) {
-      history.getBrokenLinks().addLink(worker, receiver, environment.getMonotonicMillis());
-    }
-    if (loadId != null && failure.sqlState().isDataError()) {
-      failedJoins.putAll(
-          Maps.filterKeys(
-              getDeployment().joinedTables().getVersions(loadId), failure.outputIds()::contains));
-    }
-    handleOutputFailure(
-        "a task on worker " + worker,
-        failure.outputIds(),
-        classifyTableError(failure.sqlState()),
-        failure.message());
-  }
-
-  /**
-   * A table's version is pinned, so a missing file is damage, which no restart of the job resolves.
-   * That does not hold while the whole warehouse is missing.
-   */
-  private SqlState classifyTableError(SqlState sqlState) {
-    return sqlState == SqlState.UNDEFINED_FILE && tables.isWarehouseMounted()
-        ? SqlState.DATA_CORRUPTED
-        : sqlState;
-  }
-
-  /** Ends the epoch, and detaches {@code outputIds} unless a restart may resolve the error. */
-  private void handleOutputFailure(
-      String operation, List<String> outputIds, SqlState sqlState, String message) {
-    String errorClass = sqlState.getCode().substring(0, 2);
-    if (!TRANSIENT_ERROR_CLASSES.contains(errorClass) && sqlState != SqlState.DISK_FULL) {
-      for (String outputId : outputIds) {
-        if (!RETRYABLE_ERROR_CLASSES.contains(errorClass)
-            || history.recordOutputFailure(outputId) >= MAX_OUTPUT_FAILURE_COUNT) {
-          outputErrors.put(
-              outputId,
-              sqlState.isDataError()
-                  ? DependencyChecks.redactDataError(log.getLocalSnapshot(), outputId, message)
-                  : message);
-        }
-      }
-    }
-    // The owners of all outputs see the job's error, and the error of one output can quote its
-    // rows.
-    boolean isPrivate =
-        !outputIds.isEmpty()
-            && !TRANSIENT_ERROR_CLASSES.contains(errorClass)
-            && !errorClass.equals(RESOURCE_ERROR_CLASS);
-    abortEpoch(
-        "%s failed: %s"
-            .formatted(
-                operation,
-                isPrivate
-                    ? "SQLSTATE %s in a view or sink of the source".formatted(sqlState.getCode())
-                    : message));
-  }
-
   private void abortEpoch(String error) {
     LOGGER.warn("Stream job {} restarts from its last completed checkpoint: {}", job, error);
     history.recordFailure(error);
@@ -646,9 +468,7 @@ public final class CheckpointCoordinator {
       deployment
           .workers()
           .forEach(worker -> environment.sendCommand(worker, new StreamCommand.Stop(job, false)));
-      deployment.joinedTables().close();
-      deployment.views().close();
-      deployment.tableReaders().close();
+      deployment.close();
     }
     deployment = null;
     pending = null;

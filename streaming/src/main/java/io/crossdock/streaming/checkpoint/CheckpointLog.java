@@ -11,11 +11,13 @@ import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.JoinedVersions;
 import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.metastore.stream.PackPrefix;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
@@ -26,6 +28,7 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.storage.FilePack;
 import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
 import io.crossdock.streaming.placement.SmallOutputs;
 import io.crossdock.vector.QueryException;
@@ -41,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +85,11 @@ final class CheckpointLog {
   private final JobLease lease;
   private final Executor executor;
   private final Map<String, Integer> commitCounts = new HashMap<>();
+  private @Nullable String packPrefix;
+  private long packCount;
+
+  /** Those of the packed versions that have lost a conflict, which no listing finds. */
+  private final List<String> abandonedDirectories = new ArrayList<>();
 
   /** {@code executor} prepares the commits of several tables concurrently. */
   CheckpointLog(MetadataLog log, StreamTables tables, JobLease lease, Executor executor) {
@@ -89,6 +98,11 @@ final class CheckpointLog {
     this.tables = tables;
     this.lease = lease;
     this.executor = executor;
+  }
+
+  /** Returns null unless the epoch packs its files. See {@link PackPrefix}. */
+  @Nullable String getPackPrefix() {
+    return packPrefix;
   }
 
   /** Skips the ids that earlier epochs can have used, and discards their files. */
@@ -111,6 +125,13 @@ final class CheckpointLog {
       Publications publications = new Publications(snapshot, outputs);
       outputs.removeIf(output -> !output.isRunning() || publications.isSuspended(output));
       outputs.replaceAll(smallOutputs::resizeOutput);
+      packPrefix =
+          !outputs.isEmpty() && SmallOutputs.needsPacks(snapshot)
+              ? tables.getPackRoot() + "/" + lease.jobId() + "-"
+              : null;
+      if (packPrefix != null) {
+        transaction.put(StreamCatalog.PACK_PREFIXES, lease.jobId(), new PackPrefix(packPrefix));
+      }
       ViewReaders views = new ViewReaders(snapshot, tables, outputs);
       TableReaders tableReaders = new TableReaders(snapshot, tables, outputs);
       Map<String, UncommittedRewrite> rewrites =
@@ -191,20 +212,32 @@ final class CheckpointLog {
                 && (compaction == null || !compaction.tableId().equals(update.getKey())));
     updates.keySet().forEach(tableId -> commitCounts.merge(tableId, 1, Integer::sum));
     Map<String, Preparation> preparations = new ConcurrentHashMap<>();
+    abandonedDirectories.clear();
     commitQueue.updateInOrder(transaction -> {
       lease.verify(transaction);
       // This snapshot is later than every event of the checkpoint, so none that follows a
       // revocation is committed.
       DependencyChecks.checkOutputs(transaction.getSnapshot(), outputs);
-      swapTables(
-          transaction,
-          updates,
-          compaction,
-          ViewErasure.findRewrittenTables(transaction.getSnapshot(), checkpoint),
-          preparations);
+      Set<String> erasedTableIds =
+          ViewErasure.findRewrittenTables(transaction.getSnapshot(), checkpoint);
+      Consumer<StreamTables> swap =
+          writer ->
+              swapTables(writer, transaction, updates, compaction, erasedTableIds, preparations);
+      if (packPrefix == null) {
+        swap.accept(tables);
+      } else {
+        tables.preparePacked(packPrefix + checkpoint.getId() + "/m" + packCount++, swap);
+      }
       if (compaction != null
           && !requireNonNull(preparations.get(compaction.tableId())).includesCompaction()) {
         Garbage.addDirectory(transaction, compaction.directory());
+      }
+      abandonedDirectories.forEach(directory -> Garbage.addDirectory(transaction, directory));
+      if (packPrefix != null && (!updates.isEmpty() || checkpoint.hasWrittenFiles())) {
+        transaction.put(
+            PackGroup.KEYSPACE,
+            packPrefix + checkpoint.getId(),
+            new PackGroup(List.copyOf(updates.keySet())));
       }
       writeOffsets(transaction, checkpoint);
       Watermarks.writeWatermarks(transaction, outputs, checkpoint);
@@ -278,6 +311,7 @@ final class CheckpointLog {
    * After a conflict, prepares again only the tables whose metadata another writer has replaced.
    */
   private void swapTables(
+      StreamTables writer,
       MetadataTransaction transaction,
       Map<String, TableUpdate> updates,
       @Nullable Compaction compaction,
@@ -302,15 +336,20 @@ final class CheckpointLog {
       if (previous == null
           || !previous.baseLocation().equals(baseLocation)
           || (previous.includesCompaction() && compacted == null)) {
+        if (previous != null) {
+          abandonVersion(previous);
+        }
         boolean expiresSnapshots =
             commitCounts.getOrDefault(tableId, 0) % EXPIRY_COMMIT_INTERVAL == 0;
         outputIdsByPreparation.put(
             CompletableFuture.runAsync(
                 () -> {
                   Preparation prepared =
-                      prepareTable(baseLocation, update.changes(), compacted, expiresSnapshots);
+                      prepareTable(
+                          writer, baseLocation, update.changes(), compacted, expiresSnapshots);
                   preparations.put(
-                      tableId, erasedTableIds.contains(tableId) ? addErasure(prepared) : prepared);
+                      tableId,
+                      erasedTableIds.contains(tableId) ? addErasure(writer, prepared) : prepared);
                 },
                 executor),
             update.outputId());
@@ -328,32 +367,45 @@ final class CheckpointLog {
       PreparedCommit commit = requireNonNull(preparations.get(relation.id())).commit();
       Relations.putRelation(transaction, relation.withMetadataLocation(commit.metadataLocation()));
       unreferencedFiles.addAll(commit.unreferencedFiles());
+      // No listing finds a packed version, so it would be unpacked before its deletion.
+      String baseLocation = requireNonNull(relation.metadataLocation());
+      if (FilePack.isMember(baseLocation) && !baseLocation.equals(commit.metadataLocation())) {
+        unreferencedFiles.add(baseLocation);
+      }
     }
     Garbage.addFiles(transaction, unreferencedFiles);
   }
 
+  private void abandonVersion(Preparation preparation) {
+    String location = preparation.commit().metadataLocation();
+    if (FilePack.isMember(location) && !location.equals(preparation.baseLocation())) {
+      abandonedDirectories.add(location.substring(0, location.lastIndexOf('/')));
+    }
+  }
+
   /** Omits the compaction if a statement has changed one of its input files. */
   private Preparation prepareTable(
+      StreamTables writer,
       String baseLocation,
       FileChanges changes,
       @Nullable FileChanges compacted,
       boolean expiresSnapshots) {
     if (compacted != null && tables.containsWholeFiles(baseLocation, compacted.removedFiles())) {
       return new Preparation(
-          baseLocation, tables.prepareCompaction(baseLocation, changes, compacted), true);
+          baseLocation, writer.prepareCompaction(baseLocation, changes, compacted), true);
     }
     return new Preparation(
         baseLocation,
         changes.isEmpty()
             ? new PreparedCommit(baseLocation, List.of())
-            : tables.prepareCommit(baseLocation, changes, expiresSnapshots),
+            : writer.prepareCommit(baseLocation, changes, expiresSnapshots),
         false);
   }
 
-  private Preparation addErasure(Preparation prepared) {
+  private static Preparation addErasure(StreamTables writer, Preparation prepared) {
     return new Preparation(
         prepared.baseLocation(),
-        tables.prepareErasure(prepared.commit()),
+        writer.prepareErasure(prepared.commit()),
         prepared.includesCompaction());
   }
 

@@ -3,24 +3,34 @@ package io.crossdock.streaming.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.stream.OutputFailedException;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamJobs;
+import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StoredState;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.streaming.placement.JobHistory;
+import io.crossdock.streaming.placement.Placement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of an epoch whose tasks have been deployed.
@@ -39,7 +49,93 @@ record Deployment(
     StateRewrites rewrites,
     ViewReaders views,
     TableReaders tableReaders,
-    Publications publications) {
+    Publications publications)
+    implements AutoCloseable {
+  /** Places the tasks of an epoch, and pins the table versions that they read. */
+  static Deployment create(
+      JobEpoch job,
+      CheckpointLog.EpochStart epochStart,
+      List<NodeAddress> usableWorkers,
+      MetadataLog log,
+      StreamTables tables,
+      JobHistory history,
+      long nowMillis) {
+    List<StreamOutput> outputs = epochStart.outputs();
+    DependencyChecks.checkOutputs(epochStart.snapshot(), outputs);
+    int maxWorkerCount =
+        Math.max(
+            epochStart.sources().values().stream()
+                .mapToInt(StreamOptions::getParallelism)
+                .max()
+                .orElse(1),
+            outputs.stream().mapToInt(output -> output.spec().keyGroupCount()).max().orElse(0));
+    List<NodeAddress> workers = Placement.selectWorkers(job.jobId(), usableWorkers, maxWorkerCount);
+    Map<KeyGroupId, Integer> keyGroupWorkers =
+        history.assignTasks(outputs.stream().map(StreamOutput::spec).toList(), workers);
+    keyGroupWorkers.putAll(epochStart.views().assignTasks(workers.size()));
+    keyGroupWorkers.putAll(epochStart.tableReaders().assignTasks(workers.size()));
+    long intervalMillis =
+        StreamJobs.getCheckpointInterval(epochStart.snapshot(), job.jobId()).toMillis();
+    Deployment deployment =
+        new Deployment(
+            outputs,
+            workers,
+            maxWorkerCount,
+            keyGroupWorkers,
+            intervalMillis,
+            new JoinedTableTracker(
+                log,
+                tables,
+                outputs.stream()
+                    .filter(output -> !epochStart.rewrites().containsKey(output.getId()))
+                    .toList()),
+            new CompactionScheduler(log, tables, job, epochStart),
+            new StateRewrites(epochStart.rewrites(), keyGroupWorkers, nowMillis),
+            epochStart.views(),
+            epochStart.tableReaders(),
+            epochStart.publications());
+    epochStart.views().pinVersions();
+    return deployment;
+  }
+
+  CheckpointInterval buildInterval(MetadataLog log, long checkpointId, long nowMicros) {
+    return new CheckpointInterval(
+        checkpointId,
+        nowMicros,
+        Watermarks.readTimes(log.getLocalSnapshot(), StreamCatalog.HIGHEST_CLOCKS, outputs),
+        Watermarks.readTimes(log.getLocalSnapshot(), StreamCatalog.WATERMARKS, outputs),
+        joinedTables.findChangedTables(checkpointId),
+        tableReaders.planInterval(log, checkpointId, rewrites.getOutputIds()));
+  }
+
+  /** Returns the command of each worker. */
+  List<StreamCommand.Deploy> buildCommands(
+      JobEpoch job,
+      CheckpointLog.EpochStart start,
+      CheckpointInterval interval,
+      @Nullable String packPrefix) {
+    List<List<StreamCommand.OutputState>> outputStates =
+        outputs.stream().map(output -> buildOutputStates(start.snapshot(), output)).toList();
+    return IntStream.range(0, workers.size())
+        .mapToObj(index ->
+            new StreamCommand.Deploy(
+                job,
+                start.sources(),
+                workers,
+                index,
+                outputStates.stream().map(states -> states.get(index)).toList(),
+                interval,
+                packPrefix))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    joinedTables.close();
+    views.close();
+    tableReaders.close();
+  }
+
   /** Returns the outputs whose work a checkpoint would commit now. */
   List<StreamOutput> listCommittingOutputs() {
     return rewrites.getResults().isEmpty()
@@ -56,7 +152,7 @@ record Deployment(
   }
 
   /** Returns what each worker needs to restore {@code output}. */
-  List<StreamCommand.OutputState> buildOutputStates(
+  private List<StreamCommand.OutputState> buildOutputStates(
       MetadataSnapshot snapshot, StreamOutput output) {
     if (StreamCatalog.findRelationById(snapshot, output.tableId()).isEmpty()) {
       throw new OutputFailedException(output.getId(), "the target table was dropped");

@@ -19,15 +19,20 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
+import io.crossdock.storage.FilePack;
+import io.crossdock.storage.PackingBlobStore;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,12 +60,35 @@ public final class IcebergStreamTables implements StreamTables {
 
   private final TableStore store;
   private final SnapshotPins pins;
-  private final String markerLocation;
+  private final Warehouse warehouse;
 
-  public IcebergStreamTables(TableStore store, SnapshotPins pins, String markerLocation) {
+  /** The store of the tables, the location of its marker file, and that of its packs. */
+  public record Warehouse(PackingBlobStore blobStore, String markerLocation, String packRoot) {}
+
+  public IcebergStreamTables(TableStore store, SnapshotPins pins, Warehouse warehouse) {
     this.store = store;
     this.pins = pins;
-    this.markerLocation = markerLocation;
+    this.warehouse = warehouse;
+  }
+
+  @Override
+  public String getPackRoot() {
+    return warehouse.packRoot();
+  }
+
+  @Override
+  public void preparePacked(String packLocation, Consumer<StreamTables> preparation) {
+    try (FilePack pack = warehouse.blobStore().openPack(packLocation)) {
+      preparation.accept(
+          new IcebergStreamTables(
+              store.withMetadataDirectories(pack::resolveDirectory), pins, warehouse));
+      pack.commit();
+    } catch (IOException failure) {
+      throw new QueryException(
+          SqlState.IO_ERROR,
+          "could not write table metadata %s: %s".formatted(packLocation, failure),
+          failure);
+    }
   }
 
   @Override
@@ -163,7 +191,7 @@ public final class IcebergStreamTables implements StreamTables {
   @Override
   public boolean isWarehouseMounted() {
     try {
-      checkFilesVisible(List.of(markerLocation));
+      checkFilesVisible(List.of(warehouse.markerLocation()));
       return true;
     } catch (QueryException _) {
       return false;

@@ -161,6 +161,11 @@ final class PendingCheckpoint {
         .toList();
   }
 
+  boolean hasWrittenFiles() {
+    return keyGroups.stream().anyMatch(keyed -> keyed.changes().snapshotBytes() > 0)
+        || getAppends().stream().anyMatch(files -> !files.dataFiles().isEmpty());
+  }
+
   List<SourceCheckpointed> getSources() {
     return sources;
   }

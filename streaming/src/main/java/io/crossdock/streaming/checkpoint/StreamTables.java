@@ -9,6 +9,7 @@ import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The table operations of a coordinator. Thread-safe. They block, and make nothing visible. */
@@ -24,6 +25,15 @@ public interface StreamTables {
 
   /** Prepares one commit of {@code changes} and {@code compacted}, and expires snapshots. */
   PreparedCommit prepareCompaction(String baseLocation, FileChanges changes, FileChanges compacted);
+
+  /** Returns the parent of the directories of packs. */
+  String getPackRoot();
+
+  /**
+   * Runs {@code preparation} on tables whose small metadata files become durable together, when it
+   * has returned.
+   */
+  void preparePacked(String packLocation, Consumer<StreamTables> preparation);
 
   /** Extends {@code commit} by the expiry of all earlier snapshots and their bounds. */
   PreparedCommit prepareErasure(PreparedCommit commit);

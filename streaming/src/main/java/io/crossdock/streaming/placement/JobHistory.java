@@ -2,6 +2,8 @@ package io.crossdock.streaming.placement;
 
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.stream.CheckpointSummary;
+import io.crossdock.plan.stream.OutputSpec;
+import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.rpc.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -44,6 +46,7 @@ public final class JobHistory {
   private final Map<String, String> publicationErrors = new HashMap<>();
   private final SmallOutputs smallOutputs = new SmallOutputs();
   private final RetentionClock retentionClock = new RetentionClock();
+  private final Map<String, NodeAddress> keyGroupOwners = new HashMap<>();
   private int consecutiveFailureCount;
   private long consecutiveCheckpointCount;
   private int timeoutDoublings;
@@ -63,6 +66,12 @@ public final class JobHistory {
 
   public RetentionClock getRetentionClock() {
     return retentionClock;
+  }
+
+  /** Assigns the key groups of the next epoch, given those of the previous one. */
+  public synchronized Map<KeyGroupId, Integer> assignTasks(
+      List<OutputSpec> outputs, List<NodeAddress> workers) {
+    return Placement.assignTasks(outputs, workers, keyGroupOwners);
   }
 
   public synchronized void recordDeployment(int deployedTaskCount) {

@@ -2,26 +2,27 @@ package io.crossdock.streaming.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.rpc.NodeAddress;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/**
- * Chooses workers by rendezvous hashing, so that after a loss most key groups restore from their
- * local disk.
- */
+/** Chooses workers by rendezvous hashing, and keeps key groups where their state is. */
 public final class Placement {
   private Placement() {}
 
@@ -36,7 +37,7 @@ public final class Placement {
 
   /** Returns the index in {@code workers} of each key group. Those of a stage are in order. */
   public static Map<KeyGroupId, Integer> assignTasks(
-      List<OutputSpec> outputs, List<NodeAddress> workers) {
+      List<OutputSpec> outputs, List<NodeAddress> workers, Map<String, NodeAddress> owners) {
     Map<String, KeyGroupId> firstTasks = new HashMap<>();
     Map<String, Integer> keyGroupCounts = new HashMap<>();
     for (OutputSpec spec : outputs) {
@@ -47,7 +48,7 @@ public final class Placement {
       }
     }
     Map<KeyGroupId, Integer> assignment = new LinkedHashMap<>();
-    assignKeyGroups(keyGroupCounts, workers)
+    assignKeyGroups(keyGroupCounts, workers, owners)
         .forEach((stageName, workerIndexes) -> {
           KeyGroupId first = requireNonNull(firstTasks.get(stageName));
           for (int keyGroup = 0; keyGroup < workerIndexes.size(); keyGroup++) {
@@ -62,36 +63,52 @@ public final class Placement {
   /**
    * Returns the index in {@code workers} of each key group, by stage name. No worker gets more than
    * its share of one stage, rounded up. Within that limit, the workers' totals are even.
+   *
+   * @param owners the worker of each key group, which this method updates. Unless a worker without
+   *     key groups joins, only those of missing workers move
    */
   public static Map<String, List<Integer>> assignKeyGroups(
-      Map<String, Integer> keyGroupCounts, List<NodeAddress> workers) {
-    int totalCount = keyGroupCounts.values().stream().mapToInt(Integer::intValue).sum();
-    int evenLoad = totalCount / workers.size();
-    int[] totalLoads = new int[workers.size()];
+      Map<String, Integer> keyGroupCounts,
+      List<NodeAddress> workers,
+      Map<String, NodeAddress> owners) {
+    Map<String, List<String>> keysByStage = new TreeMap<>();
+    keyGroupCounts.forEach((stageName, count) ->
+        keysByStage.put(
+            stageName,
+            IntStream.range(0, count).mapToObj(keyGroup -> stageName + "/" + keyGroup).toList()));
+    Set<String> allKeys =
+        keysByStage.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+    boolean hasSameKeys = owners.keySet().equals(allKeys);
+    int previousWorkerCount = Set.copyOf(owners.values()).size();
+    boolean hasLostWorker = owners.values().retainAll(Set.copyOf(workers));
+    if (!hasSameKeys
+        || (!hasLostWorker && previousWorkerCount < Math.min(workers.size(), allKeys.size()))) {
+      owners.clear();
+    }
+    int evenLoad = allKeys.size() / workers.size();
+    Multiset<NodeAddress> totalLoads = HashMultiset.create(owners.values());
     Map<String, List<Integer>> assignments = new TreeMap<>();
-    new TreeMap<>(keyGroupCounts)
-        .forEach((stageName, keyGroupCount) -> {
-          int maxLoad = Math.ceilDiv(keyGroupCount, workers.size());
-          int[] loads = new int[workers.size()];
-          List<Integer> assignment = new ArrayList<>();
-          for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
-            String key = stageName + "/" + keyGroup;
-            long[] scores =
-                workers.stream().mapToLong(worker -> computeScore(key, worker)).toArray();
-            int workerIndex =
-                IntStream.range(0, loads.length)
-                    .filter(i -> loads[i] < maxLoad)
-                    .boxed()
-                    .min(
-                        Comparator.<Integer>comparingInt(i -> Math.max(totalLoads[i] + 1, evenLoad))
-                            .thenComparingLong(i -> scores[i]))
-                    .orElseThrow();
-            loads[workerIndex]++;
-            totalLoads[workerIndex]++;
-            assignment.add(workerIndex);
-          }
-          assignments.put(stageName, assignment);
-        });
+    keysByStage.forEach((stageName, keys) -> {
+      int maxLoad = Math.ceilDiv(keys.size(), workers.size());
+      Multiset<NodeAddress> loads =
+          HashMultiset.create(keys.stream().map(owners::get).filter(Objects::nonNull).toList());
+      for (String key : keys) {
+        if (!owners.containsKey(key)) {
+          NodeAddress owner =
+              workers.stream()
+                  .filter(worker -> loads.count(worker) < maxLoad)
+                  .min(
+                      Comparator.<NodeAddress>comparingInt(
+                              worker -> Math.max(totalLoads.count(worker) + 1, evenLoad))
+                          .thenComparingLong(worker -> computeScore(key, worker)))
+                  .orElseThrow();
+          loads.add(owner);
+          totalLoads.add(owner);
+          owners.put(key, owner);
+        }
+      }
+      assignments.put(stageName, keys.stream().map(owners::get).map(workers::indexOf).toList());
+    });
     return assignments;
   }
 

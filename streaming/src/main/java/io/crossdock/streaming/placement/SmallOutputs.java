@@ -29,6 +29,18 @@ public final class SmallOutputs {
 
   private final Set<String> outputIds = new HashSet<>();
 
+  /** Returns true if jobs should pack the small files of their checkpoints. */
+  public static boolean needsPacks(MetadataView view) {
+    return FeatureFlag.CHECKPOINT_PACKS.isEnabled() && hasManyOutputs(view);
+  }
+
+  private static boolean hasManyOutputs(MetadataView view) {
+    return view.list(StreamCatalog.OUTPUTS).values().stream()
+            .filter(StreamOutput::isRunning)
+            .count()
+        >= MIN_CLUSTER_OUTPUT_COUNT;
+  }
+
   /** Returns {@code output} as the next epoch runs it. */
   public synchronized StreamOutput resizeOutput(StreamOutput output) {
     return outputIds.contains(output.getId())
@@ -41,12 +53,7 @@ public final class SmallOutputs {
       MetadataView view,
       List<StreamOutput> outputs,
       List<StreamReport.KeyGroupCheckpointed> tasks) {
-    boolean canMerge =
-        FeatureFlag.KEY_GROUP_MERGING.isEnabled()
-            && view.list(StreamCatalog.OUTPUTS).values().stream()
-                    .filter(StreamOutput::isRunning)
-                    .count()
-                >= MIN_CLUSTER_OUTPUT_COUNT;
+    boolean canMerge = FeatureFlag.KEY_GROUP_MERGING.isEnabled() && hasManyOutputs(view);
     Map<String, List<StreamReport.KeyGroupCheckpointed>> tasksByOutput =
         tasks.stream().collect(Collectors.groupingBy(report -> report.task().outputId()));
     boolean isChanged = false;

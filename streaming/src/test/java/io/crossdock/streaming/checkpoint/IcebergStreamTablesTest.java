@@ -67,7 +67,9 @@ class IcebergStreamTablesTest {
             List.of(new WrittenFile(directory + "/data/a", 1, 1, List.of(), List.of(), List.of())));
     IcebergStreamTables tables =
         new IcebergStreamTables(
-            store, new SnapshotPins(new InMemoryMetadataLog()), "unused-marker");
+            store,
+            new SnapshotPins(new InMemoryMetadataLog()),
+            new IcebergStreamTables.Warehouse(null, "unused-marker", "unused-packs"));
     assertThatThrownBy(() -> tables.prepareCommit(location, changes, false))
         .hasMessageContaining("mounted the warehouse");
   }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tables whose files hold event ids. A file exists until the simulation deletes it as garbage. */
@@ -141,5 +142,15 @@ final class SimulatedTables implements StreamTables {
   public List<ViewScan> planViewScans(
       StreamStage stage, @Nullable String previousLocation, String currentLocation) {
     throw new UnsupportedOperationException("no simulated output reads a view");
+  }
+
+  @Override
+  public String getPackRoot() {
+    return "packs";
+  }
+
+  @Override
+  public void preparePacked(String packLocation, Consumer<StreamTables> preparation) {
+    preparation.accept(this);
   }
 }

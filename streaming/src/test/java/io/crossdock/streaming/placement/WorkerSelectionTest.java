@@ -2,6 +2,7 @@ package io.crossdock.streaming.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
@@ -9,6 +10,7 @@ import io.crossdock.streaming.placement.SlowWorkerDetector.TaskTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -74,10 +76,30 @@ class WorkerSelectionTest {
   }
 
   @Test
+  void movesOnlyTheKeyGroupsOfALostWorkerUntilAnotherJoins() {
+    for (int seed = 0; seed < 50; seed++) {
+      Map<String, Integer> counts = Map.of("a" + seed, 4, "b" + seed, 4, "c" + seed, 8);
+      Map<String, NodeAddress> owners = new HashMap<>();
+      Placement.assignKeyGroups(counts, WORKERS, owners);
+      Map<String, NodeAddress> initialOwners = Map.copyOf(owners);
+
+      Placement.assignKeyGroups(counts, WORKERS.subList(1, 5), owners);
+      assertThat(owners)
+          .containsAllEntriesOf(
+              Maps.filterValues(initialOwners, owner -> !owner.equals(WORKERS.getFirst())))
+          .doesNotContainValue(WORKERS.getFirst());
+
+      Placement.assignKeyGroups(counts, WORKERS, owners);
+      assertThat(owners).isEqualTo(initialOwners);
+    }
+  }
+
+  @Test
   void spreadsTheKeyGroupsOfAllViewsEvenly() {
     for (int seed = 0; seed < 50; seed++) {
       Map<String, List<Integer>> assignment =
-          Placement.assignKeyGroups(Map.of("a" + seed, 2, "b" + seed, 2, "c" + seed, 1), WORKERS);
+          Placement.assignKeyGroups(
+              Map.of("a" + seed, 2, "b" + seed, 2, "c" + seed, 1), WORKERS, new HashMap<>());
       List<Integer> indexes = new ArrayList<>();
       assignment.values().forEach(indexes::addAll);
       Collections.sort(indexes);

@@ -6,8 +6,8 @@ import io.crossdock.exchange.channel.ChannelManager;
 import io.crossdock.execution.operator.JoinInputCache;
 import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.rpc.Transport;
-import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoScheduler;
+import io.crossdock.storage.PackingBlobStore;
 import io.crossdock.vector.memory.MemoryPool;
 
 /** The services of a worker process, which tasks of all classes share. */
@@ -17,7 +17,7 @@ public record WorkerContext(
     CpuScheduler cpuScheduler,
     MemoryPool memoryPool,
     IoScheduler ioScheduler,
-    BlobStore blobStore,
+    PackingBlobStore blobStore,
     SegmentStore segmentStore,
     ChannelManager channels,
     Connectors connectors,

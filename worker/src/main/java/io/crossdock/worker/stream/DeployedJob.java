@@ -48,6 +48,11 @@ final class DeployedJob {
   private final Set<TaskHandle> handles = ConcurrentHashMap.newKeySet();
   private final Map<String, MessagePublisher> publishers = new ConcurrentHashMap<>();
   private final AtomicInteger contextCount = new AtomicInteger();
+  private final CheckpointPacks packs;
+
+  /** The tasks that acknowledge each checkpoint. Constant once they run. */
+  private int checkpointedTaskCount = 1;
+
   private volatile boolean isStopped;
 
   DeployedJob(WorkerContext worker, StreamCommand.Deploy deploy, Connection master) {
@@ -55,6 +60,7 @@ final class DeployedJob {
     this.deploy = deploy;
     this.master = master;
     graph = new JobGraph(deploy);
+    packs = new CheckpointPacks(worker, deploy);
   }
 
   WorkerContext getWorker() {
@@ -71,6 +77,10 @@ final class DeployedJob {
 
   boolean isCoordinatedBy(Connection connection) {
     return master.equals(connection);
+  }
+
+  CheckpointPacks getPacks() {
+    return packs;
   }
 
   JobGraph getGraph() {
@@ -112,6 +122,7 @@ final class DeployedJob {
       for (int keyGroup = 0; keyGroup < node.getKeyGroupWorkers().size(); keyGroup++) {
         if (node.getKeyGroupWorkers().get(keyGroup) == deploy.workerIndex()) {
           tasks.add(new KeyedTask(this, node, keyGroup, budget));
+          checkpointedTaskCount += node.output().isRewriting() ? 0 : 1;
         }
       }
     }
@@ -160,8 +171,23 @@ final class DeployedJob {
 
   void stopTasks() {
     isStopped = true;
+    packs.close();
     publishers.values().forEach(MessagePublisher::close);
     handles.forEach(TaskHandle::cancel);
+  }
+
+  /**
+   * Sends {@code report} once the files that it names are durable, or a later report waits for
+   * that.
+   */
+  void sendAcknowledgement(StreamReport.Acknowledgement report) {
+    packs
+        .recordAcknowledgement(report, checkpointedTaskCount)
+        .thenRun(() -> sendReport(report))
+        .exceptionally(failure -> {
+          reportFailure(List.of(), failure);
+          return null;
+        });
   }
 
   void sendReport(StreamReport report) {

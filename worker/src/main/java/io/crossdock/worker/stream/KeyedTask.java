@@ -278,7 +278,7 @@ final class KeyedTask extends StreamTask {
             .thenAcceptBoth(
                 pipelines.endInterval(steps),
                 (changes, appends) ->
-                    job.sendReport(
+                    job.sendAcknowledgement(
                         new StreamReport.KeyGroupCheckpointed(
                             job.getEpoch(),
                             checkpointId,

@@ -173,7 +173,7 @@ final class SourceTask extends StreamTask {
       // The next interval starts while the files of this one become durable.
       CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
           .thenRun(() ->
-              job.sendReport(
+              job.sendAcknowledgement(
                   new StreamReport.SourceCheckpointed(
                       job.getEpoch(),
                       trigger.checkpointId(),

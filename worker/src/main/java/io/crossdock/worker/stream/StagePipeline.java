@@ -208,7 +208,12 @@ final class StagePipeline implements AutoCloseable {
   }
 
   private WriteTarget getIntervalTarget(WriteTarget table) {
-    return table.withDirectory(spec.getSourceDirectory(table.directory(), interval.checkpointId()));
+    return table.withDirectory(
+        job.getPacks()
+            .resolveDirectory(
+                getOutputId(),
+                interval.checkpointId(),
+                spec.getSourceDirectory(table.directory(), interval.checkpointId())));
   }
 
   private List<Operator> createOperators() {

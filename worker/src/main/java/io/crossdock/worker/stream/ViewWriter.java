@@ -38,6 +38,7 @@ import org.roaringbitmap.BitSetUtil;
 final class ViewWriter implements ViewSink {
 
   private final WorkerContext worker;
+  private final CheckpointPacks packs;
   private final OutputSpec spec;
   private final Supplier<ErrorAppender> errors;
   private final Map<Commit, FileChanges> changesByCommit = new HashMap<>();
@@ -50,6 +51,7 @@ final class ViewWriter implements ViewSink {
 
     this.spec = spec;
     worker = job.getWorker();
+    packs = job.getPacks();
     firstUnreportedId = job.getDeploy().interval().checkpointId();
   }
 
@@ -68,6 +70,11 @@ final class ViewWriter implements ViewSink {
                 List.of(),
                 WriteTarget.Compression.NONE,
                 target.targetFileSizeBytes()));
+  }
+
+  @Override
+  public String resolveDirectory(String directory, long checkpointId) {
+    return packs.resolveDirectory(spec.outputId(), checkpointId, directory);
   }
 
   @Override
@@ -149,7 +156,8 @@ final class ViewWriter implements ViewSink {
 
   private WriteTarget getTarget(Table table, long checkpointId) {
     WriteTarget target = table == Table.DATA ? spec.table() : spec.errorTable();
-    return target.withDirectory(spec.getKeyedDirectory(target.directory(), checkpointId));
+    return target.withDirectory(
+        resolveDirectory(spec.getKeyedDirectory(target.directory(), checkpointId), checkpointId));
   }
 
   private final class ParquetWriter implements RowFileWriter {
