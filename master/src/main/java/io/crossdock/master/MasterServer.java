@@ -459,6 +459,11 @@ public final class MasterServer implements AutoCloseable {
     return workers.getLiveWorkers().size();
   }
 
+  /** Returns the incarnations of the workers that this master can schedule on. */
+  public List<Long> listWorkerIncarnations() {
+    return workers.getLiveWorkers().stream().map(LiveWorker::incarnation).toList();
+  }
+
   /** Publishes the web server's port in {@code system.nodes}. */
   public void setHttpPort(int port) {
     httpPort = port;

@@ -75,6 +75,9 @@ final class EngineNodes {
   private final ClusterSpec spec;
   private final NodeProcesses processes;
 
+  /** A worker's incarnation is at least its start time, so this excludes its earlier processes. */
+  private final long minIncarnation = System.currentTimeMillis();
+
   EngineNodes(ClusterDirectory directory, ClusterSpec spec, NodeProcesses processes) {
     this.directory = directory;
     this.spec = spec;
@@ -197,6 +200,10 @@ final class EngineNodes {
       System.err.println("A master rejoins only when all other masters run; start them too.");
       return;
     }
+    long startedWorkerCount =
+        processes.listStartedNodes().stream()
+            .filter(node -> node.role() == NodeRole.WORKER)
+            .count();
     try (HttpClient client =
         HttpClient.newBuilder()
             .proxy(HttpClient.Builder.NO_PROXY)
@@ -208,7 +215,8 @@ final class EngineNodes {
             int workerCount = processes.listExpectedNodes(NodeRole.WORKER).size();
             List<Node> readyMasters = new ArrayList<>();
             for (Node master : masters) {
-              if (isMasterReady(client, master, workerCount)) {
+              if (isMasterReady(client, master, 0, workerCount)
+                  && isMasterReady(client, master, minIncarnation, startedWorkerCount)) {
                 readyMasters.add(master);
               }
             }
@@ -224,9 +232,15 @@ final class EngineNodes {
     return directory.getStateFile("cluster_created");
   }
 
-  private boolean isMasterReady(HttpClient client, Node master, int workerCount)
+  private boolean isMasterReady(
+      HttpClient client, Node master, long firstIncarnation, long workerCount)
       throws InterruptedException {
-    URI uri = URI.create("http://" + spec.getAddress(Endpoint.HTTP, master) + "/health");
+    URI uri =
+        URI.create(
+            "http://"
+                + spec.getAddress(Endpoint.HTTP, master)
+                + "/health?min_incarnation="
+                + firstIncarnation);
     try {
       HttpResponse<String> response =
           client.send(

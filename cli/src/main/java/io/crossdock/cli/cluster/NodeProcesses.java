@@ -70,9 +70,18 @@ final class NodeProcesses {
     return runningNodes;
   }
 
-  /** Returns the running nodes of {@code role}. Those on other machines are expected to run. */
+  /**
+   * Returns the nodes of {@code role} that run, are on other machines, or were started by this
+   * object. A started node counts after its exit too, so that its exit cannot satisfy a probe.
+   */
   List<Node> listExpectedNodes(NodeRole role) throws IOException {
-    return spec.isDistributed() ? spec.listNodes(role) : listRunningNodes(spec.listNodes(role));
+    List<Node> runningNodes = listRunningNodes(spec.listNodes(role));
+    return spec.listNodes(role).stream()
+        .filter(node ->
+            spec.isDistributed()
+                || startedProcesses.containsKey(node)
+                || runningNodes.contains(node))
+        .toList();
   }
 
   /** Runs {@code command} in its own session, so that it outlives this process and its terminal. */

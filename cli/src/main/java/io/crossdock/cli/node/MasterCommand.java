@@ -162,7 +162,7 @@ public final class MasterCommand implements Callable<Integer> {
     Supplier<MasterHealth> healthSupplier =
         () ->
             new MasterHealth(
-                master.isReady() && !postgresServer.isDraining(), master.getLiveWorkerCount());
+                master.isReady() && !postgresServer.isDraining(), master.listWorkerIncarnations());
     ExternalCatalog externalCatalog =
         master.getSessionFactory().openExternalCatalog(Duration.ofSeconds(readerLeaseSeconds));
     WebServer webServer =

@@ -1,8 +1,10 @@
 package io.crossdock.frontend.http;
 
+import java.util.List;
+
 /**
  * The state that {@code /health} reports.
  *
- * @param workerCount the workers on which this master can run tasks
+ * @param workerIncarnations those of the workers on which this master can run tasks
  */
-public record MasterHealth(boolean isReady, int workerCount) {}
+public record MasterHealth(boolean isReady, List<Long> workerIncarnations) {}

@@ -3,6 +3,7 @@ package io.crossdock.frontend.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -105,14 +106,7 @@ public final class WebServer implements AutoCloseable {
       return Reply.ofError(405, "method not allowed");
     }
     if (path.equals("/health")) {
-      MasterHealth health = healthSupplier.get();
-      return Reply.ofJson(
-          health.isReady() ? 200 : 503,
-          Map.of(
-              "status",
-              health.isReady() ? "ready" : "unavailable",
-              "worker_count",
-              health.workerCount()));
+      return readHealth(exchange);
     }
     try (SessionClient client =
         SessionClient.logIn(sessionFactory, exchange.getRequestHeaders().getFirst("Authorization"))
@@ -140,6 +134,21 @@ public final class WebServer implements AutoCloseable {
           };
       return errorFactory.apply(status, error.getMessage());
     }
+  }
+
+  private Reply readHealth(HttpExchange exchange) {
+    Long minIncarnation = Longs.tryParse(getParameter(exchange, "min_incarnation", "0"));
+    if (minIncarnation == null) {
+      return Reply.ofError(400, "the parameter min_incarnation must be an integer");
+    }
+    MasterHealth health = healthSupplier.get();
+    return Reply.ofJson(
+        health.isReady() ? 200 : 503,
+        Map.of(
+            "status",
+            health.isReady() ? "ready" : "unavailable",
+            "worker_count",
+            health.workerIncarnations().stream().filter(value -> value >= minIncarnation).count()));
   }
 
   private static Reply routeRequest(String path, HttpExchange exchange, SessionClient client)
