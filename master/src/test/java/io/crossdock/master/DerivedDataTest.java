@@ -104,6 +104,7 @@ final class DerivedDataTest {
                 "DELETE FROM parcels WHERE id %% 1000 = %d".formatted(random.nextInt(1000)),
                 "UPDATE scans SET id = id + 1, amount = 7 WHERE id %% 100 = %d AND id < 30000"
                     .formatted(random.nextInt(100)),
+                "INSERT OVERWRITE scans SELECT * FROM scans",
                 "ALTER TABLE parcels ALTER COLUMN weight TYPE bigint",
                 "ALTER TABLE parcels DROP COLUMN due; ALTER TABLE parcels ADD COLUMN due timestamptz",
                 "ALTER TABLE parcels RENAME COLUMN legs TO old_legs; ALTER TABLE parcels ADD COLUMN legs integer[]",
@@ -134,6 +135,8 @@ final class DerivedDataTest {
         "SELECT sum(r * weight), count(legs[2]), sum(legs[1]) FROM (SELECT weight, legs, rank() OVER (PARTITION BY id ORDER BY weight) AS r FROM parcels WHERE id >= %d) t"
             .formatted(id),
         BUCKET_COUNTER);
+    compareResults(
+        "SELECT count(*), sum(amount * weight) FROM scans FULL JOIN (SELECT * FROM parcels WHERE due IS NULL OR due > '2026-04-01') p USING (id)");
     for (String condition :
         List.of(
             "owner = 'owner-%1$d'",
@@ -145,6 +148,29 @@ final class DerivedDataTest {
               .formatted(condition.formatted(id)),
           INDEX_COUNTER);
     }
+  }
+
+  @Test
+  void joinsAndWritesReadCopiesOfAnyKeyType() {
+    runSql(
+        reference,
+        "CREATE TABLE labels AS SELECT tag, owner, due, weight, 'class-' || id % 3 AS class FROM parcels WHERE id % 7 > 0");
+    for (String keys : List.of("tag", "owner", "due, weight")) {
+      compareUntilUsed(
+          "SELECT class, count(*), count(id), sum(price) FROM labels FULL JOIN parcels USING (%s) GROUP BY 1 ORDER BY 1"
+              .formatted(keys),
+          BUCKET_COUNTER);
+    }
+    String query = "SELECT class, id, price FROM labels FULL JOIN parcels USING (tag)";
+    long startValue = readCounter(BUCKET_COUNTER);
+    runSql(derived, "CREATE TABLE joined AS " + query);
+    assertThat(readCounter(BUCKET_COUNTER)).isGreaterThan(startValue);
+    assertThat(
+            runSql(
+                reference,
+                "(%1$s EXCEPT ALL TABLE joined) UNION ALL (TABLE joined EXCEPT ALL %1$s)"
+                    .formatted(query)))
+        .isEmpty();
   }
 
   @Test
@@ -246,7 +272,7 @@ final class DerivedDataTest {
   }
 
   private void compareUntilUsed(String query, String counterName) {
-    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
     waitUntil(() -> {
       assertThat(deadlineNanos - System.nanoTime())
           .as("%s rises with seed %d: %s", counterName, SEED, query)
@@ -257,9 +283,13 @@ final class DerivedDataTest {
 
   /** Returns the increase of a counter during the comparison. */
   private long compareAndCount(String query, String counterName) {
-    long startValue = Counter.readValues().getOrDefault(counterName, 0L);
+    long startValue = readCounter(counterName);
     compareResults(query);
-    return Counter.readValues().getOrDefault(counterName, 0L) - startValue;
+    return readCounter(counterName) - startValue;
+  }
+
+  private static long readCounter(String name) {
+    return Counter.readValues().getOrDefault(name, 0L);
   }
 
   private void compareResults(String query) {

@@ -92,7 +92,12 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
     metrics.clear();
     var splits =
         tableStore.planSplits(scan).stream().map(split -> ((Split.File) split).file()).toList();
-    try (SourceOperator operator = connector.createScan(scan, splits, runtimeFilters, this)) {
+    drainSource(connector.createScan(scan, splits, runtimeFilters, this), consumer);
+    assertThat(pool.getUsedBytes(MemoryClass.INTERACTIVE)).isZero();
+  }
+
+  static void drainSource(SourceOperator operator, Consumer<RowBatch> consumer) {
+    try (operator) {
       while (!operator.isFinished()) {
         RowBatch batch = operator.pollOutput();
         if (batch == null) {
@@ -106,7 +111,6 @@ final class ParquetFixture implements OperatorContext, AutoCloseable {
         }
       }
     }
-    assertThat(pool.getUsedBytes(MemoryClass.INTERACTIVE)).isZero();
   }
 
   List<List<ScalarValue>> readRows(TableScan scan) {

@@ -4,6 +4,7 @@ import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.table.SplitHint;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A message to the worker that builds or holds entries. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -24,8 +25,8 @@ public sealed interface DerivedMessage {
    */
   record SearchIndexes(List<String> ids, long[] hashes) implements DerivedMessage {}
 
-  /** Omits the indexes that the worker could not read. */
-  record IndexMatches(Map<String, FileMatches> matchesById) {}
+  /** Omits the indexes without a match. Those of {@code failedIds} could not be read. */
+  record IndexMatches(Map<String, FileMatches> matchesById, Set<String> failedIds) {}
 
   /** The candidate rows of one file, and the start offsets of their row groups. */
   record FileMatches(SplitHint.CandidateRows rows, List<Long> rowGroupOffsets) {}

@@ -28,6 +28,7 @@ import io.crossdock.scheduler.stage.RunningJob;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -132,8 +133,12 @@ final class CopyBuilder implements AutoCloseable {
         try {
           taken.forEach(this::recordDemand);
           hasBuilt = false;
-          for (Copy copy : List.copyOf(copies.values())) {
-            hasBuilt |= buildNextPart(copy);
+          // A copy helps only when much of it exists, so the smallest table is completed first.
+          for (Copy copy :
+              copies.values().stream()
+                  .sorted(Comparator.comparingLong(other -> other.policy.getTableRowCount()))
+                  .toList()) {
+            hasBuilt = hasBuilt || buildNextPart(copy);
           }
         } catch (RuntimeException failure) {
           // No snapshot is pinned, so its metadata may have been deleted.

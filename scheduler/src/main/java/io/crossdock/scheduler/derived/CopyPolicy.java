@@ -79,6 +79,10 @@ final class CopyPolicy {
     this.snapshot = snapshot;
   }
 
+  long getTableRowCount() {
+    return snapshot.rowCount;
+  }
+
   /** Forgets the requests that are too old, or are for files or columns that no longer exist. */
   void updateTable(SnapshotFiles newSnapshot, List<TableColumn> tableColumns, long nowMillis) {
     snapshot = newSnapshot;

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.protocol.derived.CopyDemand;
 import io.crossdock.protocol.derived.CopyReport;
@@ -60,7 +61,7 @@ public final class DerivedCatalog implements AutoCloseable {
   SnapshotFiles getSnapshotFiles(ScanSource source) {
     SnapshotFiles files = snapshots.getIfPresent(source);
     if (files == null) {
-      files = new SnapshotFiles(source, tables);
+      files = new SnapshotFiles(tables.planSplits(PlanNode.TableScan.of(0, source, List.of())));
       snapshots.put(source, files);
     }
     return files;

@@ -43,9 +43,9 @@ public final class DerivedScans {
   private static final double MAX_COPY_SELECTIVITY = 1.0 / 16;
 
   /** The time of a filtered scan, divided by that of a build; see journal/derived-data.md. */
-  private static final double INDEX_GAIN_RATIO = 0.125;
+  private static final double INDEX_GAIN_RATIO = 1.0 / 16;
 
-  private static final double FILTER_COPY_GAIN_RATIO = 1.0 / 32;
+  private static final double FILTER_COPY_GAIN_RATIO = 1.0 / 64;
 
   private final EntryRequests requests;
   private final boolean usesCopies;
@@ -140,8 +140,11 @@ public final class DerivedScans {
         return splits;
       }
       Function<FileSplit, EntrySpec> specFactory = file -> EntrySpec.ofIndex(file, key);
-      requests.recordScan(files, specFactory, INDEX_GAIN_RATIO);
-      return IndexSearch.selectSplits(splits, findEntries(files, specFactory), filter);
+      List<HeldEntry> indexes = findEntries(files, specFactory);
+      if (indexes.size() < files.size()) {
+        requests.recordScan(files, specFactory, INDEX_GAIN_RATIO);
+      }
+      return IndexSearch.selectSplits(splits, indexes, filter);
     }
     if (selectivity > MAX_COPY_SELECTIVITY
         || !allowsReordering

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -23,6 +22,9 @@ import java.util.stream.Collectors;
 final class IndexSearch {
   /** The files of a worker that replies later are scanned. */
   private static final Duration TIMEOUT = Duration.ofMillis(250);
+
+  private static final FileMatches NO_MATCHES =
+      new FileMatches(new SplitHint.CandidateRows(List.of()), List.of());
 
   private IndexSearch() {}
 
@@ -71,13 +73,12 @@ final class IndexSearch {
                         new DerivedMessage.SearchIndexes(List.copyOf(pathsById.keySet()), hashes),
                         DerivedMessage.IndexMatches.class,
                         TIMEOUT)
-                    .thenAccept(reply ->
-                        reply
-                            .message()
-                            .matchesById()
-                            .forEach((id, matches) ->
-                                matchesByPath.put(
-                                    Objects.requireNonNull(pathsById.get(id)), matches)))
+                    .thenAccept(reply -> {
+                      pathsById.keySet().removeAll(reply.message().failedIds());
+                      pathsById.forEach((id, path) ->
+                          matchesByPath.put(
+                              path, reply.message().matchesById().getOrDefault(id, NO_MATCHES)));
+                    })
                     .exceptionally(_ -> null)));
     replies.forEach(CompletableFuture::join);
     return matchesByPath;

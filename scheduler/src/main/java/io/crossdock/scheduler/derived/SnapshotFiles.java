@@ -1,9 +1,6 @@
 package io.crossdock.scheduler.derived;
 
 import com.google.common.hash.Hashing;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.ScanPlanner;
-import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileProjection;
@@ -43,9 +40,8 @@ final class SnapshotFiles {
   final long rowCount;
   private final Map<String, FileId> idsByPath = new HashMap<>();
 
-  SnapshotFiles(ScanSource source, ScanPlanner scanPlanner) {
-    EntryRequests.listFiles(scanPlanner.planSplits(PlanNode.TableScan.of(0, source, List.of())))
-        .stream()
+  SnapshotFiles(List<Split> splits) {
+    EntryRequests.listFiles(splits).stream()
         .sorted(
             Comparator.comparingLong(file -> Objects.requireNonNullElse(file.sequenceNumber(), 0L)))
         .forEachOrdered(file -> {

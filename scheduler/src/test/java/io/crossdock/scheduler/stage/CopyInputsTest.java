@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
+import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
@@ -38,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,7 +65,7 @@ final class CopyInputsTest {
   private final QueryScheduler scheduler = new QueryScheduler(Runnable::run);
   private final List<SimulatedWorker> workers = new ArrayList<>();
   private final Map<SimulatedWorker, CopyExchange> lastExchanges = new HashMap<>();
-  private WorkloadClass workloadClass = WorkloadClass.INTERACTIVE;
+  private JobSpec.@Nullable Durability durability;
 
   @BeforeEach
   void addWorkers() {
@@ -167,6 +169,43 @@ final class CopyInputsTest {
     assertThat(takeOnlyTask(1).worker()).isSameAs(workers.get(1));
   }
 
+  @Test
+  void anAdoptedJobShufflesAllRowsAgain() {
+    Map<Integer, StageLayout> layouts = new HashMap<>();
+    JobSpec.LayoutStore store =
+        (stageId, layout) -> CompletableFuture.completedFuture(layouts.put(stageId, layout));
+    durability = new JobSpec.Durability(1, store, Map.of(), Map.of());
+    reportPartitions(workers.get(1), 0);
+    submitJob(BASE_FILE);
+    StartedTask partialScan = takeOnlyTask(0);
+    finishTask(partialScan);
+    assertThat(takeTasks(1)).hasSize(PARTITION_COUNT);
+
+    TaskFinished report =
+        new TaskFinished(
+            partialScan.assignment().attempt(),
+            null,
+            PartitionSizes.EMPTY,
+            WriteResult.combineResults(List.of()),
+            METRICS);
+    durability =
+        new JobSpec.Durability(
+            2,
+            store,
+            Map.copyOf(layouts),
+            Map.of(
+                partialScan.worker().identity.address(),
+                new MasterMessage.JobInventory(List.of(report), List.of())));
+    submitJob(BASE_FILE);
+    assertThat(
+            workers.stream()
+                .flatMap(worker -> worker.inbox.stream())
+                .filter(StartStage.class::isInstance)
+                .map(StartStage.class::cast))
+        .anyMatch(start -> start.stage().id() == 0)
+        .allMatch(start -> start.copyExchanges().isEmpty());
+  }
+
   private static Split createSplit(String path) {
     return new Split.File(FileSplit.ofFile(path, 1000, 1000, null));
   }
@@ -228,7 +267,7 @@ final class CopyInputsTest {
             Map.of(0, List.of(splits)),
             Map.of(),
             1);
-    return scheduler.submitJob(new JobSpec("query", workloadClass, plan, null));
+    return scheduler.submitJob(new JobSpec("query", WorkloadClass.INTERACTIVE, plan, durability));
   }
 
   /**

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** A worker's identity, and the connection on which a test receives the scheduler's messages. */
-abstract class StubWorker implements Connection {
+public abstract class StubWorker implements Connection {
   final LiveWorker identity;
   boolean isAlive = true;
 
@@ -24,6 +24,14 @@ abstract class StubWorker implements Connection {
             coreCount,
             memoryBytes,
             this);
+  }
+
+  /** Returns a worker whose connection drops all messages. */
+  public static LiveWorker createIdentity(int number, int coreCount, long memoryBytes) {
+    return new StubWorker(number, coreCount, memoryBytes) {
+      @Override
+      public void send(Lane lane, Object message, ByteBuffer... payload) {}
+    }.identity;
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.crossdock.worker.context.Connectors;
 import io.crossdock.worker.context.WorkerContext;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -78,17 +79,20 @@ public final class DerivedDataService implements AutoCloseable {
 
   private DerivedMessage.IndexMatches searchIndexes(DerivedMessage.SearchIndexes request) {
     Map<String, DerivedMessage.FileMatches> matches = new HashMap<>();
+    Set<String> failedIds = new HashSet<>();
     for (String id : request.ids()) {
       try {
         StoredEntry.FileEntry entry = readers.useEntry(id);
         matches.put(
             id, Objects.requireNonNull(entry.index()).findMatches(entry.file(), request.hashes()));
       } catch (IOException _) {
+        failedIds.add(id);
         store.deleteEntries(entry -> entry.getId().equals(id));
       }
     }
     SEARCH_COUNT.add(matches.size());
-    return new DerivedMessage.IndexMatches(matches);
+    matches.values().removeIf(file -> file.rowGroupOffsets().isEmpty());
+    return new DerivedMessage.IndexMatches(matches, failedIds);
   }
 
   /** Sends each master the changes that it does not know, and starts a cleanup. Never blocks. */

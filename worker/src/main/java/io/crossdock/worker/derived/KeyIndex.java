@@ -14,19 +14,19 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Maps the hashes of one column of a file to granules of rows, in about two bytes per row.
+ * Maps the hashes of one column of a file to granules of rows, in two to three bytes per row.
  * Immutable.
  *
  * <p>A hash selects a bucket and a fingerprint. A bucket is a sorted list of {@code fingerprint *
  * granuleCount + granule}, stored as varint differences, so a search reads about 2 KB. One search
- * in 16 returns a false granule.
+ * in 128 returns a false granule.
  */
 final class KeyIndex {
   /** Bounds the granule count, so that a bucket's values fit an int. */
-  static final long MAX_ROW_COUNT = 1L << 29;
+  static final long MAX_ROW_COUNT = (1L << 27) - SplitHint.CandidateRows.GRANULE_ROW_COUNT - 1;
 
   private static final int BUCKET_ROW_COUNT = 1024;
-  private static final int FINGERPRINT_COUNT = 16 * BUCKET_ROW_COUNT;
+  private static final int FINGERPRINT_COUNT = 128 * BUCKET_ROW_COUNT;
   private static final int BUCKETS_PER_PART = 32;
 
   /** The location of one row group of the indexed file. */
