@@ -42,6 +42,8 @@ public enum FeatureFlag {
   NARROW_PINS,
   /** The leader merges the small files of tables. */
   TABLE_COMPACTION,
+  /** Concurrent small inserts into one table share one write and one commit. */
+  GROUP_COMMIT,
 
   /** Jobs leave a worker that is far slower than the others. */
   SLOW_WORKER_AVOIDANCE,

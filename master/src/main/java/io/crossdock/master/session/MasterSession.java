@@ -1,5 +1,7 @@
 package io.crossdock.master.session;
 
+import io.crossdock.storage.FeatureFlag;
+import io.crossdock.master.statement.dml.InsertBuffer;
 import com.google.common.collect.Sets;
 import io.crossdock.master.result.ClientHandle;
 import io.crossdock.master.result.CopyChannel;
@@ -86,6 +88,7 @@ final class MasterSession implements Session {
   }
 
   private final StatementServices services;
+  private final GroupCommitter groupCommitter;
   private final Role user;
   private final TemporaryTables temporaryTables;
   private final Consumer<Session> closeListener;
@@ -113,11 +116,13 @@ final class MasterSession implements Session {
 
   MasterSession(
       StatementServices services,
+      GroupCommitter groupCommitter,
       Role user,
       SessionSettings settings,
       Consumer<Session> closeListener) {
     this.closeListener = closeListener;
     this.services = services;
+    this.groupCommitter = groupCommitter;
     this.user = user;
     temporaryTables = new TemporaryTables(services);
     this.settings = settings;
@@ -203,7 +208,7 @@ final class MasterSession implements Session {
     if (transaction != null) {
       transaction.lastRewrite = null;
     }
-    if (StatementExecutor.isParameterizedInsert(parsed)) {
+    if (StatementExecutor.isSmallInsert(parsed) && (parsed.parameterCount() > 0 || transaction == null)) {
       StatementResult result = tryBufferInsert(parsed, parameters);
       if (result != null) {
         return result;
@@ -397,11 +402,11 @@ final class MasterSession implements Session {
     } else if (executor.isInsertBufferFull()) {
       flushInserts();
     }
-    ParsedStatement first = executor.getBufferedInsert();
+    InsertBuffer buffer = executor.getInsertBuffer();
     try (OpenResult result = new OpenResult()) {
       // A repetition needs no quorum read: the flush checks the table and the privilege after one.
       StatementScope scope =
-          first != null && first.sql().equals(parsed.sql())
+          buffer != null && buffer.getFirstStatement().sql().equals(parsed.sql())
               ? createLocalScope(parsed.statement(), true)
               : createScope(parsed.statement(), true);
       return CancellationCheck.runCancellable(
@@ -411,13 +416,13 @@ final class MasterSession implements Session {
   }
 
   private void flushInserts() {
-    ParsedStatement first = transaction == null ? null : transaction.executor.getBufferedInsert();
-    if (first != null) {
+    InsertBuffer buffer = transaction == null ? null : transaction.executor.getInsertBuffer();
+    if (buffer != null) {
       // After a failure, the rollback aborts the result, which cancels its job.
       OpenResult result = new OpenResult();
       OpenTransaction open = getTransaction();
       try {
-        open.executor.flushInserts(createScope(first.statement(), true), result.cancellation);
+        open.executor.flushInserts(createScope(buffer.getFirstStatement().statement(), true), result.cancellation);
       } catch (RuntimeException e) {
         open.savepoints.clear();
         deferredError = open.changes.isExplicit() ? QueryException.from(e) : null;
@@ -603,8 +608,7 @@ final class MasterSession implements Session {
     OpenTransaction open = getTransaction();
     try {
       open.cursors.closeCursorsFrom(0);
-      flushInserts();
-      commitChanges(open);
+      commitWithGroup(open);
     } catch (RuntimeException e) {
       QueryException error = QueryException.from(e);
       deferredError = null;
@@ -613,6 +617,30 @@ final class MasterSession implements Session {
     }
     settings = open.settingsAfterCommit;
     transaction = null;
+  }
+
+  /** A transaction that only has buffered rows can share its commit with others. */
+  private void commitWithGroup(OpenTransaction open) {
+    Runnable singleCommit =
+        () -> {
+          flushInserts();
+          commitChanges(open);
+        };
+    InsertBuffer buffer = open.executor.getInsertBuffer();
+    if (buffer == null
+        || open.changes.hasChanges()
+        || open.changes.holdsResources()
+        || temporaryTables.hasSchema()
+        || !FeatureFlag.GROUP_COMMIT.isEnabled()) {
+      singleCommit.run();
+      return;
+    }
+    Cancellation cancellation = startCancellation();
+    try {
+      groupCommitter.commitRows(buffer, user, settings, cancellation, singleCommit);
+    } finally {
+      cancellation.close();
+    }
   }
 
   /**

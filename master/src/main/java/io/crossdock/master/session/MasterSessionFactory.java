@@ -21,12 +21,14 @@ import java.util.function.BooleanSupplier;
 public final class MasterSessionFactory implements SessionFactory {
   private final StatementServices services;
   private final BooleanSupplier isReady;
+  private final GroupCommitter groupCommitter;
   private final SetMultimap<String, Session> sessionsByUserName =
       Multimaps.synchronizedSetMultimap(HashMultimap.create());
 
   public MasterSessionFactory(StatementServices services, BooleanSupplier isReady) {
     this.services = services;
     this.isReady = isReady;
+    groupCommitter = new GroupCommitter(services);
   }
 
   @Override
@@ -75,6 +77,7 @@ public final class MasterSessionFactory implements SessionFactory {
     Session session =
         new MasterSession(
             services,
+            groupCommitter,
             user,
             new SessionSettings(options.settings()).withStartupParameters(startupParameters),
             closed -> sessionsByUserName.remove(userName, closed));

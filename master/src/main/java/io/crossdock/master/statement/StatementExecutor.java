@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.plan.PlanNode;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -70,6 +71,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes the statements of one transaction, except for SET, SHOW and transaction control. */
 public final class StatementExecutor {
   public static final int MAX_REWRITE_ATTEMPTS = 5;
+  private static final int MAX_BUFFERED_SQL_LENGTH = 1 << 16;
   private static final List<ResultColumn> EXPLAIN_COLUMNS =
       List.of(new ResultColumn("QUERY PLAN", DataType.TEXT));
 
@@ -207,16 +209,16 @@ public final class StatementExecutor {
     };
   }
 
-  /** Returns whether {@code parsed} has the form of a statement in a driver's batch of rows. */
-  public static boolean isParameterizedInsert(ParsedStatement parsed) {
-    return parsed.parameterCount() > 0
+  /** Returns whether {@code parsed} is an INSERT ... VALUES that is short or has parameters. */
+  public static boolean isSmallInsert(ParsedStatement parsed) {
+    return (parsed.parameterCount() > 0 || parsed.sql().length() <= MAX_BUFFERED_SQL_LENGTH)
         && parsed.statement() instanceof Statement.Insert insert
         && !insert.isOverwrite()
         && insert.query().sql().regionMatches(true, 0, "values", 0, "values".length());
   }
 
   /**
-   * Evaluates and buffers the rows of a statement for which {@link #isParameterizedInsert} holds.
+   * Evaluates and buffers the rows of a statement for which {@link #isSmallInsert} holds.
    * Returns null if they cannot be buffered. The caller calls {@link #flushInserts} before any
    * other statement and before the commit.
    */
@@ -233,11 +235,11 @@ public final class StatementExecutor {
                 parsed.statement(), parameters, scope.withPlanEvaluator(evaluator))
             .orElseThrow();
     DistributedPlan plan = query.distribute(query.logical().root(), scope, false);
-    if (!LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
+    PlanNode root = plan.getRootStage().root();
+    if (!LocalEvaluator.canEvaluate(root)) {
       return null;
     }
-    List<List<ScalarValue>> rows =
-        LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context());
+    List<List<ScalarValue>> rows = LocalEvaluator.evaluateRows(root, plan.context());
     InsertBuffer buffer =
         insertBuffer == null ? new InsertBuffer(parsed, query, scope) : insertBuffer;
     if (!buffer.tryAddRows(parsed, query, rows, scope)) {
@@ -248,19 +250,23 @@ public final class StatementExecutor {
     return MaterializedResult.ofCommand("INSERT 0 " + rows.size());
   }
 
-  /** Returns the first statement whose rows are buffered, if there is one. */
-  public @Nullable ParsedStatement getBufferedInsert() {
-    return insertBuffer == null ? null : insertBuffer.getFirstStatement();
+  public @Nullable InsertBuffer getInsertBuffer() {
+    return insertBuffer;
   }
 
   public boolean isInsertBufferFull() {
-    return insertBuffer != null && insertBuffer.isFull();
+    return insertBuffer != null && insertBuffer.getFillRatio() >= 1;
   }
 
-  /** Writes the buffered rows and stages their commit. Requires a {@link #getBufferedInsert}. */
+  /** Writes the buffered rows and stages their commit. Requires a {@link #getInsertBuffer}. */
   public void flushInserts(StatementScope scope, Cancellation cancellation) {
     InsertBuffer buffer = requireNonNull(insertBuffer);
     insertBuffer = null;
+    writeRows(buffer, scope, cancellation);
+  }
+
+  /** Writes the rows of {@code buffer} and stages their commit. */
+  public void writeRows(InsertBuffer buffer, StatementScope scope, Cancellation cancellation) {
     WritePlan plan = buffer.planWrite(services.context().ownership().generateJobId(), scope);
     runWrite(buffer.getFirstStatement().sql(), plan, plan.job(), scope, cancellation);
   }

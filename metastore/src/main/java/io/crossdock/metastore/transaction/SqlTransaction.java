@@ -113,6 +113,7 @@ public final class SqlTransaction {
   private SnapshotPins.@Nullable Pin statementPin;
   private boolean isExplicit;
   private boolean isRepeatableRead;
+  private boolean mayBeCommitted;
 
   /** Null while a statement other than a query is only described. */
   private @Nullable Statement currentStatement;
@@ -482,7 +483,7 @@ public final class SqlTransaction {
    */
   private void commitAttempt(
       MetadataTransaction attempt, Supplier<MetadataTransaction> nextAttempt) {
-    boolean mayBeCommitted = true;
+    mayBeCommitted = true;
     try {
       commitQueue.commitInOrder(attempt, nextAttempt);
       warehouseLease.confirmCommit(log.getLocalSnapshot().getIndex());
@@ -494,6 +495,11 @@ public final class SqlTransaction {
         preparedFiles.clear();
       }
     }
+  }
+
+  /** Returns false if no commit was attempted, or if it is known to have failed. */
+  public boolean mayBeCommitted() {
+    return mayBeCommitted;
   }
 
   /** Discards the changes. Safe after a commit of unknown outcome: an abort needs the intent. */

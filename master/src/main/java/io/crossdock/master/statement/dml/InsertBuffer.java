@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.dml;
 
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.master.statement.authorization.StatementAuthorizer;
 import io.crossdock.master.statement.query.LocalEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
@@ -38,6 +39,9 @@ public final class InsertBuffer {
 
   private static final int MAX_VALUE_COUNT = 200_000;
 
+  /** Buffers with equal targets can be merged. */
+  public record Target(QualifiedName writtenName, String tableId, List<TableColumn> columns, List<DataType> rowTypes) {}
+
   private final ParsedStatement firstStatement;
   private final PlannedQuery firstQuery;
   private final String tableId;
@@ -51,11 +55,31 @@ public final class InsertBuffer {
       ParsedStatement firstStatement, PlannedQuery firstQuery, StatementScope scope) {
     this.firstStatement = firstStatement;
     this.firstQuery = firstQuery;
-    Relation table = getTarget(firstStatement, scope);
+    Relation table = resolveTable(firstStatement, scope);
     tableId = table.id();
     columns = scope.loadTable(table).getColumns();
     rows = new RowBuffer(getRowTypes(firstQuery));
     validationTarget = scope.loadTable(table).createWriteTarget("");
+  }
+
+  private InsertBuffer(InsertBuffer template) {
+    firstStatement = template.firstStatement;
+    firstQuery = template.firstQuery;
+    tableId = template.tableId;
+    columns = template.columns;
+    rows = new RowBuffer(getRowTypes(firstQuery));
+    validationTarget = template.validationTarget;
+  }
+
+  /** Returns a new buffer with the rows of {@code buffers}, which have equal targets. */
+  public static InsertBuffer mergeBuffers(List<InsertBuffer> buffers) {
+    InsertBuffer merged = new InsertBuffer(buffers.getFirst());
+    buffers.forEach(buffer -> merged.rows.appendBatch(buffer.rows.getBatch()));
+    return merged;
+  }
+
+  public Target getTarget() {
+    return new Target(((Statement.Insert) firstStatement.statement()).table(), tableId, columns, getRowTypes(firstQuery));
   }
 
   public ParsedStatement getFirstStatement() {
@@ -87,14 +111,14 @@ public final class InsertBuffer {
     return true;
   }
 
-  public boolean isFull() {
-    return rows.getRetainedBytes() >= MAX_BYTES
-        || rows.getRowCount() >= MAX_VALUE_COUNT / columns.size();
+  /** Returns the used part of the limits of one write; 1 is full. */
+  public double getFillRatio() {
+    return Math.max((double) rows.getRetainedBytes() / MAX_BYTES, (double) rows.getRowCount() * columns.size() / MAX_VALUE_COUNT);
   }
 
   public WritePlan planWrite(String writeId, StatementScope scope) {
     StatementAuthorizer.authorizeStatement(firstStatement.statement(), scope);
-    Relation table = getTarget(firstStatement, scope);
+    Relation table = resolveTable(firstStatement, scope);
     if (!table.id().equals(tableId)) {
       throw createConflict("replaced table", table.name());
     }
@@ -170,7 +194,7 @@ public final class InsertBuffer {
   }
 
   private boolean hasSameTarget(ParsedStatement insert, StatementScope scope) {
-    Relation table = getTarget(insert, scope);
+    Relation table = resolveTable(insert, scope);
     return table.id().equals(tableId) && scope.loadTable(table).getColumns().equals(columns);
   }
 
@@ -178,7 +202,7 @@ public final class InsertBuffer {
     return query.logical().root().getOutputTypes();
   }
 
-  private static Relation getTarget(ParsedStatement insert, StatementScope scope) {
+  private static Relation resolveTable(ParsedStatement insert, StatementScope scope) {
     return scope.getWritableTable(((Statement.Insert) insert.statement()).table());
   }
 }
