@@ -120,6 +120,11 @@ final class CsvParser implements RecordParser {
   }
 
   @Override
+  public boolean hasBufferedInput() {
+    return position < limit;
+  }
+
+  @Override
   public long getNextLine() {
     return nextLine;
   }

@@ -1,5 +1,8 @@
 package io.crossdock.formats;
 
+import com.google.common.annotations.VisibleForTesting;
+import java.util.Arrays;
+import io.crossdock.storage.FeatureFlag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.plan.TextFormat;
@@ -29,8 +32,25 @@ public final class DelimitedReader implements BatchReader {
   private final EmptyRows emptyRows;
   private final List<FlatVector> vectors;
   private final ColumnConstraints constraints = new ColumnConstraints();
+  private final @Nullable PlainRecordScanner scanner;
+  private final PlainValueParser[] valueParsers;
 
-  public DelimitedReader(TextInput input, TextFormat format, List<TableColumn> columns, ZoneId zone)
+  /** The second field of the header, which a repetition has even after a byte order mark. */
+  private final byte @Nullable [] secondHeaderField;
+
+  /** The lines that {@code scanner} has consumed, and {@code parser} therefore does not count. */
+  private long scannedLineCount;
+
+  /** Whether {@code parser} has consumed a part of the next record, or stopped within a line. */
+  private boolean isParserAhead;
+
+  public DelimitedReader(TextInput input, FilePart part, TextFormat format, List<TableColumn> columns, ZoneId zone)
+      throws IOException {
+    this(input, part, format, columns, zone, TextInput.MAX_SAMPLE_BYTES, FeatureFlag.BYTE_PARSING.isEnabled());
+  }
+
+  @VisibleForTesting
+  DelimitedReader(TextInput input, FilePart part, TextFormat format, List<TableColumn> columns, ZoneId zone, long maxHeaderBytes, boolean parsesBytes)
       throws IOException {
     this.input = input;
     this.format = format;
@@ -45,6 +65,12 @@ public final class DelimitedReader implements BatchReader {
             ? EmptyRows.SKIP
             : format.emptyRows();
     vectors = columns.stream().map(column -> FlatVector.create(column.type())).toList();
+    valueParsers = new PlainValueParser[columns.size()];
+    Arrays.setAll(valueParsers, i -> new PlainValueParser(columns.get(i), vectors.get(i), format, valueFormat, zone));
+    scanner = parsesBytes && FilePart.hasUsualQuoting(format) ? new PlainRecordScanner(format, layout, columns.size()) : null;
+    TextRecord header = layout.header();
+    secondHeaderField = header == null || columns.size() == 1 ? null : Objects.requireNonNullElse(header.findField(1), "").getBytes(UTF_8);
+    new RecordBoundaries(input, maxHeaderBytes).selectDelimitedPart(part, format, layout.delimiter());
   }
 
   @Override
@@ -53,6 +79,12 @@ public final class DelimitedReader implements BatchReader {
     int rowCount = 0;
     long charCount = 0;
     while (rowCount < RowBatch.MAX_ROW_COUNT && charCount < MAX_BATCH_CHARS) {
+      int byteCount = tryAppendPlainRecord();
+      if (byteCount > 0) {
+        charCount += byteCount;
+        rowCount++;
+        continue;
+      }
       TextRecord record = readRecord();
       if (record == null) {
         break;
@@ -64,17 +96,51 @@ public final class DelimitedReader implements BatchReader {
     return rowCount == 0 ? null : new RowBatch(vectors, rowCount);
   }
 
+  /** Returns the bytes of the next record, or 0 if {@code parser} must read it. */
+  private int tryAppendPlainRecord() throws IOException {
+    long line = scannedLineCount + parser.getNextLine();
+    if (scanner == null || isParserAhead || isTitleOrHeader(line)) {
+      return 0;
+    }
+    byte[] data = input.peekBytes();
+    int start = input.getPosition();
+    int end = scanner.scanRecord(data, start);
+    if (end == PlainRecordScanner.NO_MATCH || (secondHeaderField != null && scanner.mayEqual(data, 1, secondHeaderField))) {
+      return 0;
+    }
+    for (int i = 0; i < valueParsers.length; i++) {
+      int fieldStart = scanner.getStart(i);
+      int length = scanner.unescapeField(data, i);
+      FlatVector vector = vectors.get(i);
+      try {
+        if (length < 0) {
+          vector.appendNull();
+        } else if (!valueParsers[i].tryAppendValue(data, fieldStart, length)) {
+          appendValue(new String(data, fieldStart, length, UTF_8), columns.get(i), vector);
+        }
+        constraints.checkValue(columns.get(i), vector, vector.getSize() - 1);
+      } catch (QueryException failure) {
+        throw input.createValueError(line, columns.get(i).name(), failure);
+      }
+    }
+    input.skipToLine(end);
+    scannedLineCount += scanner.getLineCount();
+    return end - start;
+  }
+
   private @Nullable TextRecord readRecord() throws IOException {
-    long line = parser.getNextLine();
+    long line = scannedLineCount + parser.getNextLine();
     input.beginRecord(line);
     try {
       TextRecord record = parser.readRecord();
+      record = record == null ? null : record.withLine(line);
+      isParserAhead = parser.hasBufferedInput() || !input.isAtLineStart();
       if (record != null && hasAmbiguousQuote(record)) {
         throw new RecordParser.InvalidRecordException(
             "a quote inside a field can be a literal character or enclose a part of it; quote the whole field");
       } else if (record == null || !record.isEndMarker()) {
         return record;
-      } else if (parser.readRecord() == null) {
+      } else if (parser.readRecord() == null && input.hasFileEnd()) {
         return null;
       }
     } catch (RecordParser.InvalidRecordException failure) {
@@ -90,16 +156,16 @@ public final class DelimitedReader implements BatchReader {
   private boolean hasAmbiguousQuote(TextRecord record) {
     return format.isCopy()
         && record.hasInnerQuote()
-        && (record.lineCount() > 1 || !isTitleOrHeader(record));
+        && (record.lineCount() > 1 || !isTitleOrHeader(record.line()));
   }
 
-  private boolean isTitleOrHeader(TextRecord record) {
-    return record.line() <= layout.lastSkippedLine();
+  private boolean isTitleOrHeader(long line) {
+    return line <= layout.lastSkippedLine() && input.hasFileStart();
   }
 
   private boolean isDataRecord(TextRecord record) {
     TextRecord header = layout.header();
-    if (isTitleOrHeader(record)) {
+    if (isTitleOrHeader(record.line())) {
       return false;
     } else if (record.getTrimmedSize() == 0) {
       return isKeptEmptyRecord(record);

@@ -1,5 +1,7 @@
 package io.crossdock.formats;
 
+import io.crossdock.vector.BytesVector;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
@@ -35,6 +37,12 @@ public final class JsonRecords {
   private final Set<String> objectKeys = new HashSet<>();
   private final boolean hasInferredColumns;
   private final List<String> emptyColumnNames;
+  private final List<TableColumn> columns;
+
+  /** Reads the lines up to the first that it declines. {@code parser} reads the rest. */
+  private @Nullable PlainObjectScanner scanner;
+
+  private long scannedLineCount;
   private long line = 1;
   private boolean hasColumnKey;
   private @Nullable String firstKey;
@@ -46,12 +54,16 @@ public final class JsonRecords {
   }
 
   /** Creates a reader that rejects a member that inferred {@code columns} cannot hold. */
-  public JsonRecords(TextInput input, List<TableColumn> columns, TextFormat format) {
+  public JsonRecords(TextInput input, FilePart part, List<TableColumn> columns, TextFormat format) throws IOException {
     this(
         input,
         columns,
         format.header() == TextFormat.Header.MATCH,
         format.sample() == null ? List.of() : format.sample().emptyColumnNames());
+    new RecordBoundaries(input, 0).selectJsonPart(part);
+    if (FeatureFlag.BYTE_PARSING.isEnabled() && typesByName.size() == columns.size()) {
+      scanner = new PlainObjectScanner(columns, hasInferredColumns, emptyColumnNames);
+    }
   }
 
   private JsonRecords(
@@ -64,12 +76,14 @@ public final class JsonRecords {
     columns.forEach(
         column -> typesByName.putIfAbsent(column.name().toLowerCase(Locale.ROOT), column.type()));
     this.input = input;
+    this.columns = columns;
     parser = MAPPER.createParser(input);
   }
 
-  /** {@link #readObject} passes each top-level key to {@code listener}. */
+  /** {@link #appendObject} passes each top-level key to {@code listener}. */
   public void setKeyListener(Consumer<String> listener) {
     keyListener = listener;
+    scanner = null;
   }
 
   /** Returns the first line of the last object. */
@@ -77,8 +91,30 @@ public final class JsonRecords {
     return line;
   }
 
+  /** Appends the next object as UTF-8, or returns false at the end. */
+  public boolean appendObject(BytesVector objects) throws IOException {
+    if (scanner != null) {
+      byte[] data = input.peekBytes();
+      int start = input.getPosition();
+      int end = scanner.scanLine(data, start);
+      if (end != PlainObjectScanner.NO_MATCH) {
+        objects.appendBytes(data, start, end - 1 - start);
+        input.skipToLine(end);
+        line = ++scannedLineCount;
+        hasColumnKey = true;
+        return true;
+      }
+      scanner = null;
+    }
+    byte[] object = readObject();
+    if (object != null) {
+      objects.appendBytes(object);
+    }
+    return object != null;
+  }
+
   /** Returns the next object as UTF-8, or null at the end. */
-  public byte @Nullable [] readObject() {
+  byte @Nullable [] readObject() {
     input.beginRecord(line);
     try {
       JsonToken token = parser.nextToken();
@@ -90,7 +126,7 @@ public final class JsonRecords {
       if (token == null) {
         return null;
       }
-      line = parser.currentTokenLocation().getLineNr();
+      line = scannedLineCount + parser.currentTokenLocation().getLineNr();
       if (token != JsonToken.START_OBJECT) {
         throw input.createError(SqlState.BAD_COPY_FILE_FORMAT, line, "expected a JSON object");
       }
@@ -105,14 +141,24 @@ public final class JsonRecords {
       }
       throw input.createError(
           SqlState.BAD_COPY_FILE_FORMAT,
-          parser.currentLocation().getLineNr(),
+          scannedLineCount + parser.currentLocation().getLineNr(),
           "invalid JSON or invalid bytes for the option encoding: " + failure.getOriginalMessage());
     }
   }
 
-  /** Fails if the objects that were read have keys, but none that names a column. */
-  public void checkColumnKeyFound() {
-    if (!hasColumnKey && firstKey != null) {
+  /** At the end of the first part, fails if the file has keys, but none that names a column. */
+  public void checkColumnKeyFound() throws IOException {
+    if (hasColumnKey || !input.hasFileStart()) {
+      return;
+    } else if (!input.hasFileEnd()) {
+      input.selectRange(0, input.getFileSize());
+      JsonRecords wholeFile = new JsonRecords(input, columns);
+      while (!wholeFile.hasColumnKey && wholeFile.readObject() != null) {
+        // Reading an object records its keys.
+      }
+      wholeFile.checkColumnKeyFound();
+      input.selectRange(input.getFileSize(), input.getFileSize());
+    } else if (firstKey != null) {
       throw input.createError(
           SqlState.BAD_COPY_FILE_FORMAT,
           line,
@@ -184,7 +230,7 @@ public final class JsonRecords {
   private QueryException createMemberError(String cause) {
     return input.createError(
         SqlState.BAD_COPY_FILE_FORMAT,
-        parser.currentTokenLocation().getLineNr(),
+        scannedLineCount + parser.currentTokenLocation().getLineNr(),
         "the key \"%s\" %s; set the option columns".formatted(parser.currentName(), cause));
   }
 

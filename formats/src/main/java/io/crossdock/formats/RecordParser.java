@@ -35,6 +35,9 @@ interface RecordParser {
   /** Returns the first line of the next record. */
   long getNextLine();
 
+  /** Returns whether the parser has taken characters from its reader that follow the last record. */
+  boolean hasBufferedInput() throws IOException;
+
   /** {@code ignoresSpaces} removes the spaces around the fields of CSV. */
   static RecordParser createParser(
       Reader reader, TextFormat format, String delimiter, boolean ignoresSpaces) {
@@ -133,6 +136,11 @@ interface RecordParser {
       }
       int index = RowFormatter.ESCAPE_LETTERS.indexOf(escape.group(3));
       return index < 0 ? escape.group(3).charAt(0) : RowFormatter.ESCAPED_CHARACTERS.charAt(index);
+    }
+
+    @Override
+    public boolean hasBufferedInput() throws IOException {
+      return reader.ready();
     }
 
     @Override

@@ -23,6 +23,10 @@ record TextRecord(
     this(line, 1, fields, false, false);
   }
 
+  TextRecord withLine(long newLine) {
+    return new TextRecord(newLine, lineCount, fields, hasInnerQuote, isEndMarker);
+  }
+
   static boolean isBlank(@Nullable String field) {
     return field == null || field.isBlank();
   }

@@ -114,6 +114,7 @@ final class ValueFormat {
   /** Returns the decimal separator of the first number of the sample that shows one. */
   static @Nullable String findSeparator(FileLayout layout, List<TableColumn> columns) {
     return layout.listSampleValues(columns, ValueFormat::isNumberType).stream()
+        .filter(value -> value.indexOf('.') >= 0 || value.indexOf(',') >= 0)
         .flatMap(value -> findSeparator(value).stream())
         .findFirst()
         .orElse(null);
@@ -125,6 +126,11 @@ final class ValueFormat {
     return isPoint == isMatch(COMMA_NUMBER, value)
         ? Optional.empty()
         : Optional.of(isPoint ? "." : ",");
+  }
+
+  /** Returns whether digits around one point always keep their spelling. */
+  boolean hasDecimalPoint() {
+    return inputSeparator.equals(".") && (fileSeparator == null ? isPointAssumed : fileSeparator.equals("."));
   }
 
   String normalizeValue(String value, DataType type) {

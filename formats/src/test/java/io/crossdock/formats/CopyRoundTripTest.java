@@ -142,20 +142,13 @@ class CopyRoundTripTest {
       throws IOException {
     List<TableColumn> columns =
         names.stream().map(name -> TableColumn.of(name, DataType.TEXT)).toList();
-    List<List<ScalarValue>> rows = new ArrayList<>();
+    
     try (BlobStore blobStore = BlobStores.create(null);
         TextInput input =
             new TextInput(
                 blobStore, blobStore.findInfo(file.toString()).orElseThrow(), "export", "UTF-8")) {
-      BatchReader reader = new DelimitedReader(input, format, columns, ZoneOffset.UTC);
-      for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-        for (int i = 0; i < batch.rowCount(); i++) {
-          int row = i;
-          rows.add(
-              batch.columns().stream().map(vector -> ScalarValue.readRow(vector, row)).toList());
-        }
-      }
+      return FilePartTest.readRows(new DelimitedReader(input, FilePart.WHOLE_FILE, format, columns, ZoneOffset.UTC));
     }
-    return rows;
+
   }
 }

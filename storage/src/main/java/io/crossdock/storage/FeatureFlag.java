@@ -44,6 +44,10 @@ public enum FeatureFlag {
   TABLE_COMPACTION,
   /** Concurrent small inserts into one table share one write and one commit. */
   GROUP_COMMIT,
+  /** Several tasks read one large CSV, COPY text or JSON file. */
+  TEXT_FILE_SPLITS,
+  /** The usual records of such files are parsed from their bytes, without strings. */
+  BYTE_PARSING,
 
   /** Jobs leave a worker that is far slower than the others. */
   SLOW_WORKER_AVOIDANCE,

@@ -1,5 +1,7 @@
 package io.crossdock.connectors.text;
 
+import java.io.IOException;
+import io.crossdock.formats.FilePart;
 import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.json.JsonOptions;
 import io.crossdock.formats.BatchReader;
@@ -41,14 +43,15 @@ final class JsonReader implements BatchReader {
   /** {@code directoryTexts} has, by column name, the value for objects without that key. */
   JsonReader(
       TextInput input,
+      FilePart part,
       TextFormat format,
       List<TableColumn> columns,
       Map<String, ScalarValue> directoryTexts,
-      ZoneId zone) {
+      ZoneId zone) throws IOException {
     hasInferredColumns = format.header() == TextFormat.Header.MATCH;
     requiresColumnKey = format.emptyRows() == TextFormat.EmptyRows.ERROR;
     this.input = input;
-    records = new JsonRecords(input, columns, format);
+    records = new JsonRecords(input, part, columns, format);
     this.columns = columns;
     for (int i = 0; i < columns.size(); i++) {
       ScalarValue text = directoryTexts.get(columns.get(i).name());
@@ -76,11 +79,10 @@ final class JsonReader implements BatchReader {
   }
 
   @Override
-  public @Nullable RowBatch readBatch() {
+  public @Nullable RowBatch readBatch() throws IOException {
     objects.clear();
     while (objects.getSize() < lines.length && objects.getDataSize() < MAX_BATCH_CHARS) {
-      byte[] object = records.readObject();
-      if (object == null) {
+      if (!records.appendObject(objects)) {
         if (requiresColumnKey) {
           records.checkColumnKeyFound();
         }
@@ -90,8 +92,7 @@ final class JsonReader implements BatchReader {
         break;
       }
       hasObjects = true;
-      lines[objects.getSize()] = records.getLine();
-      objects.appendBytes(object);
+      lines[objects.getSize() - 1] = records.getLine();
     }
     RowBatch batch = fillDirectoryValues(decoder.decodeRecords(objects));
     if (!decoder.getErrors().isEmpty()) {

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.text;
 
+import io.crossdock.formats.FilePart;
 import io.crossdock.execution.operator.FilterProjectOperator;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
@@ -36,7 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scans whole CSV, COPY text or JSON files. The parsers block on their input, so each batch is read
+ * Scans parts of CSV, COPY text or JSON files. The parsers block on their input, so each batch is read
  * on a virtual thread while the task waits.
  */
 public final class TextScanOperator implements SourceOperator {
@@ -149,10 +150,10 @@ public final class TextScanOperator implements SourceOperator {
             new BlobInfo(path, file.fileSizeBytes(), file.contentVersion()),
             source.isClientData() ? "COPY data" : path,
             format.encoding());
-    reader =
-        format.kind() == TextFormat.Kind.JSON
-            ? new JsonReader(input, format, source.columns(), partitionValues, zone)
-            : new DelimitedReader(input, format, source.columns(), zone);
+    FilePart part = new FilePart(file.startOffset(), file.endOffset());
+    reader = format.kind() == TextFormat.Kind.JSON
+            ? new JsonReader(input, part, format, source.columns(), partitionValues, zone)
+            : new DelimitedReader(input, part, format, source.columns(), zone);
   }
 
   private void closeInput() {

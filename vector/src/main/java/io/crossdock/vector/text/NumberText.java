@@ -93,6 +93,24 @@ public final class NumberText {
         + Math.abs(exponent);
   }
 
+  /** Appends the text of {@link #formatFloatingPoint} for a DOUBLE. */
+  static void appendDouble(double value, TextBuffer output) {
+    double magnitude = Math.abs(value);
+    double millionths = Math.rint(value * 1e6);
+    if (magnitude >= 1e-4 && magnitude < 1e9 && millionths / 1e6 == value) {
+      // No other decimal of at most 15 digits has the same DOUBLE.
+      long unscaled = (long) millionths;
+      int scale = 6;
+      for (; scale > 0 && unscaled % 10 == 0; scale--) {
+        unscaled /= 10;
+      }
+      appendDecimal(unscaled, scale, output);
+    } else {
+      boolean hasJavaSpelling = magnitude >= 1e-3 && magnitude < 1e7;
+      output.appendString(hasJavaSpelling ? Double.toString(value) : formatFloatingPoint(value, false));
+    }
+  }
+
   /** Returns the number of bytes after the decimal point, or 0 if there is none. */
   static int countFractionDigits(byte[] data, int start, int length) {
     for (int count = 0; count < length; count++) {

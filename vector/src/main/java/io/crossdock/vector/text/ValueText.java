@@ -52,9 +52,8 @@ public final class ValueText {
     switch (type.kind()) {
       case UNKNOWN, BOOLEAN -> output.appendByte(base.getBoolean(index) ? 't' : 'f');
       case SMALLINT, INTEGER, BIGINT -> output.appendLong(base.getLong(index));
-      case REAL, DOUBLE ->
-          output.appendString(
-              NumberText.formatFloatingPoint(base.getDouble(index), type.kind() == TypeKind.REAL));
+      case REAL -> output.appendString(NumberText.formatFloatingPoint(base.getDouble(index), true));
+      case DOUBLE -> NumberText.appendDouble(base.getDouble(index), output);
       case NUMERIC -> {
         if (base instanceof LongVector) {
           NumberText.appendDecimal(base.getLong(index), type.scale(), output);
@@ -137,6 +136,14 @@ public final class ValueText {
           return;
         }
       }
+      case DOUBLE -> {
+        int scale = NumberText.countFractionDigits(data, offset, length);
+        long value = NumberText.parseUnscaled(data, offset, length, scale);
+        if (value != NumberText.NO_MATCH && (value != 0 || data[offset] != '-')) {
+          ((DoubleVector) output).appendDouble(Decimals.toDouble(value >> 63, value, scale));
+          return;
+        }
+      }
       case DATE, TIMESTAMP, TIMESTAMPTZ -> {
         long local = IsoTimestampParser.parseLocal(data, offset, length);
         if (local != IsoTimestampParser.NO_MATCH) {
@@ -145,6 +152,11 @@ public final class ValueText {
                   ? Math.floorDiv(local, Dates.MICROS_PER_DAY)
                   : type.kind() == TypeKind.TIMESTAMP ? local : TimeZones.toUtc(zone, local),
               output);
+          return;
+        }
+        long instant = type.kind() == TypeKind.TIMESTAMPTZ ? IsoTimestampParser.parseInstant(data, offset, length) : IsoTimestampParser.NO_MATCH;
+        if (instant != IsoTimestampParser.NO_MATCH) {
+          appendInteger(instant, output);
           return;
         }
       }

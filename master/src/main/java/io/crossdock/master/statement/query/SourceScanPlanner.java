@@ -1,5 +1,7 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.membership.Membership;
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param sizeFactor multiplies the estimates, so that tests get distributed plans for small tables
  */
 record SourceScanPlanner(
-    TableStore files, FileListings listings, StreamService streams, int sizeFactor)
+    TableStore files, FileListings listings, StreamService streams,
+    Membership membership, int sizeFactor)
     implements ScanPlanner {
   /** The optimizer's guess, because a topic's size is known only when its splits are listed. */
   private static final long ASSUMED_TOPIC_ROWS = 100_000_000;
@@ -90,6 +93,10 @@ record SourceScanPlanner(
     return LongMath.saturatedMultiply(count, sizeFactor);
   }
 
+  private List<FileSplit> planTextSplits(ScanSource.TextFiles source) {
+    return TextFilePlanner.planSplits(source, listings, membership.getLiveWorkers().stream().mapToInt(LiveWorker::coreCount).sum());
+  }
+
   private TableStatistics readStatistics(ScanSource source) {
     return switch (source) {
       case ScanSource.IcebergTable _ -> files.getStatistics(source);
@@ -97,7 +104,7 @@ record SourceScanPlanner(
           listings.openParquetFiles(pattern).getStatistics();
       case ScanSource.TextFiles text ->
           new TableStatistics(
-              TextFilePlanner.planSplits(text, listings).stream()
+              planTextSplits(text).stream()
                   .mapToLong(FileSplit::rowCount)
                   .sum(),
               Map.of());
@@ -113,7 +120,7 @@ record SourceScanPlanner(
       case ScanSource.ParquetFiles(String pattern) ->
           listings.openParquetFiles(pattern).planSplits(scan);
       case ScanSource.TextFiles text ->
-          TextFilePlanner.planSplits(text, listings).stream().<Split>map(Split.File::new).toList();
+          planTextSplits(text).stream().<Split>map(Split.File::new).toList();
       case ScanSource.Kafka kafka -> streams.planSourceSplits(kafka.definition());
       case ScanSource.Series series -> {
         long splitRows =

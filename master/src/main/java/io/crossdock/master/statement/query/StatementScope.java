@@ -276,6 +276,7 @@ public record StatementScope(
         services.context().tableStore(),
         fileListings,
         services.streams(),
+        services.context().membership(),
         settings.getSizeEstimateFactor());
   }
 

@@ -1,5 +1,8 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.storage.FeatureFlag;
+import io.crossdock.formats.FilePart;
 import io.crossdock.catalog.PartitionDirectories;
 import io.crossdock.formats.InputSampler;
 import io.crossdock.formats.TextInput;
@@ -90,7 +93,8 @@ public final class TextFilePlanner {
     return sampler;
   }
 
-  static List<FileSplit> planSplits(ScanSource.TextFiles source, FileListings listings) {
+  /** Divides large files, so that each of {@code coreCount} cores has a part. */
+  static List<FileSplit> planSplits(ScanSource.TextFiles source, FileListings listings, int coreCount) {
     List<TableColumn> directoryColumns = new ArrayList<>(source.partitionColumns());
     if (source.format().kind() == TextFormat.Kind.JSON && !source.format().isCopy()) {
       // The reader converts such a text only if an object lacks the value.
@@ -98,20 +102,29 @@ public final class TextFilePlanner {
           .columns()
           .forEach(column -> directoryColumns.add(TableColumn.of(column.name(), DataType.TEXT)));
     }
-    return listings.findTextFiles(source.pattern(), source.format()).stream()
-        .map(file ->
+    List<BlobInfo> files = listings.findTextFiles(source.pattern(), source.format());
+    long partBytes = Math.ceilDiv(files.stream().mapToLong(BlobInfo::sizeBytes).sum(), Math.max(1, coreCount));
+    List<FileSplit> splits = new ArrayList<>();
+    for (BlobInfo file : files) {
+      Map<String, ScalarValue> directoryValues = PartitionDirectories.getValues(source.pattern(), file.location(), directoryColumns);
+      // Whether the directory value of a JSON column is an error depends on all objects of the file.
+      boolean isDivisible =
+          FeatureFlag.TEXT_FILE_SPLITS.isEnabled()
+              && source.columns().stream().allMatch(column -> directoryValues.getOrDefault(column.name(), ScalarValue.ofNull()).isNull());
+      for (FilePart part : isDivisible ? FilePart.divideFile(file, source.format(), partBytes) : List.of(new FilePart(0, file.sizeBytes()))) {
+        long byteCount = part.endOffset() - part.startOffset();
+        splits.add(
             new FileSplit(
                 file.location(),
                 file.sizeBytes(),
                 file.contentVersion(),
-                0,
-                file.sizeBytes(),
-                1 + file.sizeBytes() / ASSUMED_FIELD_BYTES / source.columns().size(),
+                part.startOffset(),
+ part.endOffset(),
+                1 + byteCount / ASSUMED_FIELD_BYTES / source.columns().size(),
                 null,
-                FileProjection.of(
-                    PartitionDirectories.getValues(
-                        source.pattern(), file.location(), directoryColumns),
-                    List.of())))
-        .toList();
+                FileProjection.of(directoryValues, List.of())));
+      }
+    }
+    return splits;
   }
 }
