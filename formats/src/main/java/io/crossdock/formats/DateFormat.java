@@ -49,7 +49,9 @@ public final class DateFormat {
   /** Returns the order of the first of {@code dates} that shows one. */
   static @Nullable DateOrder findOrder(List<String> dates, boolean isCopy) {
     return dates.stream()
-        .filter(date -> date.length() > 2 && !(Character.isDigit(date.charAt(1)) && Character.isDigit(date.charAt(2))))
+        .filter(date ->
+            date.length() > 2
+                && !(Character.isDigit(date.charAt(1)) && Character.isDigit(date.charAt(2))))
         .map(YEAR_LAST_DATE::matcher)
         .filter(Matcher::matches)
         .flatMap(date -> findOrder(date, isCopy).stream())

@@ -1,13 +1,12 @@
 package io.crossdock.formats;
 
-import com.google.common.annotations.VisibleForTesting;
-import java.util.Arrays;
-import io.crossdock.storage.FeatureFlag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.EmptyRows;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
@@ -16,6 +15,7 @@ import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.ValueText;
 import java.io.IOException;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +44,28 @@ public final class DelimitedReader implements BatchReader {
   /** Whether {@code parser} has consumed a part of the next record, or stopped within a line. */
   private boolean isParserAhead;
 
-  public DelimitedReader(TextInput input, FilePart part, TextFormat format, List<TableColumn> columns, ZoneId zone)
+  public DelimitedReader(
+      TextInput input, FilePart part, TextFormat format, List<TableColumn> columns, ZoneId zone)
       throws IOException {
-    this(input, part, format, columns, zone, TextInput.MAX_SAMPLE_BYTES, FeatureFlag.BYTE_PARSING.isEnabled());
+    this(
+        input,
+        part,
+        format,
+        columns,
+        zone,
+        TextInput.MAX_SAMPLE_BYTES,
+        FeatureFlag.BYTE_PARSING.isEnabled());
   }
 
   @VisibleForTesting
-  DelimitedReader(TextInput input, FilePart part, TextFormat format, List<TableColumn> columns, ZoneId zone, long maxHeaderBytes, boolean parsesBytes)
+  DelimitedReader(
+      TextInput input,
+      FilePart part,
+      TextFormat format,
+      List<TableColumn> columns,
+      ZoneId zone,
+      long maxHeaderBytes,
+      boolean parsesBytes)
       throws IOException {
     this.input = input;
     this.format = format;
@@ -66,11 +81,20 @@ public final class DelimitedReader implements BatchReader {
             : format.emptyRows();
     vectors = columns.stream().map(column -> FlatVector.create(column.type())).toList();
     valueParsers = new PlainValueParser[columns.size()];
-    Arrays.setAll(valueParsers, i -> new PlainValueParser(columns.get(i), vectors.get(i), format, valueFormat, zone));
-    scanner = parsesBytes && FilePart.hasUsualQuoting(format) ? new PlainRecordScanner(format, layout, columns.size()) : null;
+    Arrays.setAll(
+        valueParsers,
+        i -> new PlainValueParser(columns.get(i), vectors.get(i), format, valueFormat, zone));
+    scanner =
+        parsesBytes && FilePart.hasUsualQuoting(format)
+            ? new PlainRecordScanner(format, layout, columns.size())
+            : null;
     TextRecord header = layout.header();
-    secondHeaderField = header == null || columns.size() == 1 ? null : Objects.requireNonNullElse(header.findField(1), "").getBytes(UTF_8);
-    new RecordBoundaries(input, maxHeaderBytes).selectDelimitedPart(part, format, layout.delimiter());
+    secondHeaderField =
+        header == null || columns.size() == 1
+            ? null
+            : Objects.requireNonNullElse(header.findField(1), "").getBytes(UTF_8);
+    new RecordBoundaries(input, maxHeaderBytes)
+        .selectDelimitedPart(part, format, layout.delimiter());
   }
 
   @Override
@@ -105,7 +129,8 @@ public final class DelimitedReader implements BatchReader {
     byte[] data = input.peekBytes();
     int start = input.getPosition();
     int end = scanner.scanRecord(data, start);
-    if (end == PlainRecordScanner.NO_MATCH || (secondHeaderField != null && scanner.mayEqual(data, 1, secondHeaderField))) {
+    if (end == PlainRecordScanner.NO_MATCH
+        || (secondHeaderField != null && scanner.mayEqual(data, 1, secondHeaderField))) {
       return 0;
     }
     for (int i = 0; i < valueParsers.length; i++) {

@@ -2,11 +2,11 @@ package io.crossdock.formats;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import java.util.stream.LongStream;
-import java.util.List;
-import io.crossdock.storage.BlobStores;
-import io.crossdock.storage.BlobInfo;
 import io.crossdock.plan.TextFormat;
+import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobStores;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /** A byte range of a text file. Its reader moves both offsets forward to the start of a record. */
 public record FilePart(long startOffset, long endOffset) {
@@ -24,11 +24,16 @@ public record FilePart(long startOffset, long endOffset) {
   public static List<FilePart> divideFile(BlobInfo file, TextFormat format, long targetBytes) {
     long size = file.sizeBytes();
     long minBytes = BlobStores.isRemote(file.location()) ? MIN_REMOTE_BYTES : MIN_LOCAL_BYTES;
-    if (size < 2 * minBytes || !TextInput.isSeekable(file.location(), format.encoding()) || !hasUsualQuoting(format)) {
+    if (size < 2 * minBytes
+        || !TextInput.isSeekable(file.location(), format.encoding())
+        || !hasUsualQuoting(format)) {
       return List.of(new FilePart(0, size));
     }
-    long count = Math.min(size / minBytes, Math.ceilDiv(size, Math.clamp(targetBytes, 1, MAX_BYTES)));
-    return LongStream.range(0, count).mapToObj(i -> new FilePart(size * i / count, size * (i + 1) / count)).toList();
+    long count =
+        Math.min(size / minBytes, Math.ceilDiv(size, Math.clamp(targetBytes, 1, MAX_BYTES)));
+    return LongStream.range(0, count)
+        .mapToObj(i -> new FilePart(size * i / count, size * (i + 1) / count))
+        .toList();
   }
 
   /** Returns whether the special characters are single bytes that have no other role. */

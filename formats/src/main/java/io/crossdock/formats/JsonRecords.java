@@ -1,9 +1,9 @@
 package io.crossdock.formats;
 
-import io.crossdock.vector.BytesVector;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -54,7 +54,8 @@ public final class JsonRecords {
   }
 
   /** Creates a reader that rejects a member that inferred {@code columns} cannot hold. */
-  public JsonRecords(TextInput input, FilePart part, List<TableColumn> columns, TextFormat format) throws IOException {
+  public JsonRecords(TextInput input, FilePart part, List<TableColumn> columns, TextFormat format)
+      throws IOException {
     this(
         input,
         columns,

@@ -1,20 +1,21 @@
 package io.crossdock.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Locale;
-import java.util.BitSet;
-import java.util.Arrays;
-import java.util.List;
-import io.crossdock.vector.TypeKind;
+
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
-import io.crossdock.vector.text.TextBuffer;
+import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.JsonScanner;
-import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.text.TextBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
 
 /**
- * Accepts a line of UTF-8 bytes if it is one JSON object that {@link JsonRecords} would accept, with
- * values that it would not respell.
+ * Accepts a line of UTF-8 bytes if it is one JSON object that {@link JsonRecords} would accept,
+ * with values that it would not respell.
  */
 final class PlainObjectScanner {
   static final int NO_MATCH = -1;
@@ -23,7 +24,6 @@ final class PlainObjectScanner {
   private static final int PREDICTED_KEY_COUNT = 256;
   private static final byte[] ESCAPED_NUL = {'\\', 'u', '0', '0', '0', '0'};
 
-  
   private record Key(byte[] name, int columnIndex) {}
 
   private final List<TableColumn> columns;
@@ -38,7 +38,8 @@ final class PlainObjectScanner {
 
   private final BitSet presentColumns = new BitSet();
 
-  PlainObjectScanner(List<TableColumn> columns, boolean hasInferredColumns, List<String> emptyColumnNames) {
+  PlainObjectScanner(
+      List<TableColumn> columns, boolean hasInferredColumns, List<String> emptyColumnNames) {
     this.columns = columns;
     this.hasInferredColumns = hasInferredColumns;
     this.emptyColumnNames = emptyColumnNames;
@@ -60,7 +61,9 @@ final class PlainObjectScanner {
     scanner.reset(data, start, end - start);
     try {
       int member = 0;
-      for (boolean hasMember = scanner.enterContainer('{'); hasMember; hasMember = scanner.advanceMember('}')) {
+      for (boolean hasMember = scanner.enterContainer('{');
+          hasMember;
+          hasMember = scanner.advanceMember('}')) {
         if (!scanMember(data, Math.min(member++, keys.length - 1))) {
           return NO_MATCH;
         }
@@ -77,7 +80,13 @@ final class PlainObjectScanner {
     int position = start;
     while ((data[position] & 0xFF) >= ' '
         && !(data[position] == '\\'
-            && Arrays.equals(data, position, Math.min(data.length, position + ESCAPED_NUL.length), ESCAPED_NUL, 0, ESCAPED_NUL.length))) {
+            && Arrays.equals(
+                data,
+                position,
+                Math.min(data.length, position + ESCAPED_NUL.length),
+                ESCAPED_NUL,
+                0,
+                ESCAPED_NUL.length))) {
       position++;
     }
     return position;
@@ -87,7 +96,10 @@ final class PlainObjectScanner {
     scanner.readString(text);
     Key key = keys[member];
     if (!Arrays.equals(key.name(), 0, key.name().length, text.getData(), 0, text.getSize())) {
-      key = new Key(Arrays.copyOf(text.getData(), text.getSize()), columnNames.indexOf(text.toString().toLowerCase(Locale.ROOT)));
+      key =
+          new Key(
+              Arrays.copyOf(text.getData(), text.getSize()),
+              columnNames.indexOf(text.toString().toLowerCase(Locale.ROOT)));
       keys[member] = key;
     }
     scanner.expectToken(':');
@@ -102,9 +114,13 @@ final class PlainObjectScanner {
     }
     presentColumns.set(key.columnIndex());
     DataType type = columns.get(key.columnIndex()).type();
-    boolean keepsSpelling = type.kind() == TypeKind.JSON || ((first == '{' || first == '[') && type.kind() != TypeKind.JSONB);
+    boolean keepsSpelling =
+        type.kind() == TypeKind.JSON
+            || ((first == '{' || first == '[') && type.kind() != TypeKind.JSONB);
     return (!keepsSpelling || isCompact(data, start, end))
-        && (!hasInferredColumns || first == 'n' || hasInferredType(data, start, end, key.columnIndex()));
+        && (!hasInferredColumns
+            || first == 'n'
+            || hasInferredType(data, start, end, key.columnIndex()));
   }
 
   private static boolean isCompact(byte[] data, int start, int end) {
@@ -126,9 +142,13 @@ final class PlainObjectScanner {
       case BOOLEAN -> first == 't' || first == 'f';
       case BIGINT, DOUBLE ->
           (first == '-' || (first >= '0' && first <= '9'))
-              && (end - start <= MAX_PLAIN_NUMBER_LENGTH || ColumnInference.isNumberOfType(new String(data, start, end - start, UTF_8), type));
+              && (end - start <= MAX_PLAIN_NUMBER_LENGTH
+                  || ColumnInference.isNumberOfType(
+                      new String(data, start, end - start, UTF_8), type));
       case TEXT -> !emptyColumnNames.contains(columnNames.get(columnIndex));
-      case DATE, TIMESTAMP -> first == '"' && PlainValueParser.isIsoValue(data, start + 1, end - start - 2, type.kind());
+      case DATE, TIMESTAMP ->
+          first == '"'
+              && PlainValueParser.isIsoValue(data, start + 1, end - start - 2, type.kind());
       default -> true;
     };
   }

@@ -1,9 +1,10 @@
 package io.crossdock.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Arrays;
-import io.crossdock.vector.text.Utf8;
+
 import io.crossdock.plan.TextFormat;
+import io.crossdock.vector.text.Utf8;
+import java.util.Arrays;
 
 /**
  * Finds the fields of a record in UTF-8 bytes, without allocation. It declines each record that
@@ -56,7 +57,10 @@ final class PlainRecordScanner {
       if (data[position] != quote) {
         position = scanUnquotedField(data, position, field);
       } else {
-        position = isCsv ? scanQuotedField(data, position + 1, field) : scanEscapedNull(data, position, field);
+        position =
+            isCsv
+                ? scanQuotedField(data, position + 1, field)
+                : scanEscapedNull(data, position, field);
       }
       if (position == NO_MATCH) {
         return NO_MATCH;
@@ -86,13 +90,17 @@ final class PlainRecordScanner {
       while (valueStart < valueEnd && data[valueEnd - 1] == ' ') {
         valueEnd--;
       }
-      if (valueStart < valueEnd && (mayBeSpace(data, valueStart) || mayBeSpace(data, valueEnd - 1))) {
+      if (valueStart < valueEnd
+          && (mayBeSpace(data, valueStart) || mayBeSpace(data, valueEnd - 1))) {
         return NO_MATCH;
       }
     }
     int length = valueEnd - valueStart;
     starts[field] = valueStart;
-    lengths[field] = length == nullText.length && Arrays.equals(data, valueStart, valueEnd, nullText, 0, length) ? -1 : length;
+    lengths[field] =
+        length == nullText.length && Arrays.equals(data, valueStart, valueEnd, nullText, 0, length)
+            ? -1
+            : length;
     return end;
   }
 
@@ -116,12 +124,18 @@ final class PlainRecordScanner {
   }
 
   private boolean isEscapeSequence(byte[] data, int position) {
-    return data[position] == escape && (data[position + 1] == quote || data[position + 1] == escape);
+    return data[position] == escape
+        && (data[position + 1] == quote || data[position + 1] == escape);
   }
 
   private int scanEscapedNull(byte[] data, int start, int field) {
     lengths[field] = -1;
-    return nullText.length == 2 && nullText[0] == '\\' && nullText[1] == 'N' && data[start + 1] == 'N' ? start + 2 : NO_MATCH;
+    return nullText.length == 2
+            && nullText[0] == '\\'
+            && nullText[1] == 'N'
+            && data[start + 1] == 'N'
+        ? start + 2
+        : NO_MATCH;
   }
 
   /** Returns the first quote, {@code other}, byte below 14 or byte of a multibyte sequence. */
@@ -162,7 +176,10 @@ final class PlainRecordScanner {
     }
     // All white space beyond ASCII has three bytes.
     return (data[first] & 0xF0) == 0xE0
-        && Character.isWhitespace(((data[first] & 0x0F) << 12) | ((data[first + 1] & 0x3F) << 6) | (data[first + 2] & 0x3F));
+        && Character.isWhitespace(
+            ((data[first] & 0x0F) << 12)
+                | ((data[first + 1] & 0x3F) << 6)
+                | (data[first + 2] & 0x3F));
   }
 
   /** Returns the number of lines of the last record. */
@@ -178,10 +195,14 @@ final class PlainRecordScanner {
   boolean mayEqual(byte[] data, int field, byte[] text) {
     return hasEscapes[field]
         || (lengths[field] < 0 && text.length == 0)
-        || (lengths[field] == text.length && Arrays.equals(data, starts[field], starts[field] + text.length, text, 0, text.length));
+        || (lengths[field] == text.length
+            && Arrays.equals(
+                data, starts[field], starts[field] + text.length, text, 0, text.length));
   }
 
-  /** Removes the escape characters of {@code field} in place. Returns its length, or -1 for NULL. */
+  /**
+   * Removes the escape characters of {@code field} in place. Returns its length, or -1 for NULL.
+   */
   int unescapeField(byte[] data, int field) {
     if (!hasEscapes[field]) {
       return lengths[field];

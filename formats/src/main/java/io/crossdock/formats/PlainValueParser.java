@@ -1,15 +1,16 @@
 package io.crossdock.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Arrays;
-import java.time.ZoneId;
+
+import io.crossdock.plan.TextFormat;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.IsoTimestampParser;
 import io.crossdock.vector.text.ValueText;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.TypeKind;
-import io.crossdock.vector.FlatVector;
-import io.crossdock.plan.table.TableColumn;
-import io.crossdock.plan.TextFormat;
+import java.time.ZoneId;
+import java.util.Arrays;
 
 /**
  * Parses the values of one column that need neither {@link ValueFormat} nor a check against the
@@ -28,7 +29,12 @@ final class PlainValueParser {
   private final boolean acceptsAnyText;
   private final boolean acceptsPoint;
 
-  PlainValueParser(TableColumn column, FlatVector output, TextFormat format, ValueFormat valueFormat, ZoneId zone) {
+  PlainValueParser(
+      TableColumn column,
+      FlatVector output,
+      TextFormat format,
+      ValueFormat valueFormat,
+      ZoneId zone) {
     this.output = output;
     this.zone = zone;
     kind = column.type().kind();
@@ -45,11 +51,13 @@ final class PlainValueParser {
         switch (kind) {
           case TEXT, JSON, JSONB, UUID, TIME, INTERVAL, ARRAY, MAP, ROW, BYTEA, UNKNOWN ->
               acceptsAnyText && length > 0 && !PlainRecordScanner.mayBeSpace(data, start);
-          case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> isPlainNumber(data, start, length);
+          case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE ->
+              isPlainNumber(data, start, length);
           case DATE, TIMESTAMP, TIMESTAMPTZ -> isPlainDate(data, start, length);
           case BOOLEAN ->
               isInferred
-                  ? Arrays.equals(data, start, start + length, TRUE, 0, TRUE.length) || Arrays.equals(data, start, start + length, FALSE, 0, FALSE.length)
+                  ? Arrays.equals(data, start, start + length, TRUE, 0, TRUE.length)
+                      || Arrays.equals(data, start, start + length, FALSE, 0, FALSE.length)
                   : length > 0 && data[start] > ' ';
         };
     if (isPlain) {
@@ -63,12 +71,17 @@ final class PlainValueParser {
     int first = length > 0 && data[start] == '-' ? start + 1 : start;
     int integerEnd = skipDigits(data, first, end);
     int digitCount = integerEnd - first;
-    int maxDigitCount = kind == TypeKind.DOUBLE ? MAX_DOUBLE_INTEGER_DIGITS : DataType.MAX_LONG_PRECISION;
-    if (digitCount == 0 || (isInferred && (digitCount > maxDigitCount || (digitCount > 1 && data[first] == '0')))) {
+    int maxDigitCount =
+        kind == TypeKind.DOUBLE ? MAX_DOUBLE_INTEGER_DIGITS : DataType.MAX_LONG_PRECISION;
+    if (digitCount == 0
+        || (isInferred && (digitCount > maxDigitCount || (digitCount > 1 && data[first] == '0')))) {
       return false;
     }
     return integerEnd == end
-        || (acceptsPoint && data[integerEnd] == '.' && integerEnd + 1 < end && skipDigits(data, integerEnd + 1, end) == end);
+        || (acceptsPoint
+            && data[integerEnd] == '.'
+            && integerEnd + 1 < end
+            && skipDigits(data, integerEnd + 1, end) == end);
   }
 
   private static int skipDigits(byte[] data, int start, int end) {
@@ -80,7 +93,9 @@ final class PlainValueParser {
   }
 
   private boolean isPlainDate(byte[] data, int start, int length) {
-    if (length < 10 || skipDigits(data, start, start + 4) < start + 4 || data[start + length - 1] <= ' ') {
+    if (length < 10
+        || skipDigits(data, start, start + 4) < start + 4
+        || data[start + length - 1] <= ' ') {
       return false;
     }
     return isCopy || kind == TypeKind.TIMESTAMPTZ || isIsoValue(data, start, length, kind);
@@ -88,6 +103,7 @@ final class PlainValueParser {
 
   /** Returns true only if {@link ColumnInference#isReadableAs} holds for a DATE or TIMESTAMP. */
   static boolean isIsoValue(byte[] data, int start, int length, TypeKind kind) {
-    return (kind != TypeKind.DATE || length == 10) && IsoTimestampParser.parseLocal(data, start, length) != IsoTimestampParser.NO_MATCH;
+    return (kind != TypeKind.DATE || length == 10)
+        && IsoTimestampParser.parseLocal(data, start, length) != IsoTimestampParser.NO_MATCH;
   }
 }

@@ -1,12 +1,13 @@
 package io.crossdock.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.BufferedInputStream;
-import java.io.InputStream;
-import java.io.IOException;
-import io.crossdock.vector.text.Utf8;
-import io.crossdock.vector.SqlState;
+
 import io.crossdock.plan.TextFormat;
+import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.Utf8;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 
 /**
  * Moves the offsets at which a file is divided to the starts of records. The result depends only on
@@ -22,8 +23,8 @@ final class RecordBoundaries {
 
   private interface Finder {
     /**
-     * Returns the boundary that belongs to {@code offset}, or the file's size if that is certain to be
-     * the boundary of {@code limit} too.
+     * Returns the boundary that belongs to {@code offset}, or the file's size if that is certain to
+     * be the boundary of {@code limit} too.
      */
     long findRecordStart(long offset, long limit) throws IOException;
   }
@@ -39,7 +40,9 @@ final class RecordBoundaries {
   private final TextInput input;
   private final long maxHeaderBytes;
 
-  /** The title and the header, in which any quoting is accepted, end before {@code maxHeaderBytes}. */
+  /**
+   * The title and the header, in which any quoting is accepted, end before {@code maxHeaderBytes}.
+   */
   RecordBoundaries(TextInput input, long maxHeaderBytes) {
     this.input = input;
     this.maxHeaderBytes = maxHeaderBytes;
@@ -69,15 +72,18 @@ final class RecordBoundaries {
     }
     long limit = Math.min(part.endOffset(), fileSize);
     long start = part.startOffset() == 0 ? 0 : finder.findRecordStart(part.startOffset(), limit);
-    long end = start == fileSize || limit == fileSize ? fileSize : finder.findRecordStart(limit, fileSize);
+    long end =
+        start == fileSize || limit == fileSize ? fileSize : finder.findRecordStart(limit, fileSize);
     input.selectRange(start, Math.max(start, end));
     if (end < start) {
-      throw input.createError(SqlState.BAD_COPY_FILE_FORMAT, 1, "an earlier line has invalid quoting");
+      throw input.createError(
+          SqlState.BAD_COPY_FILE_FORMAT, 1, "an earlier line has invalid quoting");
     }
   }
 
   private long findLineStart(long offset, long limit) throws IOException {
-    try (InputStream bytes = new BufferedInputStream(input.openBytes(offset - 1, limit - 1), FIRST_BLOCK_BYTES)) {
+    try (InputStream bytes =
+        new BufferedInputStream(input.openBytes(offset - 1, limit - 1), FIRST_BLOCK_BYTES)) {
       for (long next = offset; next < limit; next++) {
         if (bytes.read() == '\n') {
           return next;
@@ -97,7 +103,9 @@ final class RecordBoundaries {
     boolean followsObject = false;
     long lineStart = -1;
     try (InputStream bytes = input.openBytes(offset, input.getFileSize())) {
-      for (int count = bytes.read(block, 0, FIRST_BLOCK_BYTES); count > 0; count = bytes.read(block)) {
+      for (int count = bytes.read(block, 0, FIRST_BLOCK_BYTES);
+          count > 0;
+          count = bytes.read(block)) {
         for (int i = 0; i < count; i++, position++) {
           byte value = block[i];
           if (value == '\n') {
@@ -118,7 +126,8 @@ final class RecordBoundaries {
   }
 
   /** Returns the first line start from {@code lineStart} on that is not within quotes. */
-  private long skipQuotedLines(long lineStart, TextFormat format, String delimiter) throws IOException {
+  private long skipQuotedLines(long lineStart, TextFormat format, String delimiter)
+      throws IOException {
     QuoteRange quotes = findQuotes(lineStart, format, delimiter.charAt(0));
     if (quotes.lastQuote() < 0) {
       return lineStart;
@@ -129,7 +138,9 @@ final class RecordBoundaries {
       do {
         input.beginRecord(parser.getNextLine());
       } while (parser.readRecord() != null
-          && (input.getOffset() <= quotes.lastQuote() || parser.hasBufferedInput() || !input.isAtLineStart()));
+          && (input.getOffset() <= quotes.lastQuote()
+              || parser.hasBufferedInput()
+              || !input.isAtLineStart()));
       return Math.max(lineStart, input.getOffset());
     } catch (RecordParser.InvalidRecordException _) {
       // The part that has the record reports it.
@@ -138,10 +149,11 @@ final class RecordBoundaries {
   }
 
   /**
-   * Searches backwards from {@code lineStart} for a quote that can only open a value. The search also
-   * ends after more characters without a quote than a record can have.
+   * Searches backwards from {@code lineStart} for a quote that can only open a value. The search
+   * also ends after more characters without a quote than a record can have.
    */
-  private QuoteRange findQuotes(long lineStart, TextFormat format, char delimiter) throws IOException {
+  private QuoteRange findQuotes(long lineStart, TextFormat format, char delimiter)
+      throws IOException {
     char quote = format.quote().charAt(0);
     long lastQuote = -1;
     long charCount = 0;
@@ -150,18 +162,23 @@ final class RecordBoundaries {
       if (lastQuote < 0 && charCount > TextInput.MAX_RECORD_CHARS + FIRST_BLOCK_BYTES / 2) {
         break;
       }
-      int blockBytes = (int) Math.min(blockEnd, blockEnd == lineStart ? FIRST_BLOCK_BYTES : MAX_BLOCK_BYTES);
+      int blockBytes =
+          (int) Math.min(blockEnd, blockEnd == lineStart ? FIRST_BLOCK_BYTES : MAX_BLOCK_BYTES);
       long readStart = Math.max(0, blockEnd - blockBytes - CONTEXT_BYTES);
       if (block.length < blockBytes + 3 * CONTEXT_BYTES) {
         block = new byte[blockBytes + 3 * CONTEXT_BYTES];
       }
-      try (InputStream bytes = input.openBytes(readStart, Math.min(lineStart, blockEnd + CONTEXT_BYTES))) {
+      try (InputStream bytes =
+          input.openBytes(readStart, Math.min(lineStart, blockEnd + CONTEXT_BYTES))) {
         var _ = bytes.readNBytes(block, 0, block.length);
       }
       int end = (int) (blockEnd - readStart);
       int start = end - blockBytes;
-      charCount += Utf8.isAscii(block, start, end) ? blockBytes : Utf8.countCodePoints(block, start, end);
-      for (int i = findLastByte(block, start, end, quote); i >= 0; i = findLastByte(block, start, i, quote)) {
+      charCount +=
+          Utf8.isAscii(block, start, end) ? blockBytes : Utf8.countCodePoints(block, start, end);
+      for (int i = findLastByte(block, start, end, quote);
+          i >= 0;
+          i = findLastByte(block, start, i, quote)) {
         if (i > start && block[i - 1] == quote && (i == 1 || block[i - 2] != '\\')) {
           // A doubled quote and an empty value leave the state as it was.
           i--;

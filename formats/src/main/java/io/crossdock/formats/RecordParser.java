@@ -35,7 +35,9 @@ interface RecordParser {
   /** Returns the first line of the next record. */
   long getNextLine();
 
-  /** Returns whether the parser has taken characters from its reader that follow the last record. */
+  /**
+   * Returns whether the parser has taken characters from its reader that follow the last record.
+   */
   boolean hasBufferedInput() throws IOException;
 
   /** {@code ignoresSpaces} removes the spaces around the fields of CSV. */

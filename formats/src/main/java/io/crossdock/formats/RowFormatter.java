@@ -29,8 +29,12 @@ public final class RowFormatter {
   private final byte[] quoteBytes;
   private final byte[] escapeBytes;
   private final byte[] nullBytes;
+
+  /** Whether no number or date can contain a special byte or equal the NULL text. */
+  private final boolean hasPlainScalars;
+
   private final TextBuffer field = new TextBuffer();
-  private final ByteSink line = new ByteSink();
+  private final ByteSink lines = new ByteSink();
 
   /** True for each byte that can make {@link #appendField} change a field. */
   private final boolean[] isSpecialByte = new boolean[256];
@@ -51,54 +55,73 @@ public final class RowFormatter {
     quoteBytes = format.quote().getBytes(UTF_8);
     escapeBytes = format.escape().getBytes(UTF_8);
     nullBytes = format.nullText().getBytes(UTF_8);
+    hasPlainScalars =
+        ",;|\t".contains(delimiter)
+            && format.quote().equals("\"")
+            && List.of("", "\\N").contains(format.nullText());
     for (byte special : (ESCAPED_CHARACTERS + '\\' + delimiter + format.quote()).getBytes(UTF_8)) {
       isSpecialByte[Byte.toUnsignedInt(special)] = true;
     }
     isSpecialByte[Byte.toUnsignedInt(BYTE_ORDER_MARK[0])] = true;
   }
 
+  /** Requires that {@link #getLines} is empty. */
   public byte[] formatHeader(List<String> names) {
-    line.clear();
     for (int i = 0; i < names.size(); i++) {
       if (i > 0) {
-        line.write(delimiterBytes);
+        lines.write(delimiterBytes);
       }
       byte[] name = names.get(i).getBytes(UTF_8);
       appendField(name, name.length);
     }
-    line.write('\n');
-    return line.toByteArray();
+    lines.write('\n');
+    byte[] header = lines.toByteArray();
+    lines.clear();
+    return header;
   }
 
-  public byte[] formatRow(RowBatch batch, int row, int columnCount) {
-    line.clear();
-    for (int i = 0; i < columnCount; i++) {
+  /** Returns a formatter for another thread. */
+  public RowFormatter copyFormatter() {
+    return new RowFormatter(format, zone);
+  }
+
+  /** Returns the output of {@link #appendRow}, which the caller clears. */
+  public ByteSink getLines() {
+    return lines;
+  }
+
+  public void appendRow(RowBatch batch, int row) {
+    for (int i = 0; i < batch.getColumnCount(); i++) {
       if (i > 0) {
-        line.write(delimiterBytes);
+        lines.write(delimiterBytes);
       }
       ColumnVector column = batch.getColumn(i);
       if (column.isNull(row)) {
-        line.write(nullBytes);
+        lines.write(nullBytes);
         continue;
       }
       field.clear();
       ValueText.appendText(column, row, zone, field);
-      appendField(field.getData(), field.getSize());
+      if (hasPlainScalars
+          && (column.getType().isNumber() || DateFormat.isDateType(column.getType()))) {
+        lines.write(field.getData(), 0, field.getSize());
+      } else {
+        appendField(field.getData(), field.getSize());
+      }
     }
-    line.write('\n');
-    return line.toByteArray();
+    lines.write('\n');
   }
 
   /** Escapes the UTF-8 bytes without copying them, since a value can take much of the heap. */
   private void appendField(byte[] text, int length) {
     if (!mayNeedEscaping(text, length)) {
-      line.write(text, 0, length);
+      lines.write(text, 0, length);
     } else if (format.kind() != TextFormat.Kind.CSV) {
       appendEscapedField(text, length);
     } else if (needsQuotes(text, length)) {
       appendQuotedField(text, length);
     } else {
-      line.write(text, 0, length);
+      lines.write(text, 0, length);
     }
   }
 
@@ -125,26 +148,26 @@ public final class RowFormatter {
   }
 
   private void appendQuotedField(byte[] text, int length) {
-    line.write(quoteBytes);
+    lines.write(quoteBytes);
     for (int i = 0; i < length; i++) {
       if (hasBytesAt(text, length, i, quoteBytes) || hasBytesAt(text, length, i, escapeBytes)) {
-        line.write(escapeBytes);
+        lines.write(escapeBytes);
       }
-      line.write(text[i]);
+      lines.write(text[i]);
     }
-    line.write(quoteBytes);
+    lines.write(quoteBytes);
   }
 
   private void appendEscapedField(byte[] text, int length) {
     if (hasBytesAt(text, length, 0, BYTE_ORDER_MARK)) {
-      line.write('\\');
+      lines.write('\\');
     }
     for (int i = 0; i < length; i++) {
       int index = ESCAPED_CHARACTERS.indexOf(text[i]);
       if (index >= 0 || text[i] == '\\' || hasBytesAt(text, length, i, delimiterBytes)) {
-        line.write('\\');
+        lines.write('\\');
       }
-      line.write(index >= 0 ? ESCAPE_LETTERS.charAt(index) : text[i]);
+      lines.write(index >= 0 ? ESCAPE_LETTERS.charAt(index) : text[i]);
     }
   }
 

@@ -1,11 +1,7 @@
 package io.crossdock.formats;
 
-import java.io.UncheckedIOException;
-import org.apache.commons.io.input.ReaderInputStream;
-import java.util.Arrays;
-import java.nio.CharBuffer;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.crossdock.storage.BlobChangedException;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobReader;
@@ -13,16 +9,20 @@ import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.BufferedInputStream;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.util.Arrays;
 import java.util.Locale;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.ReaderInputStream;
 
 /**
  * The text of one file, without a byte order mark. It can be consumed as UTF-8 bytes from a buffer,
@@ -119,7 +119,8 @@ public final class TextInput extends Reader {
   private void skipByteOrderMark() throws IOException {
     fillBuffer(BYTE_ORDER_MARK.length);
     int length = Math.min(limit, BYTE_ORDER_MARK.length);
-    position = Arrays.equals(buffer, 0, length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? length : 0;
+    position =
+        Arrays.equals(buffer, 0, length, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length) ? length : 0;
   }
 
   /** Buffers at least {@code minByteCount} unread bytes, or all that remain. */
@@ -145,7 +146,9 @@ public final class TextInput extends Reader {
     CharBuffer chars = CharBuffer.allocate(Math.min(limit - position, SAMPLE_CHARS));
     for (int decodedCount = 0; ; fillBuffer(limit - position + 1)) {
       ByteBuffer source = ByteBuffer.wrap(buffer, 0, limit).position(position + decodedCount);
-      boolean isFull = decoder.reset().decode(source, chars, isAtEnd).isOverflow() || chars.position() == SAMPLE_CHARS;
+      boolean isFull =
+          decoder.reset().decode(source, chars, isAtEnd).isOverflow()
+              || chars.position() == SAMPLE_CHARS;
       decodedCount = source.position() - position;
       if (isFull || isAtEnd) {
         isSampleComplete = !isFull;
@@ -171,14 +174,16 @@ public final class TextInput extends Reader {
     return file.sizeBytes();
   }
 
-  /** Opens the stored bytes from {@code startOffset} to {@code endOffset}, apart from this input. */
+  /**
+   * Opens the stored bytes from {@code startOffset} to {@code endOffset}, apart from this input.
+   */
   InputStream openBytes(long startOffset, long endOffset) throws IOException {
     return new BlobInputStream(blobStore, file, startOffset, endOffset);
   }
 
   /**
-   * Restarts the input as the bytes from {@code startOffset} to {@code endOffset}, where lines count
-   * from 1 again. The sample stays that of the file. Requires {@link #isSeekable}.
+   * Restarts the input as the bytes from {@code startOffset} to {@code endOffset}, where lines
+   * count from 1 again. The sample stays that of the file. Requires {@link #isSeekable}.
    */
   void selectRange(long startOffset, long endOffset) throws IOException {
     bytes.close();
@@ -246,7 +251,8 @@ public final class TextInput extends Reader {
 
   /** {@code line} counts from the start of the range. Reads the text before the range. */
   public QueryException createError(SqlState sqlState, long line, String reason) {
-    return new QueryException(sqlState, "%s, line %d: %s".formatted(displayName, countLinesBeforeRange() + line, reason));
+    return new QueryException(
+        sqlState, "%s, line %d: %s".formatted(displayName, countLinesBeforeRange() + line, reason));
   }
 
   private long countLinesBeforeRange() {
@@ -319,7 +325,8 @@ public final class TextInput extends Reader {
     private boolean isSizeVerified;
     private long position;
 
-    BlobInputStream(BlobStore blobStore, BlobInfo file, long startOffset, long endOffset) throws IOException {
+    BlobInputStream(BlobStore blobStore, BlobInfo file, long startOffset, long endOffset)
+        throws IOException {
       this.file = file;
       this.endOffset = endOffset;
       position = startOffset;

@@ -130,7 +130,8 @@ final class ValueFormat {
 
   /** Returns whether digits around one point always keep their spelling. */
   boolean hasDecimalPoint() {
-    return inputSeparator.equals(".") && (fileSeparator == null ? isPointAssumed : fileSeparator.equals("."));
+    return inputSeparator.equals(".")
+        && (fileSeparator == null ? isPointAssumed : fileSeparator.equals("."));
   }
 
   String normalizeValue(String value, DataType type) {

@@ -17,7 +17,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,8 +131,9 @@ class CopyRoundTripTest {
             row.stream()
                 .<ColumnVector>map(value -> ConstantVector.of(DataType.TEXT, value, 1))
                 .toList();
-        output.write(formatter.formatRow(new RowBatch(vectors, 1), 0, row.size()));
+        formatter.appendRow(new RowBatch(vectors, 1), 0);
       }
+      output.write(formatter.getLines().toByteArray());
     }
     return file;
   }
@@ -142,13 +142,13 @@ class CopyRoundTripTest {
       throws IOException {
     List<TableColumn> columns =
         names.stream().map(name -> TableColumn.of(name, DataType.TEXT)).toList();
-    
+
     try (BlobStore blobStore = BlobStores.create(null);
         TextInput input =
             new TextInput(
                 blobStore, blobStore.findInfo(file.toString()).orElseThrow(), "export", "UTF-8")) {
-      return FilePartTest.readRows(new DelimitedReader(input, FilePart.WHOLE_FILE, format, columns, ZoneOffset.UTC));
+      return FilePartTest.readRows(
+          new DelimitedReader(input, FilePart.WHOLE_FILE, format, columns, ZoneOffset.UTC));
     }
-
   }
 }

@@ -142,7 +142,12 @@ class CsvInferenceTest {
       for (String content : contents) {
         try (TextInput input = createInput(blobStore, content)) {
           BatchReader reader =
-              new DelimitedReader(input, FilePart.WHOLE_FILE, sampler.getFormat(), sampler.getColumns(), ZoneOffset.UTC);
+              new DelimitedReader(
+                  input,
+                  FilePart.WHOLE_FILE,
+                  sampler.getFormat(),
+                  sampler.getColumns(),
+                  ZoneOffset.UTC);
           for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
             for (int row = 0; row < batch.rowCount(); row++) {
               rows.add(formatRow(batch, row));

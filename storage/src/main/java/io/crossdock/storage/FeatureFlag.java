@@ -48,6 +48,8 @@ public enum FeatureFlag {
   TEXT_FILE_SPLITS,
   /** The usual records of such files are parsed from their bytes, without strings. */
   BYTE_PARSING,
+  /** Several threads of a master encode the rows of a large result. */
+  PARALLEL_ENCODING,
 
   /** Jobs leave a worker that is far slower than the others. */
   SLOW_WORKER_AVOIDANCE,

@@ -1,12 +1,11 @@
 package io.crossdock.connectors.text;
 
-import java.io.IOException;
-import io.crossdock.formats.FilePart;
 import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.json.JsonOptions;
 import io.crossdock.formats.BatchReader;
 import io.crossdock.formats.ColumnConstraints;
 import io.crossdock.formats.DateFormat;
+import io.crossdock.formats.FilePart;
 import io.crossdock.formats.JsonRecords;
 import io.crossdock.formats.TextInput;
 import io.crossdock.plan.EventFormat;
@@ -18,6 +17,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
+import java.io.IOException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,7 +47,8 @@ final class JsonReader implements BatchReader {
       TextFormat format,
       List<TableColumn> columns,
       Map<String, ScalarValue> directoryTexts,
-      ZoneId zone) throws IOException {
+      ZoneId zone)
+      throws IOException {
     hasInferredColumns = format.header() == TextFormat.Header.MATCH;
     requiresColumnKey = format.emptyRows() == TextFormat.EmptyRows.ERROR;
     this.input = input;

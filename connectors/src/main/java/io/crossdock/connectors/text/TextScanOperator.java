@@ -1,12 +1,12 @@
 package io.crossdock.connectors.text;
 
-import io.crossdock.formats.FilePart;
 import io.crossdock.execution.operator.FilterProjectOperator;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.formats.BatchReader;
 import io.crossdock.formats.DelimitedReader;
+import io.crossdock.formats.FilePart;
 import io.crossdock.formats.TextInput;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
@@ -37,8 +37,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scans parts of CSV, COPY text or JSON files. The parsers block on their input, so each batch is read
- * on a virtual thread while the task waits.
+ * Scans parts of CSV, COPY text or JSON files. The parsers block on their input, so each batch is
+ * read on a virtual thread while the task waits.
  */
 public final class TextScanOperator implements SourceOperator {
   private final ScanSource.TextFiles source;
@@ -151,7 +151,8 @@ public final class TextScanOperator implements SourceOperator {
             source.isClientData() ? "COPY data" : path,
             format.encoding());
     FilePart part = new FilePart(file.startOffset(), file.endOffset());
-    reader = format.kind() == TextFormat.Kind.JSON
+    reader =
+        format.kind() == TextFormat.Kind.JSON
             ? new JsonReader(input, part, format, source.columns(), partitionValues, zone)
             : new DelimitedReader(input, part, format, source.columns(), zone);
   }

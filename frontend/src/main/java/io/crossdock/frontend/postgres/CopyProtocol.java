@@ -46,8 +46,8 @@ final class CopyProtocol implements CopyChannel {
   }
 
   @Override
-  public void sendRow(byte[] line) throws IOException {
-    writer.beginMessage('d').putBytes(line).endMessage();
+  public void sendRow(byte[] lines, int offset, int length) throws IOException {
+    writer.beginMessage('d').putBytes(lines, offset, length).endMessage();
     writer.flushIfFull();
   }
 

@@ -125,8 +125,22 @@ final class MessageWriter {
     }
   }
 
+  int getBufferedBytes() {
+    return completeLength;
+  }
+
+  /** Sends the messages of {@code destination}, and then these, to its client. */
+  void moveMessagesTo(MessageWriter destination) throws IOException {
+    destination.flush();
+    writeMessages(destination.output);
+  }
+
   void flush() throws IOException {
-    output.write(buffer.array(), buffer.arrayOffset(), completeLength);
+    writeMessages(output);
+  }
+
+  private void writeMessages(OutputStream destination) throws IOException {
+    destination.write(buffer.array(), buffer.arrayOffset(), completeLength);
     completeLength = 0;
     buffer =
         buffer.capacity() > INITIAL_CAPACITY

@@ -2,6 +2,7 @@ package io.crossdock.frontend.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.master.result.ParallelRowWriter;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.plan.Expression.Literal;
@@ -79,15 +80,19 @@ final class Portal implements AutoCloseable {
     long rowCount = 0;
     if (columns != null) {
       resultFormats.checkValueCount(columns.size(), "result columns");
-      RowEncoder encoder = new RowEncoder(writer, resultFormats, timeZone);
+      ParallelRowWriter rowWriter =
+          new ParallelRowWriter(
+              slice -> new RowEncoder(writer, slice > 0, resultFormats, timeZone));
       while (advanceBatch(rows)) {
         if (maxRowCount > 0 && rowCount == maxRowCount) {
           isSuspended = true;
           return null;
         }
-        encoder.writeRow(requireNonNull(batch), nextRow++);
-        rowCount++;
-        writer.flushIfFull();
+        int count = requireNonNull(batch).rowCount() - nextRow;
+        count = maxRowCount > 0 ? (int) Math.min(count, maxRowCount - rowCount) : count;
+        rowWriter.writeRows(batch, nextRow, count);
+        nextRow += count;
+        rowCount += count;
       }
     }
     commandTag = rows.getCommandTag();

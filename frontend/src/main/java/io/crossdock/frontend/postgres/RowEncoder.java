@@ -1,5 +1,6 @@
 package io.crossdock.frontend.postgres;
 
+import io.crossdock.master.result.ParallelRowWriter;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.system.PostgresType;
 import io.crossdock.vector.ArrayVector;
@@ -16,6 +17,8 @@ import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.Dates;
 import io.crossdock.vector.text.TextBuffer;
 import io.crossdock.vector.text.ValueText;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.UUID;
@@ -23,19 +26,21 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes RowDescription and DataRow messages, with each column in text or binary format. */
-final class RowEncoder {
+final class RowEncoder implements ParallelRowWriter.Encoder {
   /** The first byte of a jsonb value in binary format. Its text follows. */
   static final int JSONB_FORMAT_VERSION = 1;
 
   private static final int NULL_LENGTH = -1;
 
+  private final MessageWriter client;
   private final MessageWriter writer;
   private final FormatCodes formats;
   private final ZoneId timeZone;
   private final TextBuffer textBuffer = new TextBuffer();
 
-  RowEncoder(MessageWriter writer, FormatCodes formats, ZoneId timeZone) {
-    this.writer = writer;
+  RowEncoder(MessageWriter client, boolean hasOwnBuffer, FormatCodes formats, ZoneId timeZone) {
+    this.client = client;
+    writer = hasOwnBuffer ? new MessageWriter(OutputStream.nullOutputStream()) : client;
     this.formats = formats;
     this.timeZone = timeZone;
   }
@@ -64,7 +69,21 @@ final class RowEncoder {
     return column.hasFixedScale() ? PostgresType.getModifier(column.type()) : -1;
   }
 
-  void writeRow(RowBatch batch, int row) {
+  @Override
+  public int getBufferedBytes() {
+    return writer.getBufferedBytes();
+  }
+
+  @Override
+  public void flushRows() throws IOException {
+    if (writer != client) {
+      writer.moveMessagesTo(client);
+    }
+    client.flushIfFull();
+  }
+
+  @Override
+  public void encodeRow(RowBatch batch, int row) {
     writer.beginMessage('D').putShort(batch.getColumnCount());
     for (int index = 0; index < batch.getColumnCount(); index++) {
       writeValue(batch.getColumn(index), row, formats.isBinary(index));

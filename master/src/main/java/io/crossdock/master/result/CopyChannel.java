@@ -11,7 +11,7 @@ public interface CopyChannel {
   void beginRows(int columnCount) throws IOException;
 
   /** Blocks while the client does not read. */
-  void sendRow(byte[] line) throws IOException;
+  void sendRow(byte[] lines, int offset, int length) throws IOException;
 
   void endRows() throws IOException;
 }

@@ -1,29 +1,29 @@
 package io.crossdock.master.session;
 
-import java.time.Instant;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.master.statement.StatementExecutor;
-import io.crossdock.master.statement.query.StatementScope;
-import io.crossdock.metastore.garbage.SnapshotPins;
-import io.crossdock.metastore.transaction.SqlTransaction;
-import io.crossdock.vector.SqlState;
-import io.crossdock.metastore.catalog.Role;
-import io.crossdock.master.statement.query.StatementServices;
-import io.crossdock.vector.QueryException;
-import io.crossdock.metadata.Cancellation;
-import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.master.statement.dml.InsertBuffer;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metastore.catalog.Role;
+import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.settings.SessionSettings;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Commits concurrent transactions that consist of an {@link InsertBuffer} as one write: one job, one
- * table version and one log entry. A group collects members while its predecessor commits, so an
- * uncontended transaction does not wait. Thread-safe.
+ * Commits concurrent transactions that consist of an {@link InsertBuffer} as one write: one job,
+ * one table version and one log entry. A group collects members while its predecessor commits, so
+ * an uncontended transaction does not wait. Thread-safe.
  *
  * <p>The members have the same role, settings and target, so each check of the group's transaction
  * is that of every member. If the group fails, each member commits alone and gets its own error.
@@ -33,7 +33,10 @@ final class GroupCommitter {
   private static final int MAX_GROUP_ATTEMPTS = 3;
 
   private record Key(
-      InsertBuffer.Target target, String userName, @Nullable String roleId, SessionSettings settings) {}
+      InsertBuffer.Target target,
+      String userName,
+      @Nullable String roleId,
+      SessionSettings settings) {}
 
   /** The thread of the first member runs the commit. */
   private static final class Group {
@@ -65,8 +68,14 @@ final class GroupCommitter {
    * the caller's own transaction.
    */
   void commitRows(
-      InsertBuffer rows, Role user, SessionSettings settings, Cancellation cancellation, Runnable singleCommit) {
-    Key key = new Key(rows.getTarget(), user.name(), user.id(), settings.withValue("application_name", ""));
+      InsertBuffer rows,
+      Role user,
+      SessionSettings settings,
+      Cancellation cancellation,
+      Runnable singleCommit) {
+    Key key =
+        new Key(
+            rows.getTarget(), user.name(), user.id(), settings.withValue("application_name", ""));
     for (int attempt = 0; attempt < MAX_GROUP_ATTEMPTS; attempt++) {
       Group group;
       boolean isFirstMember;
@@ -87,7 +96,8 @@ final class GroupCommitter {
       QueryException failure = group.failure.join().orElse(null);
       if (failure == null) {
         return;
-      } else if (group.members.size() == 1 || failure.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+      } else if (group.members.size() == 1
+          || failure.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
         throw failure;
       }
       cancellation.throwIfCancelled();
@@ -111,7 +121,8 @@ final class GroupCommitter {
       if (group.members.size() == 1) {
         singleCommit.run();
       } else {
-        commitGroup(InsertBuffer.mergeBuffers(group.members), user, key.settings(), group.cancellation);
+        commitGroup(
+            InsertBuffer.mergeBuffers(group.members), user, key.settings(), group.cancellation);
       }
     } catch (Throwable e) {
       failure = QueryException.from(e);

@@ -1,7 +1,5 @@
 package io.crossdock.master.session;
 
-import io.crossdock.storage.FeatureFlag;
-import io.crossdock.master.statement.dml.InsertBuffer;
 import com.google.common.collect.Sets;
 import io.crossdock.master.result.ClientHandle;
 import io.crossdock.master.result.CopyChannel;
@@ -10,6 +8,7 @@ import io.crossdock.master.result.PreparedStatement;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.StatementExecutor;
+import io.crossdock.master.statement.dml.InsertBuffer;
 import io.crossdock.master.statement.dml.WritePlan;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
@@ -23,6 +22,7 @@ import io.crossdock.plan.Expression;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -208,7 +208,8 @@ final class MasterSession implements Session {
     if (transaction != null) {
       transaction.lastRewrite = null;
     }
-    if (StatementExecutor.isSmallInsert(parsed) && (parsed.parameterCount() > 0 || transaction == null)) {
+    if (StatementExecutor.isSmallInsert(parsed)
+        && (parsed.parameterCount() > 0 || transaction == null)) {
       StatementResult result = tryBufferInsert(parsed, parameters);
       if (result != null) {
         return result;
@@ -422,7 +423,8 @@ final class MasterSession implements Session {
       OpenResult result = new OpenResult();
       OpenTransaction open = getTransaction();
       try {
-        open.executor.flushInserts(createScope(buffer.getFirstStatement().statement(), true), result.cancellation);
+        open.executor.flushInserts(
+            createScope(buffer.getFirstStatement().statement(), true), result.cancellation);
       } catch (RuntimeException e) {
         open.savepoints.clear();
         deferredError = open.changes.isExplicit() ? QueryException.from(e) : null;

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.plan.PlanNode;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -44,6 +43,7 @@ import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
 import io.crossdock.scheduler.stage.JobPlan;
@@ -218,9 +218,9 @@ public final class StatementExecutor {
   }
 
   /**
-   * Evaluates and buffers the rows of a statement for which {@link #isSmallInsert} holds.
-   * Returns null if they cannot be buffered. The caller calls {@link #flushInserts} before any
-   * other statement and before the commit.
+   * Evaluates and buffers the rows of a statement for which {@link #isSmallInsert} holds. Returns
+   * null if they cannot be buffered. The caller calls {@link #flushInserts} before any other
+   * statement and before the commit.
    */
   public @Nullable StatementResult tryBufferInsert(
       ParsedStatement parsed,

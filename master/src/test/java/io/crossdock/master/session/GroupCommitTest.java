@@ -1,26 +1,27 @@
 package io.crossdock.master.session;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.AfterAll;
-import java.util.concurrent.CompletableFuture;
-import java.util.Arrays;
-import java.util.List;
-import java.nio.file.Path;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.crossdock.metadata.Polling.waitUntil;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
-import io.crossdock.vector.QueryException;
+import static io.crossdock.metadata.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.master.InProcessCluster;
+import io.crossdock.vector.QueryException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Concurrent inserts share commits, and each keeps its own outcome. */
-@Timeout(300)
+@Timeout(120)
 class GroupCommitTest {
   @TempDir static Path directory;
   private static InProcessCluster cluster;
@@ -68,7 +69,10 @@ class GroupCommitTest {
   }
 
   private static boolean isWaitingInCommit(StackTraceElement[] stack) {
-    return Arrays.stream(stack).map(StackTraceElement::getMethodName).toList().containsAll(List.of("commitRows", "join"));
+    return Arrays.stream(stack)
+        .map(StackTraceElement::getMethodName)
+        .toList()
+        .containsAll(List.of("commitRows", "join"));
   }
 
   /** Starts an insert that waits for a worker, so that the following ones form one group. */
@@ -93,8 +97,10 @@ class GroupCommitTest {
     cancelled.session().cancel();
     assertThat(cancelled.result().join()).isEqualTo("57014");
 
-    assertThat(finishInserts(blocker, second, third)).containsExactly("INSERT 0 1", "INSERT 0 2", "INSERT 0 1");
-    assertThat(runSql(session, "SELECT * FROM t ORDER BY id")).containsExactly("0|NULL", "2|b", "3|NULL", "4|c");
+    assertThat(finishInserts(blocker, second, third))
+        .containsExactly("INSERT 0 1", "INSERT 0 2", "INSERT 0 1");
+    assertThat(runSql(session, "SELECT * FROM t ORDER BY id"))
+        .containsExactly("0|NULL", "2|b", "3|NULL", "4|c");
     assertThat(runSql(session, "SELECT count(*) FROM \"t$snapshots\"")).containsExactly("2");
   }
 
@@ -105,7 +111,8 @@ class GroupCommitTest {
     PendingInsert withNote = startInsert("admin", "(2, 'lost')");
     runSql(session, "ALTER TABLE t DROP COLUMN note");
 
-    assertThat(finishInserts(blocker, withoutNote, withNote)).containsExactly("INSERT 0 1", "INSERT 0 1", "40001");
+    assertThat(finishInserts(blocker, withoutNote, withNote))
+        .containsExactly("INSERT 0 1", "INSERT 0 1", "40001");
     assertThat(runSql(session, "SELECT * FROM t ORDER BY id")).containsExactly("0", "1");
   }
 
@@ -118,7 +125,8 @@ class GroupCommitTest {
     PendingInsert second = startInsert("clerk", "(3, NULL)");
     runSql(session, "REVOKE INSERT ON t FROM clerk");
 
-    assertThat(finishInserts(blocker, first, ofAdmin, second)).endsWith("42501", "INSERT 0 1", "42501");
+    assertThat(finishInserts(blocker, first, ofAdmin, second))
+        .endsWith("42501", "INSERT 0 1", "42501");
     assertThat(runSql(session, "SELECT id FROM t WHERE id > 0")).containsExactly("2");
   }
 }

@@ -56,7 +56,9 @@ public final class IsoTimestampParser {
     return micros + (long) fraction * FRACTION_FACTORS[length - 20];
   }
 
-  /** Returns the UTC time of a timestamp that ends with {@code Z}, {@code +02} or {@code +02:00}. */
+  /**
+   * Returns the UTC time of a timestamp that ends with {@code Z}, {@code +02} or {@code +02:00}.
+   */
   public static long parseInstant(byte[] data, int start, int length) {
     if (length < 20) {
       return NO_MATCH;
@@ -69,10 +71,14 @@ public final class IsoTimestampParser {
     }
     int hours = parseTwoDigits(data, suffix + 1);
     int minutes = suffix == end - 3 ? 0 : parseTwoDigits(data, suffix + 4);
-    if ((data[suffix] != '+' && data[suffix] != '-') || (hours | minutes) < 0 || hours > 15 || minutes > 59) {
+    if ((data[suffix] != '+' && data[suffix] != '-')
+        || (hours | minutes) < 0
+        || hours > 15
+        || minutes > 59) {
       return NO_MATCH;
     }
-    return local - (data[suffix] == '-' ? -60 : 60) * (hours * 60L + minutes) * Dates.MICROS_PER_SECOND;
+    return local
+        - (data[suffix] == '-' ? -60 : 60) * (hours * 60L + minutes) * Dates.MICROS_PER_SECOND;
   }
 
   /** Returns a negative number unless both bytes are digits. */

@@ -107,7 +107,8 @@ public final class NumberText {
       appendDecimal(unscaled, scale, output);
     } else {
       boolean hasJavaSpelling = magnitude >= 1e-3 && magnitude < 1e7;
-      output.appendString(hasJavaSpelling ? Double.toString(value) : formatFloatingPoint(value, false));
+      output.appendString(
+          hasJavaSpelling ? Double.toString(value) : formatFloatingPoint(value, false));
     }
   }
 

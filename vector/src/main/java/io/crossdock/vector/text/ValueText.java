@@ -154,7 +154,10 @@ public final class ValueText {
               output);
           return;
         }
-        long instant = type.kind() == TypeKind.TIMESTAMPTZ ? IsoTimestampParser.parseInstant(data, offset, length) : IsoTimestampParser.NO_MATCH;
+        long instant =
+            type.kind() == TypeKind.TIMESTAMPTZ
+                ? IsoTimestampParser.parseInstant(data, offset, length)
+                : IsoTimestampParser.NO_MATCH;
         if (instant != IsoTimestampParser.NO_MATCH) {
           appendInteger(instant, output);
           return;

@@ -1,14 +1,15 @@
 package io.crossdock.vector.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
-import java.time.ZoneOffset;
-import java.time.ZoneId;
+
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The byte-level paths for usual values agree with the general ones. */
 class UsualSpellingTest {
@@ -28,11 +29,25 @@ class UsualSpellingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Z", "+02", "-11", "+05:30", "-00:45", ".5+01", ".123456Z", ".1234567", "+0530", " +02", "+01:02:03"})
+  @ValueSource(
+      strings = {
+        "Z",
+        "+02",
+        "-11",
+        "+05:30",
+        "-00:45",
+        ".5+01",
+        ".123456Z",
+        ".1234567",
+        "+0530",
+        " +02",
+        "+01:02:03"
+      })
   void zoneOffsetsAreParsedAsByTheGeneralParser(String suffix) {
     String text = "2026-03-15 10:20:30" + suffix;
     ZoneId zone = ZoneId.of("Asia/Tokyo");
     // A leading space selects the general parser.
-    assertThat(ValueText.parse(DataType.TIMESTAMPTZ, text, zone)).isEqualTo(ValueText.parse(DataType.TIMESTAMPTZ, " " + text, zone));
+    assertThat(ValueText.parse(DataType.TIMESTAMPTZ, text, zone))
+        .isEqualTo(ValueText.parse(DataType.TIMESTAMPTZ, " " + text, zone));
   }
 }

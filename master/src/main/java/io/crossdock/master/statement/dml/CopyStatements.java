@@ -2,9 +2,11 @@ package io.crossdock.master.statement.dml;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import io.crossdock.formats.RowFormatter;
 import io.crossdock.formats.TextInput;
 import io.crossdock.master.result.CopyChannel;
+import io.crossdock.master.result.ParallelRowWriter;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.ddl.CatalogStatements;
@@ -47,7 +49,40 @@ public final class CopyStatements {
   private static final int BUFFER_BYTES = 1 << 16;
 
   private interface LineSink {
-    void writeLine(byte[] line) throws IOException;
+    void writeLine(byte[] lines, int offset, int length) throws IOException;
+  }
+
+  private static final class LineEncoder implements ParallelRowWriter.Encoder {
+    private final RowFormatter formatter;
+    private final LineSink sink;
+    private int[] lineEnds = new int[0];
+    private int lineCount;
+
+    LineEncoder(RowFormatter formatter, LineSink sink) {
+      this.formatter = formatter;
+      this.sink = sink;
+    }
+
+    @Override
+    public void encodeRow(RowBatch batch, int row) {
+      formatter.appendRow(batch, row);
+      lineEnds = Ints.ensureCapacity(lineEnds, lineCount + 1, lineCount);
+      lineEnds[lineCount++] = getBufferedBytes();
+    }
+
+    @Override
+    public int getBufferedBytes() {
+      return formatter.getLines().getSize();
+    }
+
+    @Override
+    public void flushRows() throws IOException {
+      for (int i = 0, start = 0; i < lineCount; start = lineEnds[i++]) {
+        sink.writeLine(formatter.getLines().getBytes(), start, lineEnds[i] - start);
+      }
+      formatter.getLines().clear();
+      lineCount = 0;
+    }
   }
 
   private CopyStatements() {}
@@ -209,13 +244,14 @@ public final class CopyStatements {
     List<String> names =
         requireNonNull(result.getColumns()).stream().map(ResultColumn::name).toList();
     if (hasHeader) {
-      sink.writeLine(formatter.formatHeader(names));
+      byte[] header = formatter.formatHeader(names);
+      sink.writeLine(header, 0, header.length);
     }
+    ParallelRowWriter writer =
+        new ParallelRowWriter(_ -> new LineEncoder(formatter.copyFormatter(), sink));
     long rowCount = 0;
     for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
-      for (int row = 0; row < batch.rowCount(); row++) {
-        sink.writeLine(formatter.formatRow(batch, row, names.size()));
-      }
+      writer.writeRows(batch, 0, batch.rowCount());
       rowCount += batch.rowCount();
     }
     return rowCount;

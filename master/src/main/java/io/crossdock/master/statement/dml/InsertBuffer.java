@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.dml;
 
-import io.crossdock.sql.QualifiedName;
 import io.crossdock.master.statement.authorization.StatementAuthorizer;
 import io.crossdock.master.statement.query.LocalEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
@@ -15,6 +14,7 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -40,7 +40,11 @@ public final class InsertBuffer {
   private static final int MAX_VALUE_COUNT = 200_000;
 
   /** Buffers with equal targets can be merged. */
-  public record Target(QualifiedName writtenName, String tableId, List<TableColumn> columns, List<DataType> rowTypes) {}
+  public record Target(
+      QualifiedName writtenName,
+      String tableId,
+      List<TableColumn> columns,
+      List<DataType> rowTypes) {}
 
   private final ParsedStatement firstStatement;
   private final PlannedQuery firstQuery;
@@ -79,7 +83,11 @@ public final class InsertBuffer {
   }
 
   public Target getTarget() {
-    return new Target(((Statement.Insert) firstStatement.statement()).table(), tableId, columns, getRowTypes(firstQuery));
+    return new Target(
+        ((Statement.Insert) firstStatement.statement()).table(),
+        tableId,
+        columns,
+        getRowTypes(firstQuery));
   }
 
   public ParsedStatement getFirstStatement() {
@@ -113,7 +121,9 @@ public final class InsertBuffer {
 
   /** Returns the used part of the limits of one write; 1 is full. */
   public double getFillRatio() {
-    return Math.max((double) rows.getRetainedBytes() / MAX_BYTES, (double) rows.getRowCount() * columns.size() / MAX_VALUE_COUNT);
+    return Math.max(
+        (double) rows.getRetainedBytes() / MAX_BYTES,
+        (double) rows.getRowCount() * columns.size() / MAX_VALUE_COUNT);
   }
 
   public WritePlan planWrite(String writeId, StatementScope scope) {

@@ -1,7 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.scheduler.membership.Membership;
 import com.google.common.math.LongMath;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.Column;
@@ -13,6 +11,8 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.streaming.StreamService;
 import io.crossdock.vector.ScalarValue;
 import java.util.HashMap;
@@ -94,7 +94,10 @@ record SourceScanPlanner(
   }
 
   private List<FileSplit> planTextSplits(ScanSource.TextFiles source) {
-    return TextFilePlanner.planSplits(source, listings, membership.getLiveWorkers().stream().mapToInt(LiveWorker::coreCount).sum());
+    return TextFilePlanner.planSplits(
+        source,
+        listings,
+        membership.getLiveWorkers().stream().mapToInt(LiveWorker::coreCount).sum());
   }
 
   private TableStatistics readStatistics(ScanSource source) {
@@ -104,10 +107,7 @@ record SourceScanPlanner(
           listings.openParquetFiles(pattern).getStatistics();
       case ScanSource.TextFiles text ->
           new TableStatistics(
-              planTextSplits(text).stream()
-                  .mapToLong(FileSplit::rowCount)
-                  .sum(),
-              Map.of());
+              planTextSplits(text).stream().mapToLong(FileSplit::rowCount).sum(), Map.of());
       case ScanSource.Kafka _ -> new TableStatistics(ASSUMED_TOPIC_ROWS, Map.of());
       case ScanSource.Series series -> new TableStatistics(series.count(), Map.of());
     };

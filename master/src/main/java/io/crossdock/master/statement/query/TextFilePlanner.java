@@ -1,9 +1,7 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.storage.FeatureFlag;
-import io.crossdock.formats.FilePart;
 import io.crossdock.catalog.PartitionDirectories;
+import io.crossdock.formats.FilePart;
 import io.crossdock.formats.InputSampler;
 import io.crossdock.formats.TextInput;
 import io.crossdock.plan.ScanSource;
@@ -13,8 +11,10 @@ import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -94,7 +94,8 @@ public final class TextFilePlanner {
   }
 
   /** Divides large files, so that each of {@code coreCount} cores has a part. */
-  static List<FileSplit> planSplits(ScanSource.TextFiles source, FileListings listings, int coreCount) {
+  static List<FileSplit> planSplits(
+      ScanSource.TextFiles source, FileListings listings, int coreCount) {
     List<TableColumn> directoryColumns = new ArrayList<>(source.partitionColumns());
     if (source.format().kind() == TextFormat.Kind.JSON && !source.format().isCopy()) {
       // The reader converts such a text only if an object lacks the value.
@@ -103,15 +104,23 @@ public final class TextFilePlanner {
           .forEach(column -> directoryColumns.add(TableColumn.of(column.name(), DataType.TEXT)));
     }
     List<BlobInfo> files = listings.findTextFiles(source.pattern(), source.format());
-    long partBytes = Math.ceilDiv(files.stream().mapToLong(BlobInfo::sizeBytes).sum(), Math.max(1, coreCount));
+    long partBytes =
+        Math.ceilDiv(files.stream().mapToLong(BlobInfo::sizeBytes).sum(), Math.max(1, coreCount));
     List<FileSplit> splits = new ArrayList<>();
     for (BlobInfo file : files) {
-      Map<String, ScalarValue> directoryValues = PartitionDirectories.getValues(source.pattern(), file.location(), directoryColumns);
-      // Whether the directory value of a JSON column is an error depends on all objects of the file.
+      Map<String, ScalarValue> directoryValues =
+          PartitionDirectories.getValues(source.pattern(), file.location(), directoryColumns);
+      // Whether the directory value of a JSON column is an error depends on all objects of the
+      // file.
       boolean isDivisible =
           FeatureFlag.TEXT_FILE_SPLITS.isEnabled()
-              && source.columns().stream().allMatch(column -> directoryValues.getOrDefault(column.name(), ScalarValue.ofNull()).isNull());
-      for (FilePart part : isDivisible ? FilePart.divideFile(file, source.format(), partBytes) : List.of(new FilePart(0, file.sizeBytes()))) {
+              && source.columns().stream()
+                  .allMatch(column ->
+                      directoryValues.getOrDefault(column.name(), ScalarValue.ofNull()).isNull());
+      for (FilePart part :
+          isDivisible
+              ? FilePart.divideFile(file, source.format(), partBytes)
+              : List.of(new FilePart(0, file.sizeBytes()))) {
         long byteCount = part.endOffset() - part.startOffset();
         splits.add(
             new FileSplit(
@@ -119,7 +128,7 @@ public final class TextFilePlanner {
                 file.sizeBytes(),
                 file.contentVersion(),
                 part.startOffset(),
- part.endOffset(),
+                part.endOffset(),
                 1 + byteCount / ASSUMED_FIELD_BYTES / source.columns().size(),
                 null,
                 FileProjection.of(directoryValues, List.of())));
