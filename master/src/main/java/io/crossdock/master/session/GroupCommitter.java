@@ -47,12 +47,17 @@ final class GroupCommitter {
     final CompletableFuture<Optional<QueryException>> failure = new CompletableFuture<>();
 
     final CompletableFuture<?> predecessorEnd;
+
+    /** A cancelled group fails before its predecessor has ended. */
+    final CompletableFuture<?> end;
+
     double fillRatio;
     boolean isClosed;
 
     Group(@Nullable Group predecessor) {
       predecessorEnd =
-          predecessor == null ? CompletableFuture.completedFuture(null) : predecessor.failure;
+          predecessor == null ? CompletableFuture.completedFuture(null) : predecessor.end;
+      end = CompletableFuture.allOf(predecessorEnd, failure);
     }
   }
 
@@ -128,9 +133,11 @@ final class GroupCommitter {
       failure = QueryException.from(e);
     }
     group.cancellation.close();
-    synchronized (this) {
-      lastGroups.remove(key, group);
-    }
+    group.end.thenRun(() -> {
+      synchronized (this) {
+        lastGroups.remove(key, group);
+      }
+    });
     group.failure.complete(Optional.ofNullable(failure));
   }
 

@@ -88,7 +88,19 @@ class GroupCommitTest {
   }
 
   @Test
-  void groupWritesOneVersionWithoutItsCancelledMembers() throws IOException {
+  void groupWritesOneVersion() throws IOException {
+    int initialCount = runSql(session, "TABLE \"t$snapshots\"").size();
+    assertThat(
+            finishInserts(
+                blockCommits("admin"),
+                startInsert("admin", "(1, 'a')"),
+                startInsert("admin", "(2, 'b')")))
+        .containsOnly("INSERT 0 1");
+    assertThat(runSql(session, "TABLE \"t$snapshots\"")).hasSize(initialCount + 2);
+  }
+
+  @Test
+  void cancellationEndsOnlyItsMember() throws IOException {
     PendingInsert blocker = blockCommits("admin");
     PendingInsert cancelled = startInsert("admin", "(1, 'a')");
     PendingInsert second = startInsert("admin", "(2, 'b'), (3, NULL)");
@@ -101,7 +113,6 @@ class GroupCommitTest {
         .containsExactly("INSERT 0 1", "INSERT 0 2", "INSERT 0 1");
     assertThat(runSql(session, "SELECT * FROM t ORDER BY id"))
         .containsExactly("0|NULL", "2|b", "3|NULL", "4|c");
-    assertThat(runSql(session, "SELECT count(*) FROM \"t$snapshots\"")).containsExactly("2");
   }
 
   @Test

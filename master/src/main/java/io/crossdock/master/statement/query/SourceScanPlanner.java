@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
  * @param sizeFactor multiplies the estimates, so that tests get distributed plans for small tables
  */
 record SourceScanPlanner(
-    TableStore files, FileListings listings, StreamService streams,
-    Membership membership, int sizeFactor)
+    TableStore files,
+    FileListings listings,
+    StreamService streams,
+    Membership membership,
+    int sizeFactor)
     implements ScanPlanner {
   /** The optimizer's guess, because a topic's size is known only when its splits are listed. */
   private static final long ASSUMED_TOPIC_ROWS = 100_000_000;
