@@ -62,11 +62,14 @@ final class EngineNodes {
    * options.
    */
   private static final List<String> WORKER_COMPILER_OPTIONS =
-      List.of(
-          "-XX:Tier4InvocationThreshold=30000",
-          "-XX:Tier4MinInvocationThreshold=100",
-          "-XX:Tier4CompileThreshold=100000",
-          "-XX:Tier4BackEdgeThreshold=1000000");
+      List.of("-XX:Tier4MinInvocationThreshold=100", "-XX:Tier4BackEdgeThreshold=1000000");
+
+  /**
+   * On one or two cores, the optimizing compiler displaces the tasks. On more, running profiled
+   * code for longer costs more than it saves; see journal/runtime-overhead.md.
+   */
+  private static final List<String> SMALL_WORKER_COMPILER_OPTIONS =
+      List.of("-XX:Tier4InvocationThreshold=30000", "-XX:Tier4CompileThreshold=100000");
 
   static final String ADMIN_USER = "admin";
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
@@ -129,6 +132,9 @@ final class EngineNodes {
     config.putAll(spec.workerSettings());
     long heapKilobytes = spec.workerMemoryBytes() / 1024;
     List<String> jvmOptions = new ArrayList<>(WORKER_COMPILER_OPTIONS);
+    if (spec.workerCores() <= 2) {
+      jvmOptions.addAll(SMALL_WORKER_COMPILER_OPTIONS);
+    }
     jvmOptions.add("-Xms" + heapKilobytes + "k");
     jvmOptions.add("-Xmx" + heapKilobytes + "k");
     jvmOptions.add(
