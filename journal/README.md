@@ -107,6 +107,8 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Reading JSON from Kafka](json-and-kafka.md)
 - [Stream checkpoints](stream-checkpoints.md)
 - [Any query as a view](incremental-views.md)
+- [Upsert sources, Debezium and schema registries](change-sources.md)
+- [Views over tables](table-changes-in-views.md)
 - [Exactly-once Kafka sinks](kafka-sinks.md)
 - [Operators and state of incremental views](incremental-operators.md)
 - [Alignment, hot keys and slow workers](stream-alignment.md)
