@@ -36,11 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /** The blocking side of a {@link TopicReader}: moves records from a consumer to the queue. */
 final class TopicFetcher implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(TopicFetcher.class);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final long PROGRESS_REPORT_NANOS = Duration.ofMillis(500).toNanos();
-  private static final int MIN_FETCH_BYTES = 128 << 10;
-  private static final int FETCH_SIZE_DIVISOR = 4;
 
   /** The consumer reports its metadata updates only to plug-ins, such as a deserializer. */
   private static final class MetadataObserver extends BoundedDeserializer
@@ -64,10 +61,8 @@ final class TopicFetcher implements AutoCloseable {
   private final MetadataObserver metadataObserver = new MetadataObserver();
   private final BoundedDeserializer valueDeserializer = new BoundedDeserializer();
   private final TopicWatcher watcher;
+  private final FetchTuner tuner;
   private KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
-  private int requestTimeoutMillis = KafkaSettings.REQUEST_TIMEOUT_MILLIS;
-  private SlowFetchDetector slowFetchDetector = new SlowFetchDetector(requestTimeoutMillis);
-  private int maxFetchBytes = KafkaSettings.MAX_FETCH_BYTES;
   private int knownPartitionCount;
   private long nextReportNanos = System.nanoTime();
 
@@ -83,39 +78,27 @@ final class TopicFetcher implements AutoCloseable {
     this.queue = queue;
     this.source = source;
     layout = RecordChunk.Layout.ofSource(source);
+    tuner = new FetchTuner(topic, System::nanoTime);
     consumer = createConsumer();
   }
 
   private KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
     Map<String, Object> properties = KafkaSettings.createConsumerProperties(source);
-    properties.put("fetch.max.bytes", maxFetchBytes);
-    properties.put("request.timeout.ms", requestTimeoutMillis);
-    properties.put("metrics.sample.window.ms", SlowFetchDetector.CHECK_INTERVAL.toMillis());
+    properties.putAll(tuner.getProperties());
     return KafkaClients.createConsumer(properties, metadataObserver, valueDeserializer);
   }
 
-  /**
-   * A consumer's settings are fixed, so a new one continues after the published records. Its
-   * timeout is longer, because a reply has at least one record batch, whatever the fetch size.
-   */
-  private void reduceFetchSize() {
-    maxFetchBytes = Math.max(MIN_FETCH_BYTES, maxFetchBytes / FETCH_SIZE_DIVISOR);
-    requestTimeoutMillis *= 2;
-    LOG.warn(
-        "Fetches of topic {} time out, so their size is now {} bytes and their timeout {} ms",
-        topic,
-        maxFetchBytes,
-        requestTimeoutMillis);
+  /** A consumer's settings are fixed, so a new one continues after the published records. */
+  private void replaceConsumer() {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
     consumer = createConsumer();
-    slowFetchDetector = new SlowFetchDetector(requestTimeoutMillis);
     knownPartitionCount = 0;
   }
 
   /** Assigns partitions that are new, and publishes what one poll returns. */
   void fetchRecords(int partitionCount) throws InterruptedException {
-    if (slowFetchDetector.detectSlowFetch(consumer)) {
-      reduceFetchSize();
+    if (tuner.updateProperties(consumer)) {
+      replaceConsumer();
     }
     assignPartitions(partitionCount);
     if (consumer.assignment().isEmpty()) {
@@ -125,7 +108,7 @@ final class TopicFetcher implements AutoCloseable {
     try {
       metadataObserver.startPoll();
       valueDeserializer.startPoll();
-      ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(POLL_TIMEOUT);
+      ConsumerRecords<ByteBuffer, ByteBuffer> records = tuner.pollRecords(consumer, POLL_TIMEOUT);
       // The consumer fetches by topic id, and changes to another id only with a metadata update.
       if (!records.nextOffsets().isEmpty() && metadataObserver.isUpdated.getAndSet(false)) {
         watcher.verifyTopicId();
@@ -207,9 +190,9 @@ final class TopicFetcher implements AutoCloseable {
     }
     if (assignment.stopsAtLogEnd()) {
       consumer
-          .endOffsets(added)
+          .endOffsets(added.stream().filter(partition -> !stopOffsets.containsKey(partition.partition())).toList())
           .forEach((partition, endOffset) ->
-              stopOffsets.putIfAbsent(
+              stopOffsets.put(
                   partition.partition(),
                   Math.max(endOffset, requireNonNull(positions.get(partition)).nextOffset())));
     }
