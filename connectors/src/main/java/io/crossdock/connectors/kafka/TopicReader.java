@@ -88,7 +88,7 @@ public final class TopicReader implements AutoCloseable {
   }
 
   /**
-   * Returns whether Kafka answered the latest request for the topic's metadata, if one has ended.
+   * Returns whether Kafka and the topic's leaders answered the latest requests, if one has ended.
    */
   public Optional<Boolean> isReachable() {
     return Optional.ofNullable(isReachable);

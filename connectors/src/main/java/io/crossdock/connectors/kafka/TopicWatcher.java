@@ -1,5 +1,11 @@
 package io.crossdock.connectors.kafka;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.HashMap;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.kafka.KafkaClients;
@@ -35,12 +41,15 @@ final class TopicWatcher implements AutoCloseable {
   private Admin admin;
   private @Nullable String topicId;
   private @Nullable KafkaFuture<TopicDescription> request;
+  private @Nullable KafkaFuture<?> leaderProbe;
+  private boolean reachesLeaders = true;
   private long nextRequestNanos = System.nanoTime();
   private int unknownTopicCount;
   private int partitionCount;
 
   /**
-   * {@code replyListener} gets true for each description of the topic, and false for each timeout.
+   * {@code replyListener} gets false for each timeout, and with each description of the topic whether
+   * all its leaders have answered their last probe.
    */
   TopicWatcher(
       SourceDefinition source, @Nullable String expectedTopicId, Consumer<Boolean> replyListener) {
@@ -88,11 +97,38 @@ final class TopicWatcher implements AutoCloseable {
     return requireNonNull(admin.describeTopics(List.of(topic)).topicNameValues().get(topic));
   }
 
+  /**
+   * Asks every leader for an offset, because a consumer waits for an unreachable one without an
+   * error. All readers of a topic ask the same leaders, so their results are comparable.
+   */
+  private void probeLeaders(TopicDescription description) throws InterruptedException {
+    if (leaderProbe != null) {
+      if (!leaderProbe.isDone()) {
+        return;
+      }
+      try {
+        leaderProbe.get();
+        reachesLeaders = true;
+      } catch (ExecutionException e) {
+        reachesLeaders = !(e.getCause() instanceof TimeoutException);
+      }
+    }
+    Set<Integer> leaderIds = new HashSet<>();
+    Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
+    for (TopicPartitionInfo partition : description.partitions()) {
+      if (partition.leader() != null && leaderIds.add(partition.leader().id())) {
+        partitions.put(new TopicPartition(topic, partition.partition()), OffsetSpec.latest());
+      }
+    }
+    leaderProbe = admin.listOffsets(partitions).all();
+  }
+
   /** Returns false if the request failed and can be repeated. */
   private boolean readReply(KafkaFuture<TopicDescription> reply) throws InterruptedException {
     try {
       TopicDescription description = reply.get();
-      replyListener.accept(true);
+      probeLeaders(description);
+      replyListener.accept(reachesLeaders);
       String currentId = description.topicId().toString();
       if (currentId.equals(SourceOffsets.ZERO_TOPIC_ID)) {
         if (++unknownTopicCount < MAX_UNKNOWN_TOPIC_REPLIES) {
