@@ -1,5 +1,6 @@
 package io.crossdock.streaming.offset;
 
+import org.apache.kafka.clients.consumer.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -252,36 +253,47 @@ public final class TopicInspector {
                 positions.keySet().stream().map(id -> new TopicPartition(topic, id)).toList());
             // This also loads the leaders, without which the consumer does not validate a position.
             consumer.endOffsets(consumer.assignment(), timeout).forEach(consumer::seek);
-            Map<Integer, SourceOffsets.Position> rewound = new TreeMap<>(positions);
-            rewound.replaceAll((id, position) ->
-                position.leaderEpoch() < 0
-                    ? position
-                    : position.withNextOffset(
-                        validatePosition(
-                            consumer, new TopicPartition(topic, id), position, timeout)));
-            return rewound;
+            return validatePositions(consumer, positions, timeout);
           }
         });
   }
 
-  private static long validatePosition(
-      KafkaConsumer<?, ?> consumer,
-      TopicPartition partition,
-      SourceOffsets.Position position,
-      Duration timeout) {
-    consumer.seek(
-        partition,
-        new OffsetAndMetadata(position.nextOffset(), Optional.of(position.leaderEpoch()), ""));
-    try {
-      return consumer.position(partition, timeout);
-    } catch (LogTruncationException e) {
-      // Without a divergent offset, the log has no record of the position's epoch or a later one.
-      OffsetAndMetadata divergence = e.divergentOffsets().get(partition);
-      long offset = divergence == null ? position.nextOffset() : divergence.offset();
-      // Otherwise the validation of the next partition would report this one again.
-      consumer.seek(partition, offset);
-      return offset;
+  /** Seeks all partitions before it waits, so that the consumer sends one request per broker. */
+  static Map<Integer, SourceOffsets.Position> validatePositions(
+      Consumer<?, ?> consumer, Map<Integer, SourceOffsets.Position> positions, Duration timeout) {
+    Map<TopicPartition, OffsetAndMetadata> unvalidated = new HashMap<>();
+    for (TopicPartition partition : consumer.assignment()) {
+      SourceOffsets.Position position = requireNonNull(positions.get(partition.partition()));
+      if (position.leaderEpoch() >= 0) {
+        unvalidated.put(
+            partition,
+            new OffsetAndMetadata(position.nextOffset(), Optional.of(position.leaderEpoch()), ""));
+      }
     }
+    Map<Integer, SourceOffsets.Position> rewound = new TreeMap<>(positions);
+    while (!unvalidated.isEmpty()) {
+      // The consumer keeps only one broker's truncations. Another seek repeats the other requests.
+      unvalidated.forEach(consumer::seek);
+      try {
+        for (TopicPartition partition : List.copyOf(unvalidated.keySet())) {
+          consumer.position(partition, timeout);
+          unvalidated.remove(partition);
+        }
+      } catch (LogTruncationException e) {
+        e.offsetOutOfRangePartitions()
+            .forEach((partition, requestedOffset) -> {
+              // Without a divergent offset, the log has no record of the position's epoch or a later one.
+              OffsetAndMetadata divergence = e.divergentOffsets().get(partition);
+              long offset = divergence == null ? requestedOffset : divergence.offset();
+              rewound.computeIfPresent(
+                  partition.partition(), (_, position) -> position.withNextOffset(offset));
+              // Otherwise the next validation would report this partition again.
+              consumer.seek(partition, offset);
+              unvalidated.remove(partition);
+            });
+      }
+    }
+    return rewound;
   }
 
   /** Fails while the group has members. */
