@@ -61,6 +61,7 @@ public final class TableStore implements ScanPlanner {
 
   private final BlobStore blobStore;
   private final MetadataFiles metadataFiles;
+  private final MetadataListings metadataListings;
   private final StagedFileIo readOnlyIo;
   private final ParquetFileFinder parquetFileFinder;
   private final AdoptedFileVersions adoptedFileVersions;
@@ -88,6 +89,7 @@ public final class TableStore implements ScanPlanner {
     this.blobStore = blobStore;
     this.metadataFiles =
         new MetadataFiles(blobStore, new ManifestCache(manifestCacheBytes), writeListener);
+    metadataListings = new MetadataListings(metadataFiles);
     this.readOnlyIo = new StagedFileIo(metadataFiles);
     this.adoptedFileVersions = new AdoptedFileVersions(blobStore);
     this.parquetFileFinder = new ParquetFileFinder(blobStore);
@@ -108,6 +110,7 @@ public final class TableStore implements ScanPlanner {
     this.parquetFileFinder = shared.parquetFileFinder;
     this.tables = shared.tables;
     this.directoryResolver = directoryResolver;
+    metadataListings = shared.metadataListings;
   }
 
   /**
@@ -315,7 +318,7 @@ public final class TableStore implements ScanPlanner {
   }
 
   private VersionWriter startVersion(String baseLocation) {
-    return new VersionWriter(this, metadataFiles, baseLocation);
+    return new VersionWriter(this, metadataFiles, metadataListings, baseLocation);
   }
 
   /** Returns the directory of the table for which this store wrote {@code metadataLocation}. */

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Maps;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.FilePack;
@@ -44,11 +45,13 @@ final class VersionWriter {
 
   private final TableStore store;
   private final MetadataFiles metadataFiles;
+  private final MetadataListings listings;
   private final IcebergTable base;
   private final StagedTable staged;
   private List<RestorePoint> restorePoints;
 
-  VersionWriter(TableStore store, MetadataFiles metadataFiles, String baseLocation) {
+  VersionWriter(TableStore store, MetadataFiles metadataFiles, MetadataListings listings, String baseLocation) {
+    this.listings = listings;
     this.store = store;
     this.metadataFiles = metadataFiles;
     base = store.loadTable(baseLocation);
@@ -83,29 +86,32 @@ final class VersionWriter {
   /** Writes the version with only its restore points and its newest snapshots. */
   TableStore.PreparedVersion writeAndExpire(int retainedSnapshotCount) {
     ManifestClustering.clusterManifests(staged);
+    Supplier<Optional<List<String>>> listing = listings.startListing(getMetadataDirectory());
+    List<String> orphanedFiles = searchOrphansIfDue(listing);
     // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
-    CompletableFuture<List<String>> oldVersions =
-        listVersionsBefore(getBaseVersion() - 2L * retainedSnapshotCount);
-    List<String> orphanedFiles = searchOrphansIfDue();
+    long firstRetainedVersion = getBaseVersion() - 2L * retainedSnapshotCount;
     return writeVersion(
         retainedSnapshotCount,
-        oldVersions.thenApply(
-            files -> Stream.concat(files.stream(), orphanedFiles.stream()).toList()));
+        () ->
+            Stream.concat(
+                    selectVersionsBefore(listing.get().orElse(List.of()), firstRetainedVersion),
+                    orphanedFiles.stream())
+                .toList());
   }
 
   /**
    * Returns the manifests of attempts that never committed. The search reads the manifest list of
    * every snapshot, so it is rare.
    */
-  private List<String> searchOrphansIfDue() {
+  private List<String> searchOrphansIfDue(Supplier<Optional<List<String>>> listing) {
     // A registered table has the property of its original, but starts at version 0.
     if (Math.abs(getBaseVersion() - base.getMetadata().propertyAsLong(ORPHAN_SEARCH_PROPERTY, 0))
-        < VERSIONS_PER_ORPHAN_SEARCH) {
+        < VERSIONS_PER_ORPHAN_SEARCH || listing.get().isEmpty()) {
       return List.of();
     }
     staged.setProperties(Map.of(ORPHAN_SEARCH_PROPERTY, Long.toString(getBaseVersion())));
     try {
-      return listMetadataOutsideSnapshots().stream()
+      return selectMetadataOutsideSnapshots(listing.get().orElseThrow()).stream()
           .filter(file -> StagedTable.parseVersion(file) < 0)
           .limit(MAX_ORPHANS_PER_SEARCH)
           .toList();
@@ -143,15 +149,14 @@ final class VersionWriter {
     }
     staged.setProperties(base.getHistory().formatReplacedVersions(restorePoints));
     // Other edits list nothing, which keeps the interval short in which a commit can conflict.
-    return writeVersion(
-        1,
-        CompletableFuture.completedFuture(
+    List<String> oldFiles =
             edit instanceof TableEdit.ExpireSnapshots
-                ? listMetadataOutsideSnapshots()
+                ? selectMetadataOutsideSnapshots(metadataFiles.listFiles(getMetadataDirectory()))
                 : base.getMetadata().previousFiles().stream()
                     .map(TableMetadata.MetadataLogEntry::file)
                     .filter(staged::ownsFile)
-                    .toList()));
+                    .toList();
+    return writeVersion(1, () -> oldFiles);
   }
 
   /** An edit that writes no rows keeps their snapshot id, even if it has rewritten manifests. */
@@ -265,7 +270,7 @@ final class VersionWriter {
   }
 
   private TableStore.PreparedVersion writeVersion(
-      int retainedSnapshotCount, CompletableFuture<List<String>> oldVersions) {
+      int retainedSnapshotCount, Supplier<List<String>> oldVersions) {
     Set<Long> retainedIds = new HashSet<>();
     SnapshotUtil.currentAncestorIds(staged.getTable()).stream()
         .limit(retainedSnapshotCount)
@@ -273,7 +278,7 @@ final class VersionWriter {
     restorePoints.forEach(point -> retainedIds.add(point.storedSnapshotId()));
     Set<String> unreferencedFiles = SnapshotExpiry.expireSnapshots(staged, retainedIds);
     TableStore.PreparedVersion written = staged.writeVersion();
-    unreferencedFiles.addAll(oldVersions.join());
+    unreferencedFiles.addAll(oldVersions.get());
     base.getHistory()
         .listReplacedVersions()
         .forEach(point -> unreferencedFiles.add(point.metadataLocation()));
@@ -283,11 +288,11 @@ final class VersionWriter {
   }
 
   /**
-   * Returns all existing versions and temporary files, and the manifests that no snapshot has. An
+   * Returns the versions and temporary files among {@code files}, and the manifests that no snapshot has. An
    * attempt that wrote one of those has another base than the staged version, and so cannot commit
    * after it.
    */
-  private List<String> listMetadataOutsideSnapshots() {
+  private List<String> selectMetadataOutsideSnapshots(List<String> files) {
     Set<String> referencedNames = new HashSet<>();
     List<Snapshot> snapshots = staged.current().snapshots();
     snapshots.forEach(
@@ -297,7 +302,7 @@ final class VersionWriter {
         .forEachOrdered(manifest -> referencedNames.add(getFileName(manifest.getFile().path())));
     // A listing omits the base while it is packed.
     return Stream.concat(
-            metadataFiles.listFiles(base.getRootDirectory() + "/metadata").stream(),
+            files.stream(),
             Stream.of(base.getMetadataLocation()).filter(FilePack::isMember))
         .filter(file ->
             StagedTable.parseVersion(file) >= 0
@@ -311,15 +316,14 @@ final class VersionWriter {
     return location.substring(location.lastIndexOf('/') + 1);
   }
 
-  /** Starts a listing, which also finds the metadata files of attempts that never committed. */
-  private CompletableFuture<List<String>> listVersionsBefore(long version) {
-    return CompletableFuture.supplyAsync(
-        () ->
-            metadataFiles.listFiles(base.getRootDirectory() + "/metadata").stream()
-                .filter(file ->
-                    StagedTable.parseVersion(file) >= 0 && StagedTable.parseVersion(file) < version)
-                .toList(),
-        Thread::startVirtualThread);
+  /** These include the metadata files of attempts that never committed. */
+  private static Stream<String> selectVersionsBefore(List<String> files, long version) {
+    return files.stream()
+        .filter(file -> StagedTable.parseVersion(file) >= 0 && StagedTable.parseVersion(file) < version);
+  }
+
+  private String getMetadataDirectory() {
+    return base.getRootDirectory() + "/metadata";
   }
 
   private long getBaseVersion() {

@@ -1,5 +1,8 @@
 package io.crossdock.catalog;
 
+import com.google.common.reflect.Reflection;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -118,6 +121,34 @@ class TableStoreTest {
     assertThat(new TableStore(blobStore).loadTable(location).getColumns())
         .extracting(TableColumn::type)
         .isEqualTo(types);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void checkpointLeavesASlowListingToALaterOne() {
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    TableStore slowStore =
+        new TableStore(
+            Reflection.newProxy(
+                BlobStore.class,
+                (_, method, arguments) -> {
+                  if (method.getName().equals("list")) {
+                    release.join();
+                  }
+                  return method.invoke(blobStore, arguments);
+                }));
+    String firstLocation = createTable(Map.of());
+    TableStore.PreparedVersion version =
+        new TableStore.PreparedVersion(firstLocation, List.of(), List.of());
+    for (int commit = 0; !version.unreferencedFiles().contains(firstLocation); commit++) {
+      version =
+          slowStore.prepareCommitAndExpire(
+              version.metadataLocation(), TableChange.ofAppend(List.of(createFile("file-" + commit, 0))), 1);
+      if (commit == 5) {
+        release.complete(true);
+      }
+    }
+    assertThat(release).isDone();
   }
 
   @Test
