@@ -1,5 +1,6 @@
 package io.crossdock.storage;
 
+import java.util.Arrays;
 import java.time.Duration;
 
 /**
@@ -17,10 +18,17 @@ final class CongestionWindow {
   private static final double MAX_TARGET_SCALE = 4;
   private static final Duration MAX_PAUSE = Duration.ofSeconds(3);
 
+  private static final int DELAY_SAMPLE_COUNT = 8;
+
+  /** A reply that is later than the recent ones by more than this has probably been queued. */
+  private static final Duration MAX_JITTER = Duration.ofMillis(150);
+
+  private final long[] recentDelayNanos = new long[DELAY_SAMPLE_COUNT];
   private final long targetDelayNanos;
   private final long minBytes;
   private final long maxBytes;
   private double sizeBytes;
+  private int nextSampleIndex;
 
   CongestionWindow(long targetDelayNanos, long minBytes, long maxBytes) {
     this.targetDelayNanos = targetDelayNanos;
@@ -42,11 +50,18 @@ final class CongestionWindow {
   void recordReply(long costBytes, long latencyNanos, long baseNanos, boolean isLimiting) {
     // A smaller window accepts more delay, so that the windows of all nodes converge.
     double scale = Math.clamp(REFERENCE_BYTES / sizeBytes, 1 / MAX_TARGET_SCALE, MAX_TARGET_SCALE);
-    double headroom = 1 - (latencyNanos - baseNanos) / (scale * targetDelayNanos + baseNanos / 4.0);
+    double headroom = 1 - removeJitter(latencyNanos - baseNanos) / (scale * targetDelayNanos + baseNanos / 4.0);
     if (headroom < 0 || isLimiting) {
       double weight = Math.min(1, costBytes / sizeBytes);
       resize(sizeBytes * Math.exp(GAIN * weight * Math.max(-1, headroom)));
     }
+  }
+
+  /** A queue delays every reply, whereas an idle store still answers some at its base latency. */
+  private long removeJitter(long delayNanos) {
+    recentDelayNanos[nextSampleIndex] = delayNanos;
+    nextSampleIndex = (nextSampleIndex + 1) % DELAY_SAMPLE_COUNT;
+    return Math.max(Arrays.stream(recentDelayNanos).min().orElseThrow(), delayNanos - MAX_JITTER.toNanos());
   }
 
   /** Discards growth from a time when other nodes may have been idle. */

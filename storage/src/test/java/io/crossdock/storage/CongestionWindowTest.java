@@ -1,5 +1,6 @@
 package io.crossdock.storage;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -29,6 +30,16 @@ class CongestionWindowTest {
     runRounds(windows, 50e6);
     assertThat((double) windows.getLast().getSizeBytes() / windows.getFirst().getSizeBytes())
         .isBetween(0.9, 1.1);
+  }
+
+  @Test
+  void growsWhileOnlyTheLatencyOfAnIdleStoreVaries() {
+    CongestionWindow window = new CongestionWindow(100_000_000, 1 << 20, 256 << 20);
+    Random random = new Random(1);
+    for (int reply = 0; reply < 2000; reply++) {
+      window.recordReply(PART_BYTES, (long) (20e6 + 60e6 * random.nextExponential()), 20_000_000, true);
+    }
+    assertThat(window.getSizeBytes()).isGreaterThan(128 << 20);
   }
 
   @Test
