@@ -39,7 +39,6 @@ final class AdoptedFileVersions {
 
   private static final int FOOTER_CHECKSUM_ID = CONTENT_VERSION_ID + 1;
   private static final int MAX_CACHED_FILE_COUNT = 100_000;
-  private static final int MIN_LISTED_FILE_COUNT = 200;
 
   /** Set by a registration that has compared every file with its partition. */
   static final String PARTITIONS_VERIFIED_PROPERTY = "crossdock.partitions-verified";
@@ -131,7 +130,7 @@ final class AdoptedFileVersions {
 
   /** A copy or a restore changes the store's version too, so the size and the footer decide. */
   private Map<String, BlobInfo> verifyFiles(IcebergTable table, List<DataFile> files) {
-    Map<String, BlobInfo> listedBlobs = listLargeDirectories(files);
+    Map<String, BlobInfo> listedBlobs = BulkLookup.listCoveringDirectories(blobStore, files.stream().map(DataFile::location).toList());
     Map<String, BlobInfo> uncomparedBlobs = new ConcurrentHashMap<>();
     Map<ImportedFile, Long> newVersions = new ConcurrentHashMap<>();
     List<BlobInfo> blobs =
@@ -162,31 +161,6 @@ final class AdoptedFileVersions {
     verifiedVersions.putAll(newVersions);
     return blobs.stream()
         .collect(Collectors.toMap(BlobInfo::location, blob -> blob, (first, _) -> first));
-  }
-
-  /** Lists the S3 directories with many of {@code files}, because a request lists 1,000 objects. */
-  private Map<String, BlobInfo> listLargeDirectories(List<DataFile> files) {
-    Multiset<String> directories =
-        files.stream()
-            .map(DataFile::location)
-            .filter(BlobStores::isRemote)
-            .map(location -> location.substring(0, location.lastIndexOf('/') + 1))
-            .collect(ImmutableMultiset.toImmutableMultiset());
-    Map<String, BlobInfo> blobs = new HashMap<>();
-    ConcurrentCalls.mapAll(
-            directories.elementSet().stream()
-                .filter(directory -> directories.count(directory) >= MIN_LISTED_FILE_COUNT)
-                .toList(),
-            directory -> {
-              try {
-                return blobStore.list(directory);
-              } catch (IOException failure) {
-                // The credentials may permit reads only. Any other failure recurs in the lookups.
-                return List.<BlobInfo>of();
-              }
-            })
-        .forEach(listing -> listing.forEach(blob -> blobs.put(blob.location(), blob)));
-    return blobs;
   }
 
   private BlobInfo getInfo(String location) {

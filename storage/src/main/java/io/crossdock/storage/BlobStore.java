@@ -41,6 +41,11 @@ public interface BlobStore extends AutoCloseable {
    */
   List<BlobInfo> list(String directory) throws IOException;
 
+  /** Like {@link #list}, but may stop once it has {@code minCount} objects. */
+  default List<BlobInfo> listFirstObjects(String directory, int minCount) throws IOException {
+    return list(directory);
+  }
+
   Optional<BlobInfo> findInfo(String location) throws IOException;
 
   /** Deletes an object. A missing object is not an error. */

@@ -29,6 +29,11 @@ abstract class ForwardingBlobStore implements BlobStore {
   }
 
   @Override
+  public List<BlobInfo> listFirstObjects(String directory, int minCount) throws IOException {
+    return selectStore(directory).listFirstObjects(directory, minCount);
+  }
+
+  @Override
   public Optional<BlobInfo> findInfo(String location) throws IOException {
     return selectStore(location).findInfo(location);
   }

@@ -118,6 +118,11 @@ final class S3BlobStore implements BlobStore {
 
   @Override
   public List<BlobInfo> list(String directory) throws IOException {
+    return listFirstObjects(directory, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public List<BlobInfo> listFirstObjects(String directory, int minCount) throws IOException {
     String prefix = toPrefix(directory);
     S3ObjectName name = S3ObjectName.parse(prefix);
     List<BlobInfo> blobs = new ArrayList<>();
@@ -125,7 +130,7 @@ final class S3BlobStore implements BlobStore {
     do {
       String token = nextToken;
       ListObjectsV2Response page =
-          requests.sendRead(
+          requests.sendListing(
               directory,
               client -> {
                 ListObjectsV2Response reply =
@@ -148,7 +153,7 @@ final class S3BlobStore implements BlobStore {
                 String.valueOf(object.eTag())));
       }
       nextToken = page.nextContinuationToken();
-    } while (nextToken != null);
+    } while (nextToken != null && blobs.size() < minCount);
     blobs.sort(Comparator.comparing(BlobInfo::location));
     return blobs;
   }

@@ -49,7 +49,7 @@ final class S3Endpoints implements AutoCloseable {
   /** One server. The mutable fields are guarded by the enclosing object. */
   static final class Endpoint {
     final S3Client client;
-    final PresignedReader reader;
+    final S3RangeReader reader;
     private final @Nullable URI url;
     private @Nullable Thread prober;
     private int requestCount;
@@ -57,7 +57,7 @@ final class S3Endpoints implements AutoCloseable {
     private long lastReplyNanos = System.nanoTime();
     private long avoidedUntilNanos = lastReplyNanos;
 
-    private Endpoint(@Nullable URI url, S3Client client, PresignedReader reader) {
+    private Endpoint(@Nullable URI url, S3Client client, S3RangeReader reader) {
       this.url = url;
       this.client = client;
       this.reader = reader;
@@ -155,7 +155,7 @@ final class S3Endpoints implements AutoCloseable {
             .chunkedEncodingEnabled(false)
             .pathStyleAccessEnabled(url != null)
             .build();
-    S3ClientBuilder client =
+    S3ClientBuilder builder =
         S3Client.builder()
             .httpClient(httpClient)
             .region(Region.of(config.region()))
@@ -165,17 +165,11 @@ final class S3Endpoints implements AutoCloseable {
             .serviceConfiguration(service)
             .overrideConfiguration(
                 override -> override.retryStrategy(AwsRetryStrategy.doNotRetry()));
-    S3Presigner.Builder presigner =
-        S3Presigner.builder()
-            .region(Region.of(config.region()))
-            .credentialsProvider(credentials)
-            .serviceConfiguration(service);
     if (url != null) {
-      client.endpointOverride(url);
-      presigner.endpointOverride(url);
+      builder.endpointOverride(url);
     }
-    return new Endpoint(
-        url, client.build(), new PresignedReader(presigner.build(), credentials, httpClient));
+    S3Client client = builder.build();
+    return new Endpoint(url, client, new S3RangeReader(client.utilities(), config, httpClient));
   }
 
   @Override
@@ -186,7 +180,6 @@ final class S3Endpoints implements AutoCloseable {
         endpoint.prober.interrupt();
       }
       endpoint.client.close();
-      endpoint.reader.close();
     });
     httpClient.close();
   }

@@ -15,14 +15,14 @@ final class S3HttpClient implements SdkHttpClient {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
 
-  /** The congestion windows limit the connections, so that no request waits for the pool. */
-  private final SdkHttpClient pooledClient =
-      Apache5HttpClient.builder()
-          .maxConnections(Integer.MAX_VALUE)
-          .connectionTimeout(CONNECTION_TIMEOUT)
-          .socketTimeout(SOCKET_TIMEOUT)
-          .expectContinueEnabled(false)
-          .build();
+  /** Delete markers can make one page of a listing take two minutes. */
+  private static final Duration SLOW_REPLY_TIMEOUT = Duration.ofMinutes(3);
+
+  /** While it is true, requests have {@link #SLOW_REPLY_TIMEOUT}. */
+  static final ScopedValue<Boolean> EXPECTS_SLOW_REPLY = ScopedValue.newInstance();
+
+  private final SdkHttpClient pooledClient = createPooledClient(SOCKET_TIMEOUT);
+  private final SdkHttpClient slowReplyClient = createPooledClient(SLOW_REPLY_TIMEOUT);
 
   private final SdkHttpClient verbatimPathClient =
       UrlConnectionHttpClient.builder()
@@ -30,15 +30,29 @@ final class S3HttpClient implements SdkHttpClient {
           .socketTimeout(SOCKET_TIMEOUT)
           .build();
 
+  /** The congestion windows limit the connections, so that no request waits for the pool. */
+  private static SdkHttpClient createPooledClient(Duration socketTimeout) {
+    return Apache5HttpClient.builder()
+        .maxConnections(Integer.MAX_VALUE)
+        .connectionTimeout(CONNECTION_TIMEOUT)
+        .socketTimeout(socketTimeout)
+        .expectContinueEnabled(false)
+        .build();
+  }
+
   @Override
   public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
-    return (request.httpRequest().encodedPath().contains("//") ? verbatimPathClient : pooledClient)
+    if (request.httpRequest().encodedPath().contains("//")) {
+      return verbatimPathClient.prepareRequest(request);
+    }
+    return (EXPECTS_SLOW_REPLY.orElse(false) ? slowReplyClient : pooledClient)
         .prepareRequest(request);
   }
 
   @Override
   public void close() {
     pooledClient.close();
+    slowReplyClient.close();
     verbatimPathClient.close();
   }
 }

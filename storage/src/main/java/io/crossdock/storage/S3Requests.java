@@ -1,5 +1,7 @@
 package io.crossdock.storage;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.crossdock.storage.BlobReader.StreamConsumer;
 import io.crossdock.storage.RequestQueue.Permit;
 import io.crossdock.storage.S3Endpoints.Endpoint;
@@ -82,6 +84,23 @@ final class S3Requests implements AutoCloseable {
   /** Sends a request whose reply is small, or of an unknown size. */
   <T> T sendRead(String location, Request<T> request) throws IOException {
     return send(location, reads.acquirePermit(0), request);
+  }
+
+  /**
+   * Like {@link #sendRead}. A listing that has failed twice gets a longer timeout while the store
+   * answers other requests. A longer first one would delay the change from a silent server.
+   */
+  <T> T sendListing(String location, Request<T> request) throws IOException {
+    List<Long> attemptStartNanos = new ArrayList<>();
+    return sendRead(
+        location,
+        client -> {
+          boolean isSlow =
+              attemptStartNanos.size() >= 2 && lastReplyNanos - attemptStartNanos.getLast() > 0;
+          attemptStartNanos.add(System.nanoTime());
+          return ScopedValue.where(S3HttpClient.EXPECTS_SLOW_REPLY, isSlow)
+              .call(() -> request.send(client));
+        });
   }
 
   <T> T sendWrite(String location, long byteCount, Request<T> request) throws IOException {

@@ -26,7 +26,8 @@ import java.util.stream.Collectors;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
- * The part of the S3 API that the blob store uses, for one bucket. It lists two keys per page, and
+ * The part of the S3 API that the blob store uses, for one bucket. It lists two keys per page,
+ * denies presigned URLs as a bucket policy can, and
  * requires Content-MD5 as a bucket with Object Lock does.
  */
 final class FakeS3Server implements AutoCloseable {
@@ -98,6 +99,8 @@ final class FakeS3Server implements AutoCloseable {
             : errorReplies.poll();
     if (error != null) {
       sendXml(exchange, error.status(), "<Error><Code>%s</Code></Error>".formatted(error.code()));
+    } else if (query.containsKey("X-Amz-Signature")) {
+      sendXml(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
     } else if (emptyReplyPrefixes.removeIf(
         (exchange.getRequestMethod() + " " + exchange.getRequestURI().getQuery())::startsWith)) {
       exchange.sendResponseHeaders(200, -1);

@@ -1,5 +1,10 @@
 package io.crossdock.storage;
 
+import java.net.URI;
+import java.net.URL;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.services.s3.S3Utilities;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.crossdock.storage.BlobReader.StreamConsumer;
@@ -19,11 +24,14 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
- * Range reads from one S3 server. A scan reads many ranges of each object, so the object's URL is
- * signed once, and a read skips the SDK's request pipeline. Thread-safe.
+ * Range reads from one S3 server. A scan reads many ranges of each object, so one request without a
+ * range is signed, and a read skips the SDK's request pipeline. The signature is in the headers, because
+ * a bucket policy can deny presigned URLs. Thread-safe.
  */
-final class PresignedReader implements AutoCloseable {
-  private static final Duration SIGNATURE_DURATION = Duration.ofHours(1);
+final class S3RangeReader {
+  /** S3 accepts a signature for 15 minutes, which must also cover the skew of the clocks. */
+  private static final Duration SIGNATURE_REUSE_PERIOD = Duration.ofMinutes(1);
+
   private static final int MAX_CACHED_REQUESTS = 1_000;
   private static final int MAX_SMALL_READ_BYTES = 128 << 10;
   private static final int MAX_ERROR_BYTES = 1_000;
@@ -33,31 +41,39 @@ final class PresignedReader implements AutoCloseable {
   /** A signature expires with its temporary credentials, whose successors have another key id. */
   private record SignatureKey(S3ObjectName name, String accessKeyId) {}
 
-  private final S3Presigner presigner;
+  private final S3Utilities utilities;
+  private final String region;
   private final AwsCredentialsProvider credentials;
   private final SdkHttpClient httpClient;
   private final LoadingCache<SignatureKey, SdkHttpRequest> signedRequests;
 
-  PresignedReader(
-      S3Presigner presigner, AwsCredentialsProvider credentials, SdkHttpClient httpClient) {
-    this.credentials = credentials;
-    this.presigner = presigner;
+  S3RangeReader(
+      S3Utilities utilities, S3Config config, SdkHttpClient httpClient) {
+    credentials = config.credentials();
+    region = config.region();
+    this.utilities = utilities;
     this.httpClient = httpClient;
     signedRequests =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(MAX_CACHED_REQUESTS)
-            .expireAfterWrite(SIGNATURE_DURATION.dividedBy(2))
+            .expireAfterWrite(SIGNATURE_REUSE_PERIOD)
             .build(key -> signRequest(key.name()));
   }
 
   private SdkHttpRequest signRequest(S3ObjectName name) {
-    return presigner
-        .presignGetObject(request ->
+    URL url = utilities.getUrl(object -> object.bucket(name.bucket()).key(name.key()));
+    return AwsV4HttpSigner.create()
+        .sign(request ->
             request
-                .signatureDuration(SIGNATURE_DURATION)
-                .getObjectRequest(object -> object.bucket(name.bucket()).key(name.key())))
-        .httpRequest();
+                .identity(credentials.resolveCredentials())
+                .request(
+                    SdkHttpRequest.builder().method(SdkHttpMethod.GET).uri(URI.create(url.toString())).build())
+                .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
+        .request();
   }
 
   /**
@@ -121,10 +137,5 @@ final class PresignedReader implements AutoCloseable {
                   .build())
           .build();
     }
-  }
-
-  @Override
-  public void close() {
-    presigner.close();
   }
 }
