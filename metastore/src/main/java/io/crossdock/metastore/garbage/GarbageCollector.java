@@ -1,5 +1,8 @@
 package io.crossdock.metastore.garbage;
 
+import java.io.UncheckedIOException;
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -53,6 +56,7 @@ public final class GarbageCollector implements AutoCloseable {
   /** An attempt at a stored entry reads its blob, so a pinned one is not tried in every round. */
   static final int STORED_ENTRY_RETRY_ROUNDS = 10;
 
+  private static final int ROUNDS_PER_WARNING = 60;
   private static final int THREADS_PER_KIND = 8;
 
   /** Each has its own threads, so that a long deletion delays no other kind. */
@@ -71,6 +75,7 @@ public final class GarbageCollector implements AutoCloseable {
     @Nullable CompletableFuture<Optional<Garbage>> remainder;
     long nextRound;
     boolean hasDeletedOnce;
+    boolean hasFailed;
 
     Deletion(List<Version> pinnedVersions) {
       this.pinnedVersions = pinnedVersions;
@@ -85,12 +90,18 @@ public final class GarbageCollector implements AutoCloseable {
   private final PeriodicTask task = new PeriodicTask();
   private final Map<Kind, ExecutorService> executors;
   private final Map<String, Deletion> deletions = new HashMap<>();
+
+  /** The keys of the entries that wait for a retry, in the order of their last failure. */
+  private final SequencedSet<String> failedKeys = new LinkedHashSet<>();
+
   private volatile Consumer<List<String>> deletionListener = _ -> {};
 
   /** See {@link WarehouseLease#prepareDeletion}. */
   private LongPredicate deletionGuard = _ -> true;
 
   private long round;
+  private long nextWarningRound;
+  private int succeededRetryCount;
 
   public GarbageCollector(
       MetadataLog log,
@@ -188,11 +199,12 @@ public final class GarbageCollector implements AutoCloseable {
     if (!deletionGuard.test(newestIndex)) {
       return;
     }
+    scheduleRetries();
     Map<String, Optional<Garbage>> updates = new HashMap<>();
     entries.forEach((key, garbage) -> {
       if (snapshot.getVersion(Garbage.KEYSPACE.name(), key) <= oldestIndex) {
         Optional<Garbage> remainder =
-            advanceDeletion(deletions.computeIfAbsent(key, _ -> new Deletion(versions)), garbage);
+            advanceDeletion(key, deletions.computeIfAbsent(key, _ -> new Deletion(versions)), garbage);
         if (!remainder.equals(Optional.of(garbage))) {
           updates.put(key, remainder);
         }
@@ -218,8 +230,31 @@ public final class GarbageCollector implements AutoCloseable {
     return locations;
   }
 
+  /**
+   * Allows one retry per round, and two more for each that has succeeded. A permanent failure, such
+   * as a missing permission, thus costs a constant rate of requests however much garbage waits.
+   */
+  private void scheduleRetries() {
+    failedKeys.retainAll(deletions.keySet());
+    for (int count = 1 + 2 * succeededRetryCount; count > 0 && !failedKeys.isEmpty(); count--) {
+      requireNonNull(deletions.get(failedKeys.removeFirst())).nextRound = round;
+    }
+    succeededRetryCount = 0;
+  }
+
+  private void recordFailure(String key, Deletion deletion, Throwable failure) {
+    deletion.remainder = null;
+    deletion.hasFailed = true;
+    deletion.nextRound = Long.MAX_VALUE;
+    failedKeys.add(key);
+    if (round >= nextWarningRound) {
+      nextWarningRound = round + ROUNDS_PER_WARNING;
+      LOGGER.warn("{} deletions of garbage failed and will be repeated", failedKeys.size(), failure);
+    }
+  }
+
   /** Starts an attempt if one is due, and returns what is known to remain of {@code garbage}. */
-  private Optional<Garbage> advanceDeletion(Deletion deletion, Garbage garbage) {
+  private Optional<Garbage> advanceDeletion(String key, Deletion deletion, Garbage garbage) {
     boolean isLastPass = deletion.hasDeletedOnce || garbage.directories().isEmpty();
     if (deletion.remainder == null && round >= deletion.nextRound) {
       deletion.pinnedVersions = deletion.pinnedVersions.stream().filter(Version::isPinned).toList();
@@ -232,6 +267,12 @@ public final class GarbageCollector implements AutoCloseable {
     if (deletion.remainder == null || !deletion.remainder.isDone()) {
       return Optional.of(garbage);
     }
+    if (deletion.remainder.isCompletedExceptionally()) {
+      recordFailure(key, deletion, deletion.remainder.exceptionNow());
+      return Optional.of(garbage);
+    }
+    succeededRetryCount += deletion.hasFailed ? 1 : 0;
+    deletion.hasFailed = false;
     Optional<Garbage> remainder = deletion.remainder.join();
     deletion.remainder = null;
     if (remainder.isEmpty() && !isLastPass) {
@@ -253,9 +294,8 @@ public final class GarbageCollector implements AutoCloseable {
         () -> {
           try {
             return deleter.deleteGarbage(garbage, isLastPass);
-          } catch (IOException | RuntimeException e) {
-            LOGGER.warn("A deletion of garbage failed and will be repeated", e);
-            return Optional.of(garbage);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
           }
         },
         requireNonNull(executors.get(kind)));

@@ -1,5 +1,8 @@
 package io.crossdock.metastore.garbage;
 
+import com.google.common.reflect.Reflection;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -111,6 +114,35 @@ class GarbageCollectorTest {
     }
     collector.runRound();
     assertThat(file).doesNotExist();
+    assertThat(log.readSnapshot().list(Garbage.KEYSPACE)).isEmpty();
+  }
+
+  @Test
+  void retriesDeniedDeletionsAtAConstantRateAndCatchesUpAfterwards() throws IOException {
+    AtomicBoolean isDenied = new AtomicBoolean(true);
+    AtomicInteger denialCount = new AtomicInteger();
+    BlobStore restrictedStore =
+        Reflection.newProxy(
+            BlobStore.class,
+            (_, method, arguments) -> {
+              if (isDenied.get()) {
+                denialCount.incrementAndGet();
+                throw new IOException("AccessDenied");
+              }
+              return method.invoke(blobStore, arguments);
+            });
+    GarbageCollector restricted =
+        new GarbageCollector(
+            log, restrictedStore, tables, _ -> pins.getPinnedFiles(), MoreExecutors::newDirectExecutorService);
+    for (int round = 0; round < 100; round++) {
+      Path file = createFile("table/" + round);
+      log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
+      restricted.runRound();
+    }
+    assertThat(denialCount).hasValueBetween(100, 200);
+
+    isDenied.set(false);
+    IntStream.range(0, 8).forEach(_ -> restricted.runRound());
     assertThat(log.readSnapshot().list(Garbage.KEYSPACE)).isEmpty();
   }
 
