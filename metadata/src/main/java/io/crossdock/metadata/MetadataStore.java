@@ -87,10 +87,6 @@ public final class MetadataStore {
     return Outcome.COMMITTED;
   }
 
-  public byte[] exportImage() {
-    return RecordCodec.encode(createImage());
-  }
-
   /** The image shares its values with the store. */
   public synchronized Image createImage() {
     return new Image(
@@ -100,8 +96,7 @@ public final class MetadataStore {
         new LinkedHashMap<>(commitIndexes));
   }
 
-  public synchronized void importImage(byte[] bytes) {
-    Image image = RecordCodec.decode(bytes, Image.class);
+  public synchronized void importImage(Image image) {
     checkFormatVersion("snapshot", image.formatVersion());
     commitIndexes.clear();
     image.commitIndexes().entrySet().stream()

@@ -20,7 +20,7 @@ class MetadataStoreTest {
     store.applyCommand(2, buildPut("second", 2, _ -> {}));
 
     MetadataStore restored = new MetadataStore();
-    restored.importImage(store.exportImage());
+    restored.importImage(store.createImage());
     assertThat(restored.applyCommand(3, first)).isEqualTo(Outcome.COMMITTED);
     assertThat(restored.getSnapshot().get(VALUES, "key")).contains(new Value(2));
 

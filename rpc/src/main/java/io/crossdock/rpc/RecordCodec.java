@@ -1,5 +1,6 @@
 package io.crossdock.rpc;
 
+import java.io.InputStream;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.io.IOException;
@@ -122,6 +123,10 @@ public final class RecordCodec {
   /** Decodes a value; {@code type} is its record class or a sealed interface that it implements. */
   public static <T> T decode(byte[] bytes, Class<T> type) {
     return MAPPER.readValue(bytes, type);
+  }
+
+  public static <T> T decodeFrom(InputStream input, Class<T> type) {
+    return MAPPER.readValue(input, type);
   }
 
   public static <T> T decode(byte[] bytes, int offset, int length, Class<T> type) {

@@ -1,5 +1,6 @@
 package io.crossdock.metadata.raft;
 
+import java.io.InputStream;
 import io.crossdock.metadata.MetadataCommand;
 import io.crossdock.metadata.MetadataStore;
 import io.crossdock.metadata.raft.RaftMessage.LeaderReply;
@@ -147,7 +148,9 @@ final class MetadataStateMachine extends BaseStateMachine {
                       .equals(MD5FileUtil.computeMd5ForFile(file.toFile()))) {
                 throw new CorruptedFileException(file.toFile(), "its MD5 digest does not match");
               }
-              store.importImage(Files.readAllBytes(file));
+              try (InputStream input = Files.newInputStream(file)) {
+                store.importImage(RecordCodec.decodeFrom(input, MetadataStore.Image.class));
+              }
               setLastAppliedTermIndex(snapshot.getTermIndex());
             },
             IOException.class);

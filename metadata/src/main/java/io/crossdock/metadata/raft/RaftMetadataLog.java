@@ -216,7 +216,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
       return started;
     } catch (IOException | RuntimeException e) {
       started.close();
-      store.importImage(new MetadataStore().exportImage());
+      store.importImage(new MetadataStore().createImage());
       throw e;
     }
   }
