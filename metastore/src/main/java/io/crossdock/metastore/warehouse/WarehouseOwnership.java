@@ -1,5 +1,6 @@
 package io.crossdock.metastore.warehouse;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -250,10 +251,31 @@ public final class WarehouseOwnership implements AutoCloseable {
             generation,
             directoryId);
     blobStore.writeAll(markerLocation, new byte[0]);
-    blobStore.replaceAll(ownClaimLocation, RecordCodec.encode(claim));
+    storeClaim(claim, claims.values());
     ownClaim = claim;
     lease.extendLease(checkStart);
     return true;
+  }
+
+  /** A master whose stored claim still identifies it starts on a full warehouse too. */
+  private void storeClaim(Claim claim, Collection<Claim> storedClaims) throws IOException {
+    try {
+      blobStore.replaceAll(ownClaimLocation, RecordCodec.encode(claim));
+    } catch (IOException e) {
+      if (storedClaims.stream()
+          .noneMatch(stored ->
+              stored.masterName().equals(claim.masterName())
+                  && Objects.equals(stored.directoryId(), claim.directoryId()))) {
+        throw e;
+      }
+      LOGGER.warn("Cannot replace {}, so it is only renewed: {}", ownClaimLocation, e.getMessage());
+      writeGenerationFile(claim.generation());
+    }
+  }
+
+  /** A delayed duplicate request cannot revert a new name, and an empty file needs no disk block. */
+  private void writeGenerationFile(long generation) throws IOException {
+    blobStore.writeAll(claimDirectory + "/" + generation + ".generation", new byte[0]);
   }
 
   private boolean mayBeCopy(Map<String, Claim> claims, String directoryId) {
@@ -350,9 +372,7 @@ public final class WarehouseOwnership implements AutoCloseable {
     }
     try {
       if (isRequested || !lease.isValid()) {
-        // A delayed duplicate request cannot revert a new name, and an empty file needs no disk
-        // block.
-        blobStore.writeAll(claimDirectory + "/" + generation + ".generation", new byte[0]);
+        writeGenerationFile(generation);
       } else {
         blobStore.writeAll(
             ownClaimLocation,

@@ -56,6 +56,18 @@ class WarehouseOwnershipTest {
         .hasMessageContaining("another cluster");
   }
 
+  @Test
+  void restartsOnAFullWarehouseAndStillRefusesAnOlderLog() throws IOException {
+    MetadataLog backup = copyLog();
+    interceptWrite(
+        ".claim",
+        () -> {
+          throw new IOException("No space left on device");
+        });
+    assertThat(claimWarehouse(log, HOST, "original").getLease().isValid()).isTrue();
+    assertThatThrownBy(() -> claimWarehouse(backup, HOST, "original")).hasMessageContaining("older copy");
+  }
+
   /** Earlier releases logged a cluster id, but no marker. */
   @Test
   void distinguishesTheLogsOfTwoClustersWithoutMarkers() throws IOException {
