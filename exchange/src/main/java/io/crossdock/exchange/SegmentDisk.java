@@ -58,7 +58,7 @@ final class SegmentDisk {
   private final BlobStore localFiles = BlobStores.create(null);
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
-  private final Map<String, Long> queryBytesByJob = new ConcurrentHashMap<>();
+  private final Map<String, Long> bytesByJob = new ConcurrentHashMap<>();
   private final AtomicLong unsyncedQueryBytes = new AtomicLong();
   private final AtomicLong unsyncedOtherBytes = new AtomicLong();
 
@@ -184,7 +184,7 @@ final class SegmentDisk {
    */
   long getEvictionBytes(String jobId, long length, IoClass ioClass) {
     long headroomBytes =
-        ioClass == IoClass.QUERY ? queryBytesByJob.getOrDefault(jobId, 0L) + length : 0;
+        ioClass == IoClass.QUERY ? bytesByJob.getOrDefault(jobId, 0L) + length : 0;
     long missingBytes = usedBytes.get() + length + headroomBytes - getClassLimitBytes(ioClass);
     return ioClass == IoClass.REPLICATION || missingBytes > getUsedBytes(IoClass.REPLICATION)
         ? 0
@@ -214,31 +214,41 @@ final class SegmentDisk {
   void reserveSpace(String jobId, long length, IoClass ioClass) {
     long classLimitBytes = getClassLimitBytes(ioClass);
     if (usedBytes.addAndGet(length) > classLimitBytes) {
-      throw new QueryException(
-          SqlState.DISK_FULL,
+      throw createDiskFullError(
+          ioClass, bytesByJob.getOrDefault(jobId, 0L) + length,
           "the exchange store in %s is full: it holds %d bytes, and its disk limit and the free space allow %d bytes for class %s"
               .formatted(
                   directory, usedBytes.addAndGet(-length), Math.max(0, classLimitBytes), ioClass));
     }
     usedBytesByClass.addAndGet(ioClass.ordinal(), length);
-    // A query leaves as much space as it holds, so that one with a huge output fails no other.
-    if (ioClass == IoClass.QUERY) {
-      long jobBytes = queryBytesByJob.merge(jobId, length, Long::sum);
-      if (jobBytes > classLimitBytes - usedBytes.get()) {
+    if (isJobOutput(ioClass)) {
+      long jobBytes = bytesByJob.merge(jobId, length, Long::sum);
+      // A query leaves as much space as it holds, so that one with a huge output fails no other.
+      if (ioClass == IoClass.QUERY && jobBytes > classLimitBytes - usedBytes.get()) {
         releaseSpace(jobId, length, ioClass);
-        throw new QueryException(
-            SqlState.DISK_FULL,
+        throw createDiskFullError(ioClass, jobBytes,
             "the query needs %d bytes in %s, more than half of the space available to it; a job with workload_class 'batch' has no such limit"
                 .formatted(jobBytes, directory));
       }
     }
   }
 
+  private static boolean isJobOutput(IoClass ioClass) {
+    return ioClass == IoClass.QUERY || ioClass == IoClass.BATCH;
+  }
+
+  /** Only the largest job must fail. The others can wait for its space, without a deadlock. */
+  private QueryException createDiskFullError(IoClass ioClass, long jobBytes, String message) {
+    return isJobOutput(ioClass) && bytesByJob.values().stream().anyMatch(bytes -> bytes > jobBytes)
+        ? new DiskContentionException(message)
+        : new QueryException(SqlState.DISK_FULL, message);
+  }
+
   void releaseSpace(String jobId, long length, IoClass ioClass) {
     usedBytes.addAndGet(-length);
     usedBytesByClass.addAndGet(ioClass.ordinal(), -length);
-    if (ioClass == IoClass.QUERY) {
-      queryBytesByJob.computeIfPresent(
+    if (isJobOutput(ioClass)) {
+      bytesByJob.computeIfPresent(
           jobId, (_, jobBytes) -> jobBytes == length ? null : jobBytes - length);
     }
   }

@@ -26,4 +26,16 @@ class SegmentDiskTest {
     disk.reserveSpace("large", 300, IoClass.QUERY);
     assertThat(disk.getUsedBytes()).isEqualTo(500);
   }
+
+  @Test
+  void onlyASmallerJobWaitsForSpace(@TempDir Path directory) throws IOException {
+    SegmentDisk disk = new SegmentDisk(directory, 1000);
+    disk.reserveSpace("large", 800, IoClass.BATCH);
+    assertThatThrownBy(() -> disk.reserveSpace("write", 100, IoClass.BATCH))
+        .isInstanceOf(DiskContentionException.class);
+    assertThatThrownBy(() -> disk.reserveSpace("query", 100, IoClass.QUERY))
+        .isInstanceOf(DiskContentionException.class);
+    assertThatThrownBy(() -> disk.reserveSpace("large", 100, IoClass.BATCH))
+        .isExactlyInstanceOf(QueryException.class);
+  }
 }

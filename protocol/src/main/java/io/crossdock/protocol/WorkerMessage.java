@@ -102,7 +102,9 @@ public sealed interface WorkerMessage {
     /**
      * Disk, memory, storage or shutdown of this worker: retry a few times, preferably elsewhere.
      */
-    WORKER_ERROR
+    WORKER_ERROR,
+    /** A larger job has filled the disk: retry until that job has released its space. */
+    DISK_CONTENTION
   }
 
   /** {@code holder} has a complete replica. Follows the attempt's {@link TaskFinished}. */

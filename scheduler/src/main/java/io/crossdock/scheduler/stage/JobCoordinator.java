@@ -49,6 +49,11 @@ final class JobCoordinator {
   private static final int MAX_WORKER_ERRORS_PER_TASK = 5;
   private static final int MAX_LOST_INPUTS_PER_TASK = 50;
 
+  /** The pause before a retry doubles from one tick to 25.6 s, so a task waits for 30 minutes. */
+  private static final int MAX_DISK_CONTENTIONS_PER_TASK = 78;
+
+  private static final int MAX_BACKOFF_DOUBLINGS = 8;
+
   /** Longer than the timeouts of reads and writes, whose errors name the cause. */
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
@@ -288,6 +293,10 @@ final class JobCoordinator {
           case USER_ERROR -> true;
           case WORKER_ERROR -> ++task.workerErrorCount >= MAX_WORKER_ERRORS_PER_TASK;
           case LOST_INPUT -> ++task.lostInputCount >= MAX_LOST_INPUTS_PER_TASK;
+          case DISK_CONTENTION -> {
+            dispatcher.pauseDispatch(1 << Math.min(task.diskContentionCount, MAX_BACKOFF_DOUBLINGS));
+            yield ++task.diskContentionCount >= MAX_DISK_CONTENTIONS_PER_TASK;
+          }
         };
     String lostName = report.lostInput() == null ? "" : report.lostInput().name();
     if (stage.copyInputs != null && lostName.startsWith(CopyExchange.MISSING_SEGMENT_PREFIX)) {

@@ -63,6 +63,7 @@ final class Task {
   int inheritedAttemptCount;
   boolean hasBeenCommitted;
   int lostInputCount;
+  int diskContentionCount;
 
   /** Whether an output was discarded because an attempt of this task could not read it. */
   boolean hasCausedRerun;

@@ -35,6 +35,7 @@ final class TaskDispatcher {
   private int driverLimit = NO_DRIVER_LIMIT;
   private boolean needsDispatch;
   private boolean hasDeferredReruns;
+  private int remainingPauseTicks;
 
   TaskDispatcher(JobSpec job, JobWorkers workers, List<StageRun> stages, ResultDelivery result) {
     this.job = job;
@@ -54,7 +55,14 @@ final class TaskDispatcher {
     driverLimit = limit;
   }
 
+  /** Starts no task for {@code tickCount} ticks. */
+  void pauseDispatch(int tickCount) {
+    remainingPauseTicks = Math.max(remainingPauseTicks, tickCount);
+    needsDispatch = true;
+  }
+
   void handleTick() {
+    remainingPauseTicks = Math.max(0, remainingPauseTicks - 1);
     needsDispatch |= hasDeferredReruns;
     hasDeferredReruns = false;
     for (StageRun stage : readyStages) {
@@ -74,6 +82,9 @@ final class TaskDispatcher {
    * @param earlyLayout gives such a stage its tasks, if it can
    */
   void dispatchTasks(Consumer<StageRun> earlyLayout) {
+    if (remainingPauseTicks > 0) {
+      return;
+    }
     List<StageRun> ready = stages.stream().filter(StageRun::hasRunnableTasks).toList();
     // Under a limit, the end of a task on one worker lets a task start on any other.
     boolean triesAllWorkers =

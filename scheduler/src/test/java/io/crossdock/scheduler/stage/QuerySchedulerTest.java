@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.vector.SqlState;
+import io.crossdock.protocol.TaskMetrics;
 import static io.crossdock.scheduler.stage.ScriptedCluster.createFiles;
 import static io.crossdock.scheduler.stage.ScriptedCluster.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,6 +44,35 @@ final class QuerySchedulerTest {
     assertThat(tasks)
         .extracting(task -> task.assignment().driverCount())
         .containsExactly(8, 8, 8, 8, 1);
+  }
+
+  @Test
+  void taskWaitsWithBackoffForTheDiskSpaceOfALargerJob() {
+    RunningJob job = cluster.submitQuery("query", Map.of(0, createFiles("file-", 1, 10)), SCAN);
+    List<StartedTask> tasks = cluster.takeTasks();
+    int attemptCount = 0;
+    for (int tick = 0; tick < 3000 || tasks.isEmpty(); tick++) {
+      for (StartedTask task : tasks) {
+        attemptCount++;
+        cluster.sendReport(
+            task.worker(),
+            new WorkerMessage.TaskFailed(
+                task.assignment().attempt(),
+                WorkerMessage.FailureKind.DISK_CONTENTION,
+                SqlState.DISK_FULL,
+                "the disk is full",
+                null,
+                new TaskMetrics(0, 0, 0, 0, 0, 0, 0)));
+      }
+      cluster.scheduler.handleTick();
+      cluster.workers.forEach(worker -> cluster.sendReport(worker, new WorkerMessage.ProbeReply()));
+      tasks = cluster.takeTasks();
+      assertThat(job.getCompletion()).isNotDone();
+    }
+    assertThat(attemptCount).isBetween(10, 30);
+    cluster.finishTask(Iterables.getOnlyElement(tasks), 1);
+    cluster.takeTasks();
+    assertThat(job.getCompletion()).isCompleted();
   }
 
   @Test

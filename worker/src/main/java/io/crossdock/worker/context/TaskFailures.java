@@ -1,5 +1,6 @@
 package io.crossdock.worker.context;
 
+import io.crossdock.exchange.DiskContentionException;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentLostException;
 import io.crossdock.protocol.AttemptId;
@@ -51,7 +52,7 @@ public final class TaskFailures {
           metrics);
     }
     FailureKind kind =
-        WORKER_ERRORS.contains(error.getSqlState())
+        error instanceof DiskContentionException ? FailureKind.DISK_CONTENTION : WORKER_ERRORS.contains(error.getSqlState())
             ? FailureKind.WORKER_ERROR
             : FailureKind.USER_ERROR;
     if (kind == FailureKind.WORKER_ERROR) {
