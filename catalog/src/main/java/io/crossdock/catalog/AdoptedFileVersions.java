@@ -2,18 +2,14 @@ package io.crossdock.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.ImmutableMultiset;
-import com.google.common.collect.Multiset;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.format.ParquetFormatException;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
-import io.crossdock.storage.BlobStores;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -130,7 +126,9 @@ final class AdoptedFileVersions {
 
   /** A copy or a restore changes the store's version too, so the size and the footer decide. */
   private Map<String, BlobInfo> verifyFiles(IcebergTable table, List<DataFile> files) {
-    Map<String, BlobInfo> listedBlobs = BulkLookup.listCoveringDirectories(blobStore, files.stream().map(DataFile::location).toList());
+    Map<String, BlobInfo> listedBlobs =
+        BulkLookup.listCoveringDirectories(
+            blobStore, files.stream().map(DataFile::location).toList());
     Map<String, BlobInfo> uncomparedBlobs = new ConcurrentHashMap<>();
     Map<ImportedFile, Long> newVersions = new ConcurrentHashMap<>();
     List<BlobInfo> blobs =

@@ -24,8 +24,11 @@ final class BulkLookup {
 
   private BulkLookup() {}
 
-  /** Returns objects by location. The caller must look up those of {@code locations} that it lacks. */
-  static Map<String, BlobInfo> listCoveringDirectories(BlobStore blobStore, List<String> locations) {
+  /**
+   * Returns objects by location. The caller must look up those of {@code locations} that it lacks.
+   */
+  static Map<String, BlobInfo> listCoveringDirectories(
+      BlobStore blobStore, List<String> locations) {
     Map<String, BlobInfo> blobs = new HashMap<>();
     if (locations.size() >= MIN_LOCATION_COUNT) {
       ConcurrentCalls.mapLazily(
@@ -61,7 +64,8 @@ final class BulkLookup {
     return location.substring(0, location.lastIndexOf('/', location.length() - 2) + 1);
   }
 
-  private static List<BlobInfo> listDirectory(BlobStore blobStore, String directory, int locationCount) {
+  private static List<BlobInfo> listDirectory(
+      BlobStore blobStore, String directory, int locationCount) {
     try {
       return blobStore.listFirstObjects(directory, MAX_LISTED_OBJECTS_PER_LOCATION * locationCount);
     } catch (IOException failure) {

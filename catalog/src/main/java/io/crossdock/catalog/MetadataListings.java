@@ -57,7 +57,9 @@ final class MetadataListings {
       files =
           Optional.ofNullable(
               Uninterruptibles.getUninterruptibly(
-                  listing.files(), listing.deadlineNanos() - System.nanoTime(), TimeUnit.NANOSECONDS));
+                  listing.files(),
+                  listing.deadlineNanos() - System.nanoTime(),
+                  TimeUnit.NANOSECONDS));
     } catch (TimeoutException _) {
       return files;
     } catch (ExecutionException e) {

@@ -1,6 +1,5 @@
 package io.crossdock.catalog;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Maps;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.FilePack;
@@ -12,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
@@ -50,7 +49,11 @@ final class VersionWriter {
   private final StagedTable staged;
   private List<RestorePoint> restorePoints;
 
-  VersionWriter(TableStore store, MetadataFiles metadataFiles, MetadataListings listings, String baseLocation) {
+  VersionWriter(
+      TableStore store,
+      MetadataFiles metadataFiles,
+      MetadataListings listings,
+      String baseLocation) {
     this.listings = listings;
     this.store = store;
     this.metadataFiles = metadataFiles;
@@ -106,7 +109,8 @@ final class VersionWriter {
   private List<String> searchOrphansIfDue(Supplier<Optional<List<String>>> listing) {
     // A registered table has the property of its original, but starts at version 0.
     if (Math.abs(getBaseVersion() - base.getMetadata().propertyAsLong(ORPHAN_SEARCH_PROPERTY, 0))
-        < VERSIONS_PER_ORPHAN_SEARCH || listing.get().isEmpty()) {
+            < VERSIONS_PER_ORPHAN_SEARCH
+        || listing.get().isEmpty()) {
       return List.of();
     }
     staged.setProperties(Map.of(ORPHAN_SEARCH_PROPERTY, Long.toString(getBaseVersion())));
@@ -150,12 +154,12 @@ final class VersionWriter {
     staged.setProperties(base.getHistory().formatReplacedVersions(restorePoints));
     // Other edits list nothing, which keeps the interval short in which a commit can conflict.
     List<String> oldFiles =
-            edit instanceof TableEdit.ExpireSnapshots
-                ? selectMetadataOutsideSnapshots(metadataFiles.listFiles(getMetadataDirectory()))
-                : base.getMetadata().previousFiles().stream()
-                    .map(TableMetadata.MetadataLogEntry::file)
-                    .filter(staged::ownsFile)
-                    .toList();
+        edit instanceof TableEdit.ExpireSnapshots
+            ? selectMetadataOutsideSnapshots(metadataFiles.listFiles(getMetadataDirectory()))
+            : base.getMetadata().previousFiles().stream()
+                .map(TableMetadata.MetadataLogEntry::file)
+                .filter(staged::ownsFile)
+                .toList();
     return writeVersion(1, () -> oldFiles);
   }
 
@@ -288,9 +292,9 @@ final class VersionWriter {
   }
 
   /**
-   * Returns the versions and temporary files among {@code files}, and the manifests that no snapshot has. An
-   * attempt that wrote one of those has another base than the staged version, and so cannot commit
-   * after it.
+   * Returns the versions and temporary files among {@code files}, and the manifests that no
+   * snapshot has. An attempt that wrote one of those has another base than the staged version, and
+   * so cannot commit after it.
    */
   private List<String> selectMetadataOutsideSnapshots(List<String> files) {
     Set<String> referencedNames = new HashSet<>();
@@ -319,7 +323,8 @@ final class VersionWriter {
   /** These include the metadata files of attempts that never committed. */
   private static Stream<String> selectVersionsBefore(List<String> files, long version) {
     return files.stream()
-        .filter(file -> StagedTable.parseVersion(file) >= 0 && StagedTable.parseVersion(file) < version);
+        .filter(file ->
+            StagedTable.parseVersion(file) >= 0 && StagedTable.parseVersion(file) < version);
   }
 
   private String getMetadataDirectory() {

@@ -1,11 +1,9 @@
 package io.crossdock.catalog;
 
-import com.google.common.reflect.Reflection;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
@@ -41,10 +39,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -143,7 +143,9 @@ class TableStoreTest {
     for (int commit = 0; !version.unreferencedFiles().contains(firstLocation); commit++) {
       version =
           slowStore.prepareCommitAndExpire(
-              version.metadataLocation(), TableChange.ofAppend(List.of(createFile("file-" + commit, 0))), 1);
+              version.metadataLocation(),
+              TableChange.ofAppend(List.of(createFile("file-" + commit, 0))),
+              1);
       if (commit == 5) {
         release.complete(true);
       }

@@ -183,8 +183,7 @@ final class SegmentDisk {
    * succeed; 0 if that is unnecessary or would not suffice.
    */
   long getEvictionBytes(String jobId, long length, IoClass ioClass) {
-    long headroomBytes =
-        ioClass == IoClass.QUERY ? bytesByJob.getOrDefault(jobId, 0L) + length : 0;
+    long headroomBytes = ioClass == IoClass.QUERY ? bytesByJob.getOrDefault(jobId, 0L) + length : 0;
     long missingBytes = usedBytes.get() + length + headroomBytes - getClassLimitBytes(ioClass);
     return ioClass == IoClass.REPLICATION || missingBytes > getUsedBytes(IoClass.REPLICATION)
         ? 0
@@ -215,7 +214,8 @@ final class SegmentDisk {
     long classLimitBytes = getClassLimitBytes(ioClass);
     if (usedBytes.addAndGet(length) > classLimitBytes) {
       throw createDiskFullError(
-          ioClass, bytesByJob.getOrDefault(jobId, 0L) + length,
+          ioClass,
+          bytesByJob.getOrDefault(jobId, 0L) + length,
           "the exchange store in %s is full: it holds %d bytes, and its disk limit and the free space allow %d bytes for class %s"
               .formatted(
                   directory, usedBytes.addAndGet(-length), Math.max(0, classLimitBytes), ioClass));
@@ -226,7 +226,9 @@ final class SegmentDisk {
       // A query leaves as much space as it holds, so that one with a huge output fails no other.
       if (ioClass == IoClass.QUERY && jobBytes > classLimitBytes - usedBytes.get()) {
         releaseSpace(jobId, length, ioClass);
-        throw createDiskFullError(ioClass, jobBytes,
+        throw createDiskFullError(
+            ioClass,
+            jobBytes,
             "the query needs %d bytes in %s, more than half of the space available to it; a job with workload_class 'batch' has no such limit"
                 .formatted(jobBytes, directory));
       }

@@ -3,7 +3,6 @@ package io.crossdock.metadata;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.crossdock.metadata.MetadataCommand.Outcome;
-import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.VersionRange;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -22,4 +22,8 @@ public record ClassUsage(
     Map<String, Long> counters) {
   public static final ClassUsage NONE =
       new ClassUsage(Map.of(), 0, Map.of(), Map.of(), Map.of(), Map.of());
+
+  public long sumCpuNanos() {
+    return cpuNanos.values().stream().mapToLong(Long::longValue).sum();
+  }
 }

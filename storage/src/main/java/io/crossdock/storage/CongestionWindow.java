@@ -1,7 +1,7 @@
 package io.crossdock.storage;
 
-import java.util.Arrays;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * The bytes that one process may have in flight, adapted to the blob store's queueing delay. Every
@@ -50,7 +50,8 @@ final class CongestionWindow {
   void recordReply(long costBytes, long latencyNanos, long baseNanos, boolean isLimiting) {
     // A smaller window accepts more delay, so that the windows of all nodes converge.
     double scale = Math.clamp(REFERENCE_BYTES / sizeBytes, 1 / MAX_TARGET_SCALE, MAX_TARGET_SCALE);
-    double headroom = 1 - removeJitter(latencyNanos - baseNanos) / (scale * targetDelayNanos + baseNanos / 4.0);
+    double headroom =
+        1 - removeJitter(latencyNanos - baseNanos) / (scale * targetDelayNanos + baseNanos / 4.0);
     if (headroom < 0 || isLimiting) {
       double weight = Math.min(1, costBytes / sizeBytes);
       resize(sizeBytes * Math.exp(GAIN * weight * Math.max(-1, headroom)));
@@ -61,7 +62,8 @@ final class CongestionWindow {
   private long removeJitter(long delayNanos) {
     recentDelayNanos[nextSampleIndex] = delayNanos;
     nextSampleIndex = (nextSampleIndex + 1) % DELAY_SAMPLE_COUNT;
-    return Math.max(Arrays.stream(recentDelayNanos).min().orElseThrow(), delayNanos - MAX_JITTER.toNanos());
+    return Math.max(
+        Arrays.stream(recentDelayNanos).min().orElseThrow(), delayNanos - MAX_JITTER.toNanos());
   }
 
   /** Discards growth from a time when other nodes may have been idle. */

@@ -1,15 +1,12 @@
 package io.crossdock.storage;
 
-import java.net.URI;
-import java.net.URL;
-import software.amazon.awssdk.http.SdkHttpMethod;
-import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
-import software.amazon.awssdk.services.s3.S3Utilities;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.crossdock.storage.BlobReader.StreamConsumer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.regex.Matcher;
@@ -19,14 +16,16 @@ import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.services.s3.S3Utilities;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /**
  * Range reads from one S3 server. A scan reads many ranges of each object, so one request without a
- * range is signed, and a read skips the SDK's request pipeline. The signature is in the headers, because
- * a bucket policy can deny presigned URLs. Thread-safe.
+ * range is signed, and a read skips the SDK's request pipeline. The signature is in the headers,
+ * because a bucket policy can deny presigned URLs. Thread-safe.
  */
 final class S3RangeReader {
   /** S3 accepts a signature for 15 minutes, which must also cover the skew of the clocks. */
@@ -47,8 +46,7 @@ final class S3RangeReader {
   private final SdkHttpClient httpClient;
   private final LoadingCache<SignatureKey, SdkHttpRequest> signedRequests;
 
-  S3RangeReader(
-      S3Utilities utilities, S3Config config, SdkHttpClient httpClient) {
+  S3RangeReader(S3Utilities utilities, S3Config config, SdkHttpClient httpClient) {
     credentials = config.credentials();
     region = config.region();
     this.utilities = utilities;
@@ -68,7 +66,10 @@ final class S3RangeReader {
             request
                 .identity(credentials.resolveCredentials())
                 .request(
-                    SdkHttpRequest.builder().method(SdkHttpMethod.GET).uri(URI.create(url.toString())).build())
+                    SdkHttpRequest.builder()
+                        .method(SdkHttpMethod.GET)
+                        .uri(URI.create(url.toString()))
+                        .build())
                 .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                 .putProperty(AwsV4HttpSigner.REGION_NAME, region)
                 .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)

@@ -1,7 +1,5 @@
 package io.crossdock.storage;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.crossdock.storage.BlobReader.StreamConsumer;
 import io.crossdock.storage.RequestQueue.Permit;
 import io.crossdock.storage.S3Endpoints.Endpoint;
@@ -9,6 +7,8 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;

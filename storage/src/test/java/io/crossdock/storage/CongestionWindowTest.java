@@ -1,9 +1,9 @@
 package io.crossdock.storage;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +37,8 @@ class CongestionWindowTest {
     CongestionWindow window = new CongestionWindow(100_000_000, 1 << 20, 256 << 20);
     Random random = new Random(1);
     for (int reply = 0; reply < 2000; reply++) {
-      window.recordReply(PART_BYTES, (long) (20e6 + 60e6 * random.nextExponential()), 20_000_000, true);
+      window.recordReply(
+          PART_BYTES, (long) (20e6 + 60e6 * random.nextExponential()), 20_000_000, true);
     }
     assertThat(window.getSizeBytes()).isGreaterThan(128 << 20);
   }

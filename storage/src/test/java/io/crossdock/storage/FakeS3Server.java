@@ -27,8 +27,8 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * The part of the S3 API that the blob store uses, for one bucket. It lists two keys per page,
- * denies presigned URLs as a bucket policy can, and
- * requires Content-MD5 as a bucket with Object Lock does.
+ * denies presigned URLs as a bucket policy can, and requires Content-MD5 as a bucket with Object
+ * Lock does.
  */
 final class FakeS3Server implements AutoCloseable {
   private static final String PATH_PREFIX = "/bucket";

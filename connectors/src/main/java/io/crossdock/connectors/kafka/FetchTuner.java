@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Adapts the fetch settings of a reader whose brokers return no records with the default ones. Kafka
- * reports none of these cases as an error. Not thread-safe. See journal/real-services.md.
+ * Adapts the fetch settings of a reader whose brokers return no records with the default ones.
+ * Kafka reports none of these cases as an error. Not thread-safe. See journal/real-services.md.
  */
 final class FetchTuner {
   private static final Logger LOG = LoggerFactory.getLogger(FetchTuner.class);
@@ -68,7 +68,9 @@ final class FetchTuner {
     return records;
   }
 
-  /** Returns whether {@link #getProperties} has changed, so that the caller needs a new consumer. */
+  /**
+   * Returns whether {@link #getProperties} has changed, so that the caller needs a new consumer.
+   */
   boolean updateProperties(Consumer<?, ?> consumer) {
     boolean isLinkSlow = slowFetchDetector.detectSlowFetch(consumer);
     if (!isLinkSlow && pollNanos < CHECK_INTERVAL_NANOS) {

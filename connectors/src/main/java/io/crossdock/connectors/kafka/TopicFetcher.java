@@ -31,8 +31,6 @@ import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The blocking side of a {@link TopicReader}: moves records from a consumer to the queue. */
 final class TopicFetcher implements AutoCloseable {
@@ -190,7 +188,10 @@ final class TopicFetcher implements AutoCloseable {
     }
     if (assignment.stopsAtLogEnd()) {
       consumer
-          .endOffsets(added.stream().filter(partition -> !stopOffsets.containsKey(partition.partition())).toList())
+          .endOffsets(
+              added.stream()
+                  .filter(partition -> !stopOffsets.containsKey(partition.partition()))
+                  .toList())
           .forEach((partition, endOffset) ->
               stopOffsets.put(
                   partition.partition(),

@@ -1,11 +1,5 @@
 package io.crossdock.connectors.kafka;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.HashMap;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.TopicPartitionInfo;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.kafka.KafkaClients;
@@ -15,14 +9,20 @@ import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -48,8 +48,8 @@ final class TopicWatcher implements AutoCloseable {
   private int partitionCount;
 
   /**
-   * {@code replyListener} gets false for each timeout, and with each description of the topic whether
-   * all its leaders have answered their last probe.
+   * {@code replyListener} gets false for each timeout, and with each description of the topic
+   * whether all its leaders have answered their last probe.
    */
   TopicWatcher(
       SourceDefinition source, @Nullable String expectedTopicId, Consumer<Boolean> replyListener) {

@@ -38,7 +38,8 @@ class FetchTunerTest {
     consumer.updateEndOffsets(Map.of(PARTITION, 100L));
     metrics.addMetric(metrics.metricName("fetch-rate", "fetch"), (Measurable) (_, _) -> 10);
     metrics.addMetric(
-        metrics.metricName("fetch-throttle-time-max", "fetch"), (Measurable) (_, _) -> throttleMillis);
+        metrics.metricName("fetch-throttle-time-max", "fetch"),
+        (Measurable) (_, _) -> throttleMillis);
   }
 
   @Test

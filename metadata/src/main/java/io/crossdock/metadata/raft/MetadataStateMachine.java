@@ -1,12 +1,12 @@
 package io.crossdock.metadata.raft;
 
-import java.io.InputStream;
 import io.crossdock.metadata.MetadataCommand;
 import io.crossdock.metadata.MetadataStore;
 import io.crossdock.metadata.raft.RaftMessage.LeaderReply;
 import io.crossdock.rpc.RecordCodec;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;

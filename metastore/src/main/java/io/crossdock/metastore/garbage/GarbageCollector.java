@@ -1,8 +1,5 @@
 package io.crossdock.metastore.garbage;
 
-import java.io.UncheckedIOException;
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -22,13 +19,16 @@ import io.crossdock.metastore.warehouse.WarehouseLease;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.storage.BlobStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -204,7 +204,8 @@ public final class GarbageCollector implements AutoCloseable {
     entries.forEach((key, garbage) -> {
       if (snapshot.getVersion(Garbage.KEYSPACE.name(), key) <= oldestIndex) {
         Optional<Garbage> remainder =
-            advanceDeletion(key, deletions.computeIfAbsent(key, _ -> new Deletion(versions)), garbage);
+            advanceDeletion(
+                key, deletions.computeIfAbsent(key, _ -> new Deletion(versions)), garbage);
         if (!remainder.equals(Optional.of(garbage))) {
           updates.put(key, remainder);
         }
@@ -249,7 +250,8 @@ public final class GarbageCollector implements AutoCloseable {
     failedKeys.add(key);
     if (round >= nextWarningRound) {
       nextWarningRound = round + ROUNDS_PER_WARNING;
-      LOGGER.warn("{} deletions of garbage failed and will be repeated", failedKeys.size(), failure);
+      LOGGER.warn(
+          "{} deletions of garbage failed and will be repeated", failedKeys.size(), failure);
     }
   }
 

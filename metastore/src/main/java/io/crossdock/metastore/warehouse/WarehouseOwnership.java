@@ -1,6 +1,5 @@
 package io.crossdock.metastore.warehouse;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -24,6 +23,7 @@ import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -273,7 +273,9 @@ public final class WarehouseOwnership implements AutoCloseable {
     }
   }
 
-  /** A delayed duplicate request cannot revert a new name, and an empty file needs no disk block. */
+  /**
+   * A delayed duplicate request cannot revert a new name, and an empty file needs no disk block.
+   */
   private void writeGenerationFile(long generation) throws IOException {
     blobStore.writeAll(claimDirectory + "/" + generation + ".generation", new byte[0]);
   }

@@ -1,11 +1,9 @@
 package io.crossdock.metastore.garbage;
 
-import com.google.common.reflect.Reflection;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableStore;
@@ -40,6 +38,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -133,7 +133,11 @@ class GarbageCollectorTest {
             });
     GarbageCollector restricted =
         new GarbageCollector(
-            log, restrictedStore, tables, _ -> pins.getPinnedFiles(), MoreExecutors::newDirectExecutorService);
+            log,
+            restrictedStore,
+            tables,
+            _ -> pins.getPinnedFiles(),
+            MoreExecutors::newDirectExecutorService);
     for (int round = 0; round < 100; round++) {
       Path file = createFile("table/" + round);
       log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));

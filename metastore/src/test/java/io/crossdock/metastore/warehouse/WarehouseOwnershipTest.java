@@ -65,7 +65,8 @@ class WarehouseOwnershipTest {
           throw new IOException("No space left on device");
         });
     assertThat(claimWarehouse(log, HOST, "original").getLease().isValid()).isTrue();
-    assertThatThrownBy(() -> claimWarehouse(backup, HOST, "original")).hasMessageContaining("older copy");
+    assertThatThrownBy(() -> claimWarehouse(backup, HOST, "original"))
+        .hasMessageContaining("older copy");
   }
 
   /** Earlier releases logged a cluster id, but no marker. */

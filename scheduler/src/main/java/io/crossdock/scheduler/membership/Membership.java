@@ -13,6 +13,9 @@ public interface Membership {
 
     /** The worker's connection closed or it was silent for too long; the connection is closed. */
     void onWorkerLost(LiveWorker worker);
+
+    /** Most workers get only 1 / {@code factor} of the CPU time that their tasks need. */
+    default void onStarvationChanged(int factor) {}
   }
 
   /** Returns the live workers in name order. */

@@ -39,7 +39,7 @@ final class SilenceTimeout {
   }
 
   /** Ends the current check, and returns the most silent checks that a live worker may have. */
-  int finishCheck(int workerCount) {
+  int finishCheck(int workerCount, int starvationFactor) {
     checkNumber++;
     lastLateChecks.values().removeIf(number -> checkNumber - number > HISTORY_CHECK_COUNT);
     int maxLateCount =
@@ -47,6 +47,6 @@ final class SilenceTimeout {
     return lastLateChecks.size() > maxLateCount
             && FeatureFlag.ADAPTIVE_FAILURE_DETECTION.isEnabled()
         ? EXTENDED_CHECK_COUNT
-        : NORMAL_CHECK_COUNT;
+        : Math.min(EXTENDED_CHECK_COUNT, NORMAL_CHECK_COUNT * starvationFactor);
   }
 }

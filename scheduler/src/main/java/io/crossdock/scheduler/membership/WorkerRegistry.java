@@ -43,6 +43,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     final AtomicInteger silentChecks = new AtomicInteger();
     final AtomicLong heartbeatCount = new AtomicLong();
     final Map<WorkerInfo, Long> heartbeatCountsAtRefusal = new HashMap<>();
+    final CpuStarvation starvation = new CpuStarvation();
     volatile @Nullable Heartbeat heartbeat;
     boolean isDraining;
     boolean hasDrained;
@@ -70,6 +71,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   private final List<WorkerInfo> unsentJoins = new ArrayList<>();
   private final List<String> unsentLosses = new ArrayList<>();
   private final SilenceTimeout silenceTimeout = new SilenceTimeout();
+  private int starvationFactor = 1;
 
   public void start() {
     checker.start("worker-checker", SilenceTimeout.CHECK_INTERVAL, this::checkWorkers);
@@ -160,6 +162,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     if (registration != null) {
       registration.heartbeat = heartbeat;
       registration.silentChecks.set(0);
+      registration.starvation.recordHeartbeat(heartbeat.usage());
       registration.heartbeatCount.incrementAndGet();
       if (heartbeat.isDraining()) {
         markDraining(registration);
@@ -187,7 +190,8 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     registrations.forEach(registration ->
         silenceTimeout.recordSilence(
             registration.info.name(), registration.silentChecks.incrementAndGet()));
-    int maxSilentChecks = silenceTimeout.finishCheck(registrations.size());
+    updateStarvation(registrations);
+    int maxSilentChecks = silenceTimeout.finishCheck(registrations.size(), starvationFactor);
     for (Registration registration : registrations) {
       if (registration.silentChecks.get() > maxSilentChecks) {
         removeWorker(
@@ -199,6 +203,20 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     }
     if (!unsentJoins.isEmpty() || !unsentLosses.isEmpty()) {
       broadcastChange();
+    }
+  }
+
+  private void updateStarvation(List<Registration> registrations) {
+    int factor =
+        CpuStarvation.computeFactor(
+            registrations.stream().map(registration -> registration.starvation).toList());
+    if (factor != starvationFactor) {
+      if (Math.min(factor, starvationFactor) == 1) {
+        LOGGER.info(
+            "The workers' CPU starvation factor, which multiplies their timeouts, is {}", factor);
+      }
+      starvationFactor = factor;
+      listeners.forEach(listener -> listener.onStarvationChanged(factor));
     }
   }
 

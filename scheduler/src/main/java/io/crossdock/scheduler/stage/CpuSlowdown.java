@@ -87,15 +87,12 @@ final class CpuSlowdown {
     elapsedNanos =
         Math.min(elapsedNanos, sampleNanos)
             + (double) (usage.quantumNanos() - previous.quantumNanos());
-    cpuNanos = cpuNanos * retainedFraction + (double) (sumCpuNanos(usage) - sumCpuNanos(previous));
+    cpuNanos =
+        cpuNanos * retainedFraction + (double) (usage.sumCpuNanos() - previous.sumCpuNanos());
     return false;
   }
 
   private double getRatio() {
     return elapsedNanos / Math.max(1, cpuNanos);
-  }
-
-  private static long sumCpuNanos(ClassUsage usage) {
-    return usage.cpuNanos().values().stream().mapToLong(Long::longValue).sum();
   }
 }

@@ -57,6 +57,9 @@ final class JobCoordinator {
   /** Longer than the timeouts of reads and writes, whose errors name the cause. */
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
+  /** A worker reports no shorter stall. */
+  private static final Duration STALL_THRESHOLD = Duration.ofSeconds(5);
+
   /** Up to these sizes, the layout and deployment of a stage take under about a millisecond. */
   private static final int MAX_SPLITS_FOR_CHEAP_EVENTS = 1024;
 
@@ -66,6 +69,7 @@ final class JobCoordinator {
   private final JobSpec spec;
   private final JobWorkers workers;
   private final CopyInventory copyInventory;
+  private final RetryBudgets budgets;
   private final Consumer<Runnable> eventSink;
   private final List<StageRun> stages = new ArrayList<>();
   private final ResultDelivery result;
@@ -89,6 +93,7 @@ final class JobCoordinator {
       Consumer<Runnable> eventSink) {
     this.spec = spec;
     this.copyInventory = copyInventory;
+    this.budgets = budgets;
     this.eventSink = eventSink;
     workers = new JobWorkers(spec, budgets);
     for (Stage stage : spec.plan().plan().stages()) {
@@ -239,6 +244,7 @@ final class JobCoordinator {
       return;
     }
     StageRun stage = stages.get(report.attempt().stageId());
+    int factor = budgets.getStarvationFactor();
     if (report.stalledMillis() >= STALL_TIMEOUT.toMillis()) {
       cancelAndFailAttempt(
           report.attempt(),
@@ -247,7 +253,8 @@ final class JobCoordinator {
           "task %d of stage %d made no progress on worker %s for %d ms"
               .formatted(
                   task.index, stage.stage.id(), sender.getWorker().name(), report.stalledMillis()));
-    } else if (task.attempts.size() == 1) {
+    } else if (task.attempts.size() == 1
+        && (factor == 1 || report.stalledMillis() >= factor * STALL_THRESHOLD.toMillis())) {
       stage.markStalled(task);
       dispatcher.requestDispatch();
     }
@@ -294,7 +301,8 @@ final class JobCoordinator {
           case WORKER_ERROR -> ++task.workerErrorCount >= MAX_WORKER_ERRORS_PER_TASK;
           case LOST_INPUT -> ++task.lostInputCount >= MAX_LOST_INPUTS_PER_TASK;
           case DISK_CONTENTION -> {
-            dispatcher.pauseDispatch(1 << Math.min(task.diskContentionCount, MAX_BACKOFF_DOUBLINGS));
+            dispatcher.pauseDispatch(
+                1 << Math.min(task.diskContentionCount, MAX_BACKOFF_DOUBLINGS));
             yield ++task.diskContentionCount >= MAX_DISK_CONTENTIONS_PER_TASK;
           }
         };

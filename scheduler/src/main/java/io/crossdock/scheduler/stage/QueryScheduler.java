@@ -123,7 +123,7 @@ public final class QueryScheduler implements Membership.Listener {
   /** Advances the time of the workers' health and of all jobs. */
   public void handleTick() {
     synchronized (this) {
-      boolean hasMoreWorkers = WorkerAvoidance.updateAvoidance(workers.values());
+      boolean hasMoreWorkers = WorkerAvoidance.updateAvoidance(workers.values(), isStarved());
       boolean isDiskShort = workers.values().stream().anyMatch(WorkerSlots::isDiskShort);
       enqueueForAllJobs(job -> {
         job.handleTick(isDiskShort);
@@ -208,6 +208,16 @@ public final class QueryScheduler implements Membership.Listener {
       enqueueForAllJobs(job -> job.getDispatcher().requestDispatch());
     }
     scheduleAllJobs();
+  }
+
+  @Override
+  public void onStarvationChanged(int factor) {
+    budgets.setStarvationFactor(factor);
+  }
+
+  /** Returns whether the workers have no CPU time for optional work. */
+  boolean isStarved() {
+    return budgets.getStarvationFactor() > 1;
   }
 
   @Override

@@ -23,6 +23,16 @@ final class RetryBudgets {
   private final AtomicInteger rerunDriverCount = new AtomicInteger();
   private final AtomicInteger hedgeCredits = new AtomicInteger(MAX_HEDGE_CREDITS);
   private volatile int coreCount;
+  private volatile int starvationFactor = 1;
+
+  /** Returns the multiplier of the timeouts after which a task gets a second attempt. */
+  int getStarvationFactor() {
+    return starvationFactor;
+  }
+
+  void setStarvationFactor(int factor) {
+    starvationFactor = factor;
+  }
 
   void setCoreCount(int coreCount) {
     this.coreCount = coreCount;

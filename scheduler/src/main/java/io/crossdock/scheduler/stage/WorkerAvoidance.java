@@ -19,12 +19,12 @@ final class WorkerAvoidance {
   private WorkerAvoidance() {}
 
   /** Call once per tick. Returns whether a worker has become available. */
-  static boolean updateAvoidance(Collection<WorkerSlots> workers) {
+  static boolean updateAvoidance(Collection<WorkerSlots> workers, boolean isStarved) {
     List<WorkerSlots> active = workers.stream().filter(WorkerSlots::isActive).toList();
     List<WorkerSlots> avoided = active.stream().filter(worker -> !worker.isAvailable()).toList();
     reserveStreamWorkers(active);
     avoidSlowWorkers(active);
-    suspectSilentWorkers(workers);
+    suspectSilentWorkers(workers, isStarved);
     return avoided.stream().anyMatch(WorkerSlots::isAvailable);
   }
 
@@ -50,7 +50,7 @@ final class WorkerAvoidance {
     }
   }
 
-  private static void suspectSilentWorkers(Collection<WorkerSlots> workers) {
+  private static void suspectSilentWorkers(Collection<WorkerSlots> workers, boolean isStarved) {
     int silentCount = 0;
     boolean hasAlternative = false;
     for (WorkerSlots worker : workers) {
@@ -59,7 +59,9 @@ final class WorkerAvoidance {
       hasAlternative |= !isSilent && worker.isEligibleForLayout();
     }
     boolean allowsSuspicion =
-        hasAlternative && silentCount <= Math.ceilDiv(workers.size(), WORKERS_PER_SUSPECTED_WORKER);
+        !isStarved
+            && hasAlternative
+            && silentCount <= Math.ceilDiv(workers.size(), WORKERS_PER_SUSPECTED_WORKER);
     List<NodeAddress> newSuspects = new ArrayList<>();
     for (WorkerSlots worker : workers) {
       if (worker.getSuspicion().updateSuspicion(allowsSuspicion)) {

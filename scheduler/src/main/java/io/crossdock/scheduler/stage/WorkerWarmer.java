@@ -79,6 +79,7 @@ public final class WorkerWarmer implements Membership.Listener {
     if (!FeatureFlag.WORKER_WARM_UP.isEnabled()
         || !isNewProcess
         || plans.isEmpty()
+        || scheduler.isStarved()
         || 2 * (replays.size() + 1) > workers.size()) {
       scheduler.onWorkerJoined(worker);
       return;
@@ -106,6 +107,11 @@ public final class WorkerWarmer implements Membership.Listener {
     workers.remove(worker);
     scheduler.onWorkerLost(worker);
     endWarmUps();
+  }
+
+  @Override
+  public void onStarvationChanged(int factor) {
+    scheduler.onStarvationChanged(factor);
   }
 
   /** Passes a report or heartbeat to the schedulers that may have started its task. */

@@ -17,15 +17,22 @@ final class SilenceTimeoutTest {
     for (int number = 0; number < lateCount; number++) {
       timeout.recordSilence("worker-" + number, 9);
       timeout.recordSilence("punctual-" + number, 2);
-      timeout.finishCheck(workerCount);
+      timeout.finishCheck(workerCount, 1);
     }
     assertThat(finishCheck(workerCount)).hasSeconds(expectedSeconds);
 
-    IntStream.range(0, 240).forEach(_ -> timeout.finishCheck(workerCount));
+    IntStream.range(0, 240).forEach(_ -> timeout.finishCheck(workerCount, 1));
     assertThat(finishCheck(workerCount)).hasSeconds(5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 15", "20, 30"})
+  void growsWithTheStarvationFactor(int factor, int expectedSeconds) {
+    assertThat(SilenceTimeout.CHECK_INTERVAL.multipliedBy(timeout.finishCheck(200, factor)))
+        .hasSeconds(expectedSeconds);
+  }
+
   private Duration finishCheck(int workerCount) {
-    return SilenceTimeout.CHECK_INTERVAL.multipliedBy(timeout.finishCheck(workerCount));
+    return SilenceTimeout.CHECK_INTERVAL.multipliedBy(timeout.finishCheck(workerCount, 1));
   }
 }

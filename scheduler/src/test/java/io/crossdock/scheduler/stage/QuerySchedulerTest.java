@@ -1,7 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.vector.SqlState;
-import io.crossdock.protocol.TaskMetrics;
 import static io.crossdock.scheduler.stage.ScriptedCluster.createFiles;
 import static io.crossdock.scheduler.stage.ScriptedCluster.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +8,12 @@ import com.google.common.collect.Iterables;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.protocol.ClassUsage;
+import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.ScriptedCluster.StartedTask;
+import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,38 @@ final class QuerySchedulerTest {
     assertThat(tasks)
         .extracting(task -> task.assignment().driverCount())
         .containsExactly(8, 8, 8, 8, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, 1", "5, 0, 0", "1, 5000, 1", "5, 5000, 0", "5, 25000, 1"})
+  void starvedClusterRepeatsOnlyALongStall(
+      int starvationFactor, long stalledMillis, int expectedAttemptCount) {
+    cluster.scheduler.onStarvationChanged(starvationFactor);
+    cluster.submitQuery("query", FILES, SCAN, createGather(1));
+    List<StartedTask> tasks = cluster.takeTasks();
+    StartedTask late =
+        tasks.get(tasks.getFirst().worker().equals(tasks.getLast().worker()) ? 1 : 0);
+    tasks.subList(0, 4).stream()
+        .filter(task -> !task.equals(late))
+        .forEach(task -> cluster.finishTask(task, 1));
+    List<WorkerMessage.StalledAttempt> stalls =
+        List.of(new WorkerMessage.StalledAttempt(late.assignment().attempt(), stalledMillis));
+    int attemptCount = 0;
+    for (int tick = 0; tick < 10; tick++) {
+      for (LiveWorker worker : cluster.workers) {
+        if (!worker.equals(late.worker())) {
+          cluster.sendReport(worker, new WorkerMessage.ProbeReply());
+        } else if (stalledMillis > 0) {
+          cluster.sendReport(
+              worker,
+              new WorkerMessage.Heartbeat(
+                  0, 0, 0, 1, ClassUsage.NONE, 1, false, stalls, List.of()));
+        }
+      }
+      cluster.scheduler.handleTick();
+      attemptCount += cluster.takeTasks().size();
+    }
+    assertThat(attemptCount).isEqualTo(expectedAttemptCount);
   }
 
   @Test

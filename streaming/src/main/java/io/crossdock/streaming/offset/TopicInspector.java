@@ -1,6 +1,5 @@
 package io.crossdock.streaming.offset;
 
-import org.apache.kafka.clients.consumer.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -35,6 +34,7 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -282,7 +282,8 @@ public final class TopicInspector {
       } catch (LogTruncationException e) {
         e.offsetOutOfRangePartitions()
             .forEach((partition, requestedOffset) -> {
-              // Without a divergent offset, the log has no record of the position's epoch or a later one.
+              // Without a divergent offset, the log has no record of the position's epoch or a
+              // later one.
               OffsetAndMetadata divergence = e.divergentOffsets().get(partition);
               long offset = divergence == null ? requestedOffset : divergence.offset();
               rewound.computeIfPresent(

@@ -52,9 +52,11 @@ public final class TaskFailures {
           metrics);
     }
     FailureKind kind =
-        error instanceof DiskContentionException ? FailureKind.DISK_CONTENTION : WORKER_ERRORS.contains(error.getSqlState())
-            ? FailureKind.WORKER_ERROR
-            : FailureKind.USER_ERROR;
+        error instanceof DiskContentionException
+            ? FailureKind.DISK_CONTENTION
+            : WORKER_ERRORS.contains(error.getSqlState())
+                ? FailureKind.WORKER_ERROR
+                : FailureKind.USER_ERROR;
     if (kind == FailureKind.WORKER_ERROR) {
       LOG.warn("Attempt {} failed", attempt, failure);
     }
