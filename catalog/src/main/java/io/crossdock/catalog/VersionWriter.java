@@ -306,8 +306,7 @@ final class VersionWriter {
         .forEachOrdered(manifest -> referencedNames.add(getFileName(manifest.getFile().path())));
     // A listing omits the base while it is packed.
     return Stream.concat(
-            files.stream(),
-            Stream.of(base.getMetadataLocation()).filter(FilePack::isMember))
+            files.stream(), Stream.of(base.getMetadataLocation()).filter(FilePack::isMember))
         .filter(file ->
             StagedTable.parseVersion(file) >= 0
                 || file.endsWith(BlobStore.TEMPORARY_SUFFIX)

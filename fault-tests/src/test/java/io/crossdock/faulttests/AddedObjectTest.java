@@ -57,6 +57,14 @@ class AddedObjectTest {
   }
 
   @Test
+  void readsAKeyWithReservedCharacters() throws Exception {
+    cluster.executeSql(
+        "COPY (SELECT 7 AS id) TO 's3://crossdock/reserved/a b+c%20&:,~ü.csv' (FORMAT csv, HEADER)");
+    assertThat(cluster.queryRows("SELECT * FROM read_csv('s3://crossdock/reserved')"))
+        .containsExactly("7");
+  }
+
+  @Test
   void verifiesTheObjectBeforeEachScan() throws Exception {
     uploadFile(200_000);
     cluster.executeSql(
