@@ -27,6 +27,26 @@ public final class Int128Vector extends FlatVector {
     lows[row] = low;
   }
 
+  /** Returns true if each of the first {@code rowCount} values equals its signed low word. */
+  public boolean fitsLongs(int rowCount) {
+    long[] highWords = highs;
+    long[] lowWords = lows;
+    long difference = 0;
+    for (int row = 0; row < rowCount; row++) {
+      difference |= highWords[row] ^ (lowWords[row] >> 63);
+    }
+    return difference == 0;
+  }
+
+  /** Sets each value to its signed low word. */
+  public void extendSigns() {
+    long[] highWords = highs;
+    long[] lowWords = lows;
+    for (int row = 0, end = size; row < end; row++) {
+      highWords[row] = lowWords[row] >> 63;
+    }
+  }
+
   @Override
   void growValues(int capacity) {
     highs = Arrays.copyOf(highs, capacity);

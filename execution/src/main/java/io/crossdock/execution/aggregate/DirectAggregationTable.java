@@ -126,8 +126,10 @@ final class DirectAggregationTable {
   int[] findIds(ColumnVector key, int rowCount, boolean addsPages) {
     long[] values = IntegerColumns.readValues(key, rowCount, keys);
     boolean[] nulls = IntegerColumns.readNulls(key, rowCount, nullScratch);
-    if (!index.findCodes(values, rowCount, ids) && addsPages && !isClosed) {
-      addPages(values, nulls, rowCount);
+    if (addsPages && !isClosed) {
+      index.addCodes(values, nulls, rowCount, ids, this::tryAddKey);
+    } else {
+      index.findCodes(values, rowCount, ids);
     }
     for (int row = 0; nulls != null && row < rowCount; row++) {
       ids[row] = nulls[row] ? -1 : ids[row];
@@ -135,27 +137,14 @@ final class DirectAggregationTable {
     return ids;
   }
 
-  private void addPages(long[] values, boolean @Nullable [] nulls, int rowCount) {
-    long previousPage = Long.MIN_VALUE;
-    for (int row = 0; row < rowCount && !isClosed; row++) {
-      long page = values[row] >> PagedIndex.PAGE_BITS;
-      if (page != previousPage && ids[row] < 0 && (nulls == null || !nulls[row])) {
-        previousPage = page;
-        isClosed = index.findCode(values[row]) < 0 && !tryAddPage(values[row]);
-      }
-    }
-    index.findCodes(values, rowCount, ids);
-  }
-
-  private boolean tryAddPage(long key) {
-    if (index.getCodeCount() + PAGE_SIZE > idCapacity) {
+  /** Returns the id of {@code key}, or -1 if the table refuses it. */
+  private int tryAddKey(long key) {
+    int id = index.findCode(key);
+    if (id < 0 && !isClosed && index.getCodeCount() + PAGE_SIZE > idCapacity) {
       long maxIdCount = getMaxIdCount((long) estimateGroupCount() + MIN_BUDGETED_GROUP_COUNT);
-      if (!tryGrow(Math.min(maxIdCount, 2L * idCapacity) & -PAGE_SIZE)) {
-        return false;
-      }
+      isClosed = !tryGrow(Math.min(maxIdCount, 2L * idCapacity) & -PAGE_SIZE);
     }
-    index.addValue(key);
-    return true;
+    return id >= 0 || isClosed ? id : index.addValue(key);
   }
 
   void addRows(int[] groupIds, RowBatch batch) {

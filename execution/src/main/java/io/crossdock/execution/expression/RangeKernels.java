@@ -1,5 +1,6 @@
 package io.crossdock.execution.expression;
 
+import org.jspecify.annotations.Nullable;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -63,6 +64,23 @@ final class RangeKernels {
     for (; i < count; i++) {
       output[outputCount] = rows[i];
       outputCount += values[i] + bias <= limit ? 1 : 0;
+    }
+    return outputCount;
+  }
+
+  /** Selects the values that are true and not NULL. */
+  static int selectTrue(
+      boolean[] values, boolean @Nullable [] nulls, int[] rows, int count, int[] output) {
+    int outputCount = 0;
+    int i = 0;
+    for (int bound = USES_SIMD && nulls == null ? INTS.loopBound(count) : 0; i < bound; i += INTS.length()) {
+      VectorMask<Integer> mask = VectorMask.fromArray(INTS, values, i);
+      IntVector.fromArray(INTS, rows, i).compress(mask).intoArray(output, outputCount);
+      outputCount += mask.trueCount();
+    }
+    for (; i < count; i++) {
+      output[outputCount] = rows[i];
+      outputCount += (values[i] ? 1 : 0) & (nulls != null && nulls[i] ? 0 : 1);
     }
     return outputCount;
   }

@@ -36,11 +36,6 @@ final class Selections {
   static int selectTrue(FlatVector flags, int[] rows, int count, int[] output) {
     boolean[] values = ((BooleanVector) flags).getValues();
     boolean[] nulls = flags.getNulls();
-    int outputCount = 0;
-    for (int i = 0; i < count; i++) {
-      output[outputCount] = rows[i];
-      outputCount += (values[i] ? 1 : 0) & (nulls != null && nulls[i] ? 0 : 1);
-    }
-    return outputCount;
+    return RangeKernels.selectTrue(values, nulls, rows, count, output);
   }
 }

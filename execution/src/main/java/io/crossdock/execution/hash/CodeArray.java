@@ -50,6 +50,15 @@ final class CodeArray {
     findCodes(codes, count, ids);
     int pendingCount = IdSelection.selectNegativeRows(ids, count, newRows);
     int[] table = entries;
+    if (pendingCount == count && isAscending(codes, count)) {
+      for (int row = 0; row < count; row++) {
+        table[codes[row] + 1] = entryCount + row + 1;
+      }
+      for (int row = 0; row < count; row++) {
+        ids[row] = entryCount + row;
+      }
+      return count;
+    }
     int newCount = 0;
     for (int i = 0; i < pendingCount; i++) {
       int row = newRows[i];
@@ -64,6 +73,14 @@ final class CodeArray {
       ids[row] = entry - 1;
     }
     return newCount;
+  }
+
+  private static boolean isAscending(int[] codes, int count) {
+    int sign = 0;
+    for (int row = 1; row < count; row++) {
+      sign |= codes[row] - codes[row - 1] - 1;
+    }
+    return sign >= 0;
   }
 
   long getRetainedBytes() {

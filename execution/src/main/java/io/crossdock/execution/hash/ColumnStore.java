@@ -1,5 +1,7 @@
 package io.crossdock.execution.hash;
 
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
@@ -21,12 +23,28 @@ public final class ColumnStore {
   private @Nullable ValueInterner interner;
   private IntVector valueIds = new IntVector(DataType.INTEGER);
 
+  /** Replaces {@link #values} while 128-bit values are not NULL and fit 64 bits, as most sums do. */
+  private @Nullable LongVector lows;
+
   public ColumnStore(DataType type) {
+    lows = type.getPhysicalType() == PhysicalType.INT128 ? new LongVector(DataType.BIGINT) : null;
     this.type = type;
     values = FlatVector.create(type);
   }
 
   public void appendRows(ColumnVector source, int rowCount) {
+    if (lows != null
+        && source instanceof Int128Vector wide
+        && !wide.mayHaveNulls()
+        && wide.fitsLongs(rowCount)) {
+      lows.resize(lows.getSize() + rowCount);
+      System.arraycopy(wide.getLows(), 0, lows.getValues(), lows.getSize() - rowCount, rowCount);
+      return;
+    }
+    if (lows != null) {
+      values = createFlatView();
+      lows = null;
+    }
     if (interner == null
         && values.getSize() == 0
         && source instanceof DictionaryVector
@@ -48,10 +66,19 @@ public final class ColumnStore {
     }
   }
 
+  /** Makes room for {@code rowCount} rows in all that resemble those so far. */
+  public void ensureCapacity(int rowCount) {
+    (lows != null ? lows : interner != null ? valueIds : values).ensureCapacity(rowCount);
+  }
+
   /** Replaces the contents of {@code output} with a range of rows, and returns it. */
   public FlatVector readRange(int offset, int count, FlatVector output) {
     output.clear();
-    if (interner == null) {
+    if (lows != null && output instanceof Int128Vector wide) {
+      wide.reset(count);
+      System.arraycopy(lows.getValues(), offset, wide.getLows(), 0, count);
+      wide.extendSigns();
+    } else if (interner == null) {
       output.appendRange(values, offset, count);
     } else {
       output.appendRows(values, valueIds.getValues(), offset, count);
@@ -65,6 +92,12 @@ public final class ColumnStore {
    */
   public ColumnVector gatherRows(
       int[] rows, int count, FlatVector flat, DictionaryVector dictionary) {
+    if (lows != null && flat instanceof Int128Vector wide) {
+      wide.reset(count);
+      IntegerColumns.gatherValues(lows.getValues(), rows, count, wide.getLows());
+      wide.extendSigns();
+      return wide;
+    }
     if (type.getPhysicalType() != PhysicalType.BYTES && !type.isNested()) {
       flat.clear();
       flat.appendRows(values, rows, 0, count);
@@ -84,16 +117,19 @@ public final class ColumnStore {
 
   /** Returns all rows. Strings are not copied. */
   public FlatVector createFlatView() {
+    if (lows != null) {
+      return readRange(0, lows.getSize(), FlatVector.create(type));
+    }
     return interner == null
         ? values
         : FlatVector.create(type).selectRows(values, valueIds.getValues(), valueIds.getSize());
   }
 
   public long getBytesWithFlatView() {
-    return getRetainedBytes() + 2L * Integer.BYTES * valueIds.getSize();
+    return getRetainedBytes() + 2L * Integer.BYTES * valueIds.getSize() + (lows == null ? 0 : 2L * Long.BYTES * lows.getSize());
   }
 
   public long getRetainedBytes() {
-    return values.getRetainedBytes() + valueIds.getRetainedBytes();
+    return values.getRetainedBytes() + valueIds.getRetainedBytes() + (lows == null ? 0 : lows.getRetainedBytes());
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.execution.hash;
 
+import java.util.function.LongToIntFunction;
 import io.crossdock.vector.ColumnVector;
 import java.util.Arrays;
 import jdk.incubator.vector.IntVector;
@@ -89,39 +90,62 @@ public final class PagedIndex {
     long[] values = IntegerColumns.readValues(key, rowCount, state.hashes);
     boolean[] nulls = IntegerColumns.readNulls(key, rowCount, state.nulls);
     int[] codes = state.arrayCodes;
-    boolean hasAllPages = findCodes(values, rowCount, codes);
-    if (nulls == null && (hasAllPages || !addsPages)) {
-      return;
+    if (addsPages) {
+      addCodes(values, nulls, rowCount, codes, this::addValue);
+    } else {
+      findCodes(values, rowCount, codes);
     }
-    for (int row = 0; row < rowCount; row++) {
-      if (nulls != null && nulls[row]) {
+    for (int row = 0; nulls != null && row < rowCount; row++) {
+      if (nulls[row]) {
         codes[row] = addsPages ? addPage(NULL_PAGE) : codesBySlot[findSlot(NULL_PAGE)];
-      } else if (codes[row] < 0 && addsPages) {
-        codes[row] = addValue(values[row]);
       }
     }
   }
 
-  /** Writes the code of each value, or -1. Returns true if every value has a page. */
-  public boolean findCodes(long[] values, int rowCount, int[] codes) {
-    if (LONGS.length() >= 4 && hasPageRuns(values, rowCount)) {
-      findCodesOfRuns(values, rowCount, codes);
+  /**
+   * Writes the code of each value that is not NULL.
+   *
+   * @param adder returns the code of a value whose page may be absent, or -1 to leave it so
+   */
+  public void addCodes(
+      long[] values, boolean @Nullable [] nulls, int rowCount, int[] codes, LongToIntFunction adder) {
+    if (nulls == null && prefersRuns(values, rowCount)) {
+      convertRuns(values, rowCount, codes, adder);
+      return;
+    }
+    findCodes(values, rowCount, codes);
+    int end = IdSelection.hasNegativeId(codes, rowCount) ? rowCount : 0;
+    for (int row = 0; row < end; row++) {
+      if (codes[row] < 0 && (nulls == null || !nulls[row])) {
+        codes[row] = adder.applyAsInt(values[row]);
+      }
+    }
+  }
+
+  /** Writes the code of each value, or -1. */
+  public void findCodes(long[] values, int rowCount, int[] codes) {
+    if (prefersRuns(values, rowCount)) {
+      convertRuns(values, rowCount, codes, this::findCode);
     } else if (directory != null) {
       findCodesInDirectory(directory, values, rowCount, codes);
     } else {
       findCodesInSlots(values, rowCount, codes);
     }
-    return !IdSelection.hasNegativeId(codes, rowCount);
   }
 
-  private void findCodesOfRuns(long[] values, int rowCount, int[] codes) {
+  private static boolean prefersRuns(long[] values, int rowCount) {
+    return LONGS.length() >= 4 && hasPageRuns(values, rowCount);
+  }
+
+  /** Writes the codes that {@code lookup} gives, and calls it about once per run in one page. */
+  private static void convertRuns(long[] values, int rowCount, int[] codes, LongToIntFunction lookup) {
     int row = 0;
     while (row <= rowCount - LONGS.length()) {
       long firstValue = values[row] & ~OFFSET_MASK;
-      row = convertRun(values, row, rowCount, firstValue, findCode(firstValue), codes);
+      row = convertRun(values, row, rowCount, firstValue, lookup.applyAsInt(firstValue), codes);
     }
     for (; row < rowCount; row++) {
-      codes[row] = findCode(values[row]);
+      codes[row] = lookup.applyAsInt(values[row]);
     }
   }
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class HashJoinSource extends SequentialSource {
   private static final int PARTITION_COUNT = 16;
   private static final int MAX_DEPTH = 4;
+  private static final int MAX_EXPECTED_ROW_COUNT = 1 << 18;
 
   /** Opens the probe side. */
   public interface ProbeFactory {
@@ -50,6 +51,7 @@ public final class HashJoinSource extends SequentialSource {
   private @Nullable PartitionedRows buildRows;
   private @Nullable PartitionedRows probeRows;
   private int nextPartition;
+  private int expectedRowCount;
 
   public HashJoinSource(
       PlanNode.Join join,
@@ -93,6 +95,12 @@ public final class HashJoinSource extends SequentialSource {
     return this;
   }
 
+  /** Sizes the build side like that of the previous partition. Returns this source. */
+  public HashJoinSource withPreviousRowCount(int rowCount) {
+    expectedRowCount = Math.min(MAX_EXPECTED_ROW_COUNT, rowCount) * 9 / 8;
+    return this;
+  }
+
   @Override
   protected @Nullable SourceOperator createNextSource() {
     return nextStep.get();
@@ -116,6 +124,7 @@ public final class HashJoinSource extends SequentialSource {
                 ? JoinTableBuilder.OverflowPolicy.STOP
                 : JoinTableBuilder.OverflowPolicy.INDEX_PREFIX,
             context.getEvaluationContext());
+    builder.expectRows(expectedRowCount);
     nextStep = this::startProbe;
     return builder.createLoader(buildSource);
   }

@@ -33,6 +33,10 @@ public final class JoinProbeOperator implements Operator {
   private final JoinType type;
   private final JoinTable table;
   private final KeyLookup lookup;
+
+  /** Replaces the lookup of a semi join. A bitmap takes a 32nd of the CPU cache of an index. */
+  private final @Nullable KeySummary exactKeys;
+
   private final int[] keyIndexes;
   private final PairCursor cursor;
   private final @Nullable RangeCursor rangeCursor;
@@ -48,6 +52,7 @@ public final class JoinProbeOperator implements Operator {
   private Phase phase = Phase.PROBE_ROWS;
   private boolean isInputFinished;
   private int nextBuildRow;
+  private int foundRowCount;
 
   public JoinProbeOperator(PlanNode.Join join, JoinTable table, EvaluationContext context) {
     this(join, table, context, null);
@@ -65,6 +70,16 @@ public final class JoinProbeOperator implements Operator {
     type = join.type();
     lookup = table.keys.createLookup();
     keyIndexes = JoinSemantics.getProbeKeyIndexes(join);
+    exactKeys =
+        type == JoinType.SEMI
+                && earlierOutcomes == null
+                && !JoinSemantics.visitsPairs(join)
+                && keyIndexes.length == 1
+                && !table.getRuntimeFilters().isEmpty()
+                && table.getRuntimeFilters().getFirst().keys() instanceof KeySummary summary
+                && summary.isExact()
+            ? summary
+            : null;
     cursor = new PairCursor(table);
     outputGatherer = new PairGatherer(join, table, join.outputs());
     Expression predicate = JoinSemantics.getPairCondition(join);
@@ -92,6 +107,11 @@ public final class JoinProbeOperator implements Operator {
     input = batch;
     int rowCount = batch.rowCount();
     List<? extends ColumnVector> keys = batch.selectColumns(keyIndexes).columns();
+    if (exactKeys != null) {
+      foundRowCount = exactKeys.selectRows(keys.getFirst(), null, rowCount, cursor.probeRows);
+      phase = Phase.FOUND_KEYS;
+      return;
+    }
     lookup.findRows(keys, rowCount, keyIds);
     for (int i = 0; i < keys.size(); i++) {
       if (keys.get(i).mayHaveNulls() && !join.keys().get(i).matchesNull()) {
@@ -106,6 +126,7 @@ public final class JoinProbeOperator implements Operator {
         rangeCursor.startBatch(batch, keyIds);
       }
     } else if (type == JoinType.SEMI && earlierOutcomes == null) {
+      foundRowCount = IdSelection.selectFoundRows(keyIds, rowCount, cursor.probeRows, keyIds);
       phase = Phase.FOUND_KEYS;
     } else {
       for (int row = 0; row < rowCount; row++) {
@@ -140,8 +161,7 @@ public final class JoinProbeOperator implements Operator {
       }
       case FOUND_KEYS -> {
         input = null;
-        yield gatherProbeRows(
-            batch, IdSelection.selectFoundRows(keyIds, batch.rowCount(), cursor.probeRows, keyIds));
+        yield gatherProbeRows(batch, foundRowCount);
       }
       case PROBE_ROWS -> selectProbeRows(batch);
     };

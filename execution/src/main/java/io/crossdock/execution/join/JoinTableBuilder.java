@@ -48,6 +48,7 @@ public final class JoinTableBuilder implements AutoCloseable {
   private long[] valueScratch = new long[0];
   private boolean[] nullScratch = new boolean[0];
   private int rowCount;
+  private int expectedRowCount;
   private long requiredBytes;
   private boolean isOverflowed;
   private @Nullable JoinIndexer indexer;
@@ -65,6 +66,11 @@ public final class JoinTableBuilder implements AutoCloseable {
     columns =
         join.right().getOutputTypes().stream().map(ColumnStore::new).toArray(ColumnStore[]::new);
     memory.setRevocable(policy == OverflowPolicy.STOP);
+  }
+
+  /** Avoids growing the columns in steps up to {@code count} rows. */
+  void expectRows(int count) {
+    expectedRowCount = count;
   }
 
   /**
@@ -147,6 +153,7 @@ public final class JoinTableBuilder implements AutoCloseable {
     long largestColumnBytes = 0;
     for (int i = 0; i < columns.length; i++) {
       columns[i].appendRows(batch.getColumn(i), count);
+      columns[i].ensureCapacity(expectedRowCount);
       byteCount += columns[i].getRetainedBytes();
       largestColumnBytes = Math.max(largestColumnBytes, columns[i].getRetainedBytes());
     }

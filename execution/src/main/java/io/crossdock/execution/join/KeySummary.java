@@ -157,6 +157,11 @@ public final class KeySummary implements ValueSet {
     return vector.mayHaveNulls() ? removeNulls(vector, selectedRows, selectedCount) : selectedCount;
   }
 
+  /** Returns true if {@link #selectRows} selects only the rows that match. */
+  boolean isExact() {
+    return bitmap != null;
+  }
+
   private static int removeNulls(ColumnVector vector, int[] rows, int count) {
     int keptCount = 0;
     for (int i = 0; i < count; i++) {

@@ -1,5 +1,6 @@
 package io.crossdock.execution.pipeline;
 
+import java.util.Objects;
 import io.crossdock.execution.join.BroadcastJoinSource;
 import io.crossdock.execution.join.CachedJoinBuild;
 import io.crossdock.execution.join.HashJoinSource;
@@ -39,6 +40,9 @@ public final class PlanCompiler {
   private final OperatorContext context;
   private final OperatorProfiler profiler = new OperatorProfiler();
   private final IdentityHashMap<PlanNode.Window, RankBound> rankBounds = new IdentityHashMap<>();
+
+  /** The size of each partitioned join's last table, unless that join spilled. */
+  private final IdentityHashMap<PlanNode.Join, Integer> buildRowCounts = new IdentityHashMap<>();
 
   public PlanCompiler(
       TaskOperatorFactory factory, SharedJoinBuilds sharedBuilds, OperatorContext context) {
@@ -196,6 +200,8 @@ public final class PlanCompiler {
             .withTableListener(tableListener)
             .withLaterJoins(listEarlyBuilds(join.left()))
         : new HashJoinSource(join, buildFactory, probeFactory, context)
-            .withTableListener(tableListener);
+            .withPreviousRowCount(Objects.requireNonNullElse(buildRowCounts.remove(join), 0))
+            .withTableListener(
+                tableListener.andThen(table -> buildRowCounts.put(join, table.getRowCount())));
   }
 }

@@ -63,7 +63,7 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
     NonNullRows rows = argumentRows.load(groupIds, arguments, rowCount);
     int count = rows.getRowCount();
     if (rows.getColumn(0) instanceof Int128Vector wide) {
-      addWideValues(rows.getGroupIds(), wide.getHighs(), wide.getLows(), count);
+      addWideValues(rows.getGroupIds(), wide, count);
       return;
     }
     if (scratch.length < count && rows.getColumn(0) instanceof IntVector) {
@@ -79,11 +79,7 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
   }
 
   void addValues(int[] groupIds, long[] values, int count) {
-    long magnitudeBits = 0;
-    for (int row = 0; row < count; row++) {
-      magnitudeBits |= values[row] ^ (values[row] >> 63);
-    }
-    sumBound += ((double) magnitudeBits + 1) * count;
+    sumBound += IntegerColumns.computeMagnitudeBound(values, count) * count;
     long[] totals = store.getWords();
     int stride = store.getStride();
     if (sumBound >= (double) (1L << CARRY_SHIFT)) {
@@ -133,12 +129,10 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
     }
   }
 
-  private void addWideValues(int[] groupIds, long[] highs, long[] lows, int count) {
-    long excessBits = 0;
-    for (int row = 0; row < count; row++) {
-      excessBits |= highs[row] ^ (lows[row] >> 63);
-    }
-    if (excessBits == 0) {
+  private void addWideValues(int[] groupIds, Int128Vector values, int count) {
+    long[] highs = values.getHighs();
+    long[] lows = values.getLows();
+    if (values.fitsLongs(count)) {
       addValues(groupIds, lows, count);
       return;
     }
@@ -225,12 +219,8 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
   public void readResults(int[] groupIds, int count, FlatVector results) {
     results.reset(count);
     if (results instanceof Int128Vector wide) {
-      long[] highs = wide.getHighs();
-      long[] lows = wide.getLows();
-      readSums(groupIds, count, results, lows);
-      for (int i = 0; i < count; i++) {
-        highs[i] = lows[i] >> 63;
-      }
+      readSums(groupIds, count, results, wide.getLows());
+      wide.extendSigns();
     } else {
       readSums(groupIds, count, results, ((LongVector) results).getValues());
     }

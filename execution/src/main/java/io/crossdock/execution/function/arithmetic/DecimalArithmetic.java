@@ -294,15 +294,7 @@ public final class DecimalArithmetic {
 
   /** Returns true if each value of a NUMERIC vector equals its low word. */
   private static boolean fitLongs(FlatVector vector, int rowCount) {
-    long difference = 0;
-    if (vector instanceof Int128Vector wide) {
-      long[] highs = wide.getHighs();
-      long[] lows = wide.getLows();
-      for (int i = 0; i < rowCount; i++) {
-        difference |= highs[i] ^ (lows[i] >> 63);
-      }
-    }
-    return difference == 0;
+    return !(vector instanceof Int128Vector wide) || wide.fitsLongs(rowCount);
   }
 
   private static long[] getLows(FlatVector vector) {

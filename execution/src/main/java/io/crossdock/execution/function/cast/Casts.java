@@ -1,5 +1,7 @@
 package io.crossdock.execution.function.cast;
 
+import io.crossdock.vector.Int128Vector;
+import io.crossdock.execution.hash.IntegerColumns;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.getLongs;
@@ -268,6 +270,9 @@ public final class Casts {
 
   /** Converts between integer and NUMERIC types, with rounding and a range check. */
   public static void rescaleExact(FlatVector[] arguments, int rowCount, FlatVector result) {
+    if (result instanceof Int128Vector wide && tryWidenSmallValues(arguments[0], rowCount, wide)) {
+      return;
+    }
     DataType type = result.getType();
     FixedPrecisionMath math = new FixedPrecisionMath();
     for (int i = 0; i < rowCount; i++) {
@@ -307,6 +312,32 @@ public final class Casts {
         throw Decimals.createOverflow(type);
       }
     }
+  }
+
+  /** Returns false, and leaves {@code result} empty, unless all results have 18 digits or fewer. */
+  private static boolean tryWidenSmallValues(FlatVector input, int rowCount, Int128Vector result) {
+    int shift = result.getType().scale() - input.getType().scale();
+    long[] values =
+        switch (input) {
+          case LongVector longs -> longs.getValues();
+          case Int128Vector wide when wide.fitsLongs(rowCount) -> wide.getLows();
+          default -> null;
+        };
+    if (values == null
+        || shift < 0
+        || shift > DataType.MAX_LONG_PRECISION
+        || IntegerColumns.computeMagnitudeBound(values, rowCount)
+            >= (double) Decimals.getPowerOfTen(DataType.MAX_LONG_PRECISION - shift)) {
+      return false;
+    }
+    long factor = Decimals.getPowerOfTen(shift);
+    result.reset(rowCount);
+    long[] lows = result.getLows();
+    for (int i = 0; i < rowCount; i++) {
+      lows[i] = values[i] * factor;
+    }
+    result.extendSigns();
+    return true;
   }
 
   private static double narrowToReal(double value) {

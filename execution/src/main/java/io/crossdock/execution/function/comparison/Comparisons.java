@@ -144,20 +144,16 @@ public final class Comparisons {
   private static void testLess(
       FlatVector left, FlatVector right, boolean isNegated, int rowCount, boolean[] output) {
     switch (left) {
-      case IntVector ints -> {
-        int[] first = ints.getValues();
-        int[] second = getInts(right);
-        for (int i = 0; i < rowCount; i++) {
-          output[i] = (first[i] < second[i]) ^ isNegated;
-        }
-      }
-      case LongVector longs -> {
-        long[] first = longs.getValues();
-        long[] second = getLongs(right);
-        for (int i = 0; i < rowCount; i++) {
-          output[i] = (first[i] < second[i]) ^ isNegated;
-        }
-      }
+      case IntVector ints ->
+          OrderKernels.testLess(ints.getValues(), getInts(right), isNegated, rowCount, output);
+      case LongVector longs ->
+          OrderKernels.testLess(longs.getValues(), getLongs(right), isNegated, rowCount, output);
+      case Int128Vector first
+          when first.getType().kind() == TypeKind.NUMERIC
+              && right instanceof Int128Vector second
+              && first.fitsLongs(rowCount)
+              && second.fitsLongs(rowCount) ->
+          OrderKernels.testLess(first.getLows(), second.getLows(), isNegated, rowCount, output);
       case DoubleVector doubles -> {
         double[] first = doubles.getValues();
         double[] second = getDoubles(right);
