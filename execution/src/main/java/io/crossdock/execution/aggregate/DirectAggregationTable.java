@@ -90,7 +90,7 @@ final class DirectAggregationTable {
    * Adds the pages of {@code distinctKeys} to an empty table. Returns false, after which the table
    * is unusable, if they need more than half of its limits.
    */
-  boolean tryAddPages(FlatVector distinctKeys) {
+  boolean tryAddPages(FlatVector distinctKeys, int expectedIdCount) {
     long maxIdCount = getMaxIdCount(distinctKeys.getSize()) / 2;
     for (int row = 0; row < distinctKeys.getSize(); row++) {
       if (!distinctKeys.isNull(row)
@@ -98,7 +98,16 @@ final class DirectAggregationTable {
         return false;
       }
     }
-    return tryGrow(index.getCodeCount());
+    long preferredIdCount =
+        Math.min(
+            expectedIdCount * 9L / 8,
+            getMaxIdCount((long) distinctKeys.getSize() + MIN_BUDGETED_GROUP_COUNT));
+    return tryGrow(Math.max(preferredIdCount & -PAGE_SIZE, index.getCodeCount()))
+        || tryGrow(index.getCodeCount());
+  }
+
+  int getIdCount() {
+    return index.getCodeCount();
   }
 
   /** The table cannot spill, so it reserves its memory before it allocates it. */

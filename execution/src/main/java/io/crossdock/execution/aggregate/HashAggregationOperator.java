@@ -54,12 +54,12 @@ public final class HashAggregationOperator implements Operator {
   private boolean isInputFinished;
   private boolean isFinished;
 
-  public HashAggregationOperator(PlanNode.Aggregate node, OperatorContext context) {
+  public HashAggregationOperator(PlanNode.Aggregate node, AggregationHistory history, OperatorContext context) {
     this.node = node;
     this.context = context;
     aggregator =
         new NodeAggregator(
-            node, context.getWorkingSetBytes(), context.getDirectTableBytes(), context);
+            node, context.getWorkingSetBytes(), context.getDirectTableBytes(), history, context);
     memory = new OperatorMemory(context);
     collectsRows =
         node.calls().stream().anyMatch(call -> !AggregateRegistry.resolve(call).isMergeable());
@@ -196,6 +196,10 @@ public final class HashAggregationOperator implements Operator {
       }
     }
     isFinished = true;
+    // Arrays beyond the limit would freeze the next table after its first batch.
+    if (aggregator.getHashTableBytes() <= Math.min(MAX_TABLE_BYTES, context.getWorkingSetBytes())) {
+      aggregator.recycleArrays();
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crossdock.execution.aggregate;
 
+import java.util.Objects;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.hash.IdSelection;
 import io.crossdock.execution.hash.IntegerColumns;
@@ -35,6 +36,7 @@ final class NodeAggregator implements AutoCloseable {
   private final long maxBytes;
   private final long maxDirectBytes;
   private final OperatorMemory directMemory;
+  private final AggregationHistory history;
   private final int[] keyIndexes;
 
   /** The input columns that form a state batch, if the step reads states. */
@@ -51,7 +53,8 @@ final class NodeAggregator implements AutoCloseable {
   private int outputOffset;
 
   NodeAggregator(
-      PlanNode.Aggregate node, long maxBytes, long maxDirectBytes, OperatorContext context) {
+      PlanNode.Aggregate node, long maxBytes, long maxDirectBytes, AggregationHistory history, OperatorContext context) {
+    this.history = history;
     this.node = node;
     this.maxBytes = maxBytes;
     this.maxDirectBytes = maxDirectBytes;
@@ -66,7 +69,7 @@ final class NodeAggregator implements AutoCloseable {
                     inputColumns,
                     node.calls().stream().flatMap(call -> call.stateColumns().stream()).toList()))
             : new int[0];
-    table = createTable();
+    table = Objects.requireNonNullElseGet(history.takeTable(), this::createTable);
     rowSelector = new RowSelector(node.input().getOutputTypes());
     stateSelector = new RowSelector(table.getStateTypes());
     boolean allowsDirectTable =
@@ -155,7 +158,7 @@ final class NodeAggregator implements AutoCloseable {
     DirectAggregationTable candidate =
         new DirectAggregationTable(
             keys.getType(), node.calls(), getRowColumns(), directMemory, maxDirectBytes);
-    if (!candidate.tryAddPages(keys)) {
+    if (!candidate.tryAddPages(keys, history.directIdCount)) {
       nextDirectGroupCount = previous.getGroupCount() * 3L / 2;
       return;
     }
@@ -222,6 +225,7 @@ final class NodeAggregator implements AutoCloseable {
     if (directGroups != null) {
       return directGroups;
     }
+    history.directIdCount = directTable == null ? 0 : directTable.getIdCount();
     directTable = null;
     directMemory.forceReserve(0);
     int count = selectOutputGroups(table);
@@ -257,6 +261,11 @@ final class NodeAggregator implements AutoCloseable {
    */
   void releaseArrays() {
     table = createTable();
+  }
+
+  /** Passes the arrays to the next operator. Requires that there are no groups or further rows. */
+  void recycleArrays() {
+    history.offerTable(table);
   }
 
   @Override

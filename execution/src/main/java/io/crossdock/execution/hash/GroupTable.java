@@ -172,7 +172,14 @@ public final class GroupTable {
       keys.appendKeys(keyColumns, integerKeys, isWholeBatch ? null : lookup.rows, newCount);
     }
     if (mode == Mode.UNPACKED && newCount < rowCount) {
+      // A row that has added its key needs no comparison, which skips negative ids.
+      for (int i = 0; i < newCount; i++) {
+        groupIds[lookup.rows[i]] |= Integer.MIN_VALUE;
+      }
       resolveCollisions(lookup, keyColumns, rowCount, groupIds, true);
+      for (int row = 0; newCount > 0 && row < rowCount; row++) {
+        groupIds[row] &= Integer.MAX_VALUE;
+      }
     }
   }
 
@@ -295,7 +302,9 @@ public final class GroupTable {
     }
     List<ColumnVector> integerKeys = lookup.internKeys(keyColumns, rowCount, true);
     int groupBound = getGroupCount() + rowCount;
-    if (isInterningWasteful(MAX_INTERNED_VALUE_COUNT)) {
+    // Without a dictionary, the values of a single column are as costly to look up as the keys.
+    boolean isSingleFlatKey = types.size() == 1 && keyColumns.getFirst() instanceof FlatVector;
+    if (isInterningWasteful(isSingleFlatKey ? MIN_SAMPLE_VALUE_COUNT : MAX_INTERNED_VALUE_COUNT)) {
       avoidsInterning = true;
       rebuildIndex(null, groupBound);
       return integerKeys;

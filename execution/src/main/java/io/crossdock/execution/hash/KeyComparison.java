@@ -24,7 +24,7 @@ public final class KeyComparison {
   private KeyComparison() {}
 
   /**
-   * Makes {@code differences[row]} non-zero where the values differ. Rows of group -1 get an
+   * Makes {@code differences[row]} non-zero where the values differ. Rows with a negative id get an
    * arbitrary result. Requires one stored key.
    */
   static void markDifferences(

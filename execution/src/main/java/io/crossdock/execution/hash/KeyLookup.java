@@ -161,7 +161,7 @@ public final class KeyLookup {
 
   /**
    * Writes the rows whose key differs from that of their group to {@link #rows}, and returns their
-   * count. Skips group -1.
+   * count. Skips negative ids.
    */
   int findMismatches(List<? extends ColumnVector> keys, int rowCount, int[] groupIds) {
     long[] differences = homeSlots;

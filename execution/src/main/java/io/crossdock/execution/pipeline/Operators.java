@@ -1,5 +1,6 @@
 package io.crossdock.execution.pipeline;
 
+import io.crossdock.execution.aggregate.AggregationHistory;
 import io.crossdock.execution.aggregate.DistinctOperator;
 import io.crossdock.execution.aggregate.HashAggregationOperator;
 import io.crossdock.execution.aggregate.PartialAggregationOperator;
@@ -40,15 +41,7 @@ public final class Operators {
             ? createProjection(project, null, evaluation)
             : new SortRangeOperator(project, sortRange);
       }
-      case PlanNode.Aggregate aggregate -> {
-        Operator general =
-            aggregate.step().outputsStates()
-                ? new PartialAggregationOperator(aggregate, context)
-                : new HashAggregationOperator(aggregate, context);
-        yield DistinctOperator.isSupported(aggregate)
-            ? new DistinctOperator(aggregate, general, context)
-            : general;
-      }
+      case PlanNode.Aggregate aggregate -> createAggregation(aggregate, new AggregationHistory(), context);
       case PlanNode.Expand expand -> new ExpandOperator(expand, evaluation);
       case PlanNode.Limit limit -> new LimitOperator(limit);
       case PlanNode.Unnest unnest -> new UnnestOperator(unnest, evaluation);
@@ -67,6 +60,15 @@ public final class Operators {
           throw new IllegalArgumentException(
               node.getClass().getSimpleName() + " has no unary operator");
     };
+  }
+
+  static Operator createAggregation(
+      PlanNode.Aggregate node, AggregationHistory history, OperatorContext context) {
+    Operator general =
+        node.step().outputsStates()
+            ? new PartialAggregationOperator(node, context)
+            : new HashAggregationOperator(node, history, context);
+    return DistinctOperator.isSupported(node) ? new DistinctOperator(node, general, context) : general;
   }
 
   static Operator createProjection(

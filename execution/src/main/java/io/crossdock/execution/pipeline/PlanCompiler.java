@@ -1,5 +1,6 @@
 package io.crossdock.execution.pipeline;
 
+import io.crossdock.execution.aggregate.AggregationHistory;
 import java.util.Objects;
 import io.crossdock.execution.join.BroadcastJoinSource;
 import io.crossdock.execution.join.CachedJoinBuild;
@@ -43,6 +44,8 @@ public final class PlanCompiler {
 
   /** The size of each partitioned join's last table, unless that join spilled. */
   private final IdentityHashMap<PlanNode.Join, Integer> buildRowCounts = new IdentityHashMap<>();
+
+  private final IdentityHashMap<PlanNode.Aggregate, AggregationHistory> aggregationHistories = new IdentityHashMap<>();
 
   public PlanCompiler(
       TaskOperatorFactory factory, SharedJoinBuilds sharedBuilds, OperatorContext context) {
@@ -97,6 +100,13 @@ public final class PlanCompiler {
       case PlanNode.ExchangeRead read -> factory.createExchangeRead(read);
       case PlanNode.Values values -> BatchSource.ofValues(values);
       case PlanNode.Join join -> createJoin(join, filters);
+      case PlanNode.Aggregate aggregate -> {
+        AggregationHistory history =
+            aggregationHistories.computeIfAbsent(aggregate, _ -> new AggregationHistory());
+        yield appendOperator(
+            createSlicedInput(aggregate, 0, filters),
+            () -> Operators.createAggregation(aggregate, history, context));
+      }
       case PlanNode.TopN topN -> createTopN(topN);
       case PlanNode.Window window ->
           appendOperator(
