@@ -54,7 +54,8 @@ public final class HashAggregationOperator implements Operator {
   private boolean isInputFinished;
   private boolean isFinished;
 
-  public HashAggregationOperator(PlanNode.Aggregate node, AggregationHistory history, OperatorContext context) {
+  public HashAggregationOperator(
+      PlanNode.Aggregate node, AggregationHistory history, OperatorContext context) {
     this.node = node;
     this.context = context;
     aggregator =

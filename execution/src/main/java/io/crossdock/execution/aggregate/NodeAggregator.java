@@ -1,6 +1,5 @@
 package io.crossdock.execution.aggregate;
 
-import java.util.Objects;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.hash.IdSelection;
 import io.crossdock.execution.hash.IntegerColumns;
@@ -17,6 +16,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,11 @@ final class NodeAggregator implements AutoCloseable {
   private int outputOffset;
 
   NodeAggregator(
-      PlanNode.Aggregate node, long maxBytes, long maxDirectBytes, AggregationHistory history, OperatorContext context) {
+      PlanNode.Aggregate node,
+      long maxBytes,
+      long maxDirectBytes,
+      AggregationHistory history,
+      OperatorContext context) {
     this.history = history;
     this.node = node;
     this.maxBytes = maxBytes;

@@ -46,7 +46,8 @@ public final class PartialAggregationOperator implements Operator {
     this.node = node;
     this.maxTableBytes = maxTableBytes;
     this.context = context;
-    aggregator = new NodeAggregator(node, maxTableBytes, maxTableBytes, new AggregationHistory(), context);
+    aggregator =
+        new NodeAggregator(node, maxTableBytes, maxTableBytes, new AggregationHistory(), context);
     memory = new OperatorMemory(context);
   }
 

@@ -1,6 +1,5 @@
 package io.crossdock.execution.expression;
 
-import org.jspecify.annotations.Nullable;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -8,6 +7,7 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * SIMD range tests. Each writes {@code rows[i]} to {@code output} if {@code values[i]} is from
@@ -73,7 +73,9 @@ final class RangeKernels {
       boolean[] values, boolean @Nullable [] nulls, int[] rows, int count, int[] output) {
     int outputCount = 0;
     int i = 0;
-    for (int bound = USES_SIMD && nulls == null ? INTS.loopBound(count) : 0; i < bound; i += INTS.length()) {
+    for (int bound = USES_SIMD && nulls == null ? INTS.loopBound(count) : 0;
+        i < bound;
+        i += INTS.length()) {
       VectorMask<Integer> mask = VectorMask.fromArray(INTS, values, i);
       IntVector.fromArray(INTS, rows, i).compress(mask).intoArray(output, outputCount);
       outputCount += mask.trueCount();

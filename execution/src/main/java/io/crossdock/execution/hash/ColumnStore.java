@@ -1,12 +1,12 @@
 package io.crossdock.execution.hash;
 
-import io.crossdock.vector.LongVector;
-import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
 import io.crossdock.vector.PhysicalType;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,9 @@ public final class ColumnStore {
   private @Nullable ValueInterner interner;
   private IntVector valueIds = new IntVector(DataType.INTEGER);
 
-  /** Replaces {@link #values} while 128-bit values are not NULL and fit 64 bits, as most sums do. */
+  /**
+   * Replaces {@link #values} while 128-bit values are not NULL and fit 64 bits, as most sums do.
+   */
   private @Nullable LongVector lows;
 
   public ColumnStore(DataType type) {
@@ -126,10 +128,14 @@ public final class ColumnStore {
   }
 
   public long getBytesWithFlatView() {
-    return getRetainedBytes() + 2L * Integer.BYTES * valueIds.getSize() + (lows == null ? 0 : 2L * Long.BYTES * lows.getSize());
+    return getRetainedBytes()
+        + 2L * Integer.BYTES * valueIds.getSize()
+        + (lows == null ? 0 : 2L * Long.BYTES * lows.getSize());
   }
 
   public long getRetainedBytes() {
-    return values.getRetainedBytes() + valueIds.getRetainedBytes() + (lows == null ? 0 : lows.getRetainedBytes());
+    return values.getRetainedBytes()
+        + valueIds.getRetainedBytes()
+        + (lows == null ? 0 : lows.getRetainedBytes());
   }
 }

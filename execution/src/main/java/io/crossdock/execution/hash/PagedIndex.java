@@ -1,8 +1,8 @@
 package io.crossdock.execution.hash;
 
-import java.util.function.LongToIntFunction;
 import io.crossdock.vector.ColumnVector;
 import java.util.Arrays;
+import java.util.function.LongToIntFunction;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
@@ -108,7 +108,11 @@ public final class PagedIndex {
    * @param adder returns the code of a value whose page may be absent, or -1 to leave it so
    */
   public void addCodes(
-      long[] values, boolean @Nullable [] nulls, int rowCount, int[] codes, LongToIntFunction adder) {
+      long[] values,
+      boolean @Nullable [] nulls,
+      int rowCount,
+      int[] codes,
+      LongToIntFunction adder) {
     if (nulls == null && prefersRuns(values, rowCount)) {
       convertRuns(values, rowCount, codes, adder);
       return;
@@ -138,7 +142,8 @@ public final class PagedIndex {
   }
 
   /** Writes the codes that {@code lookup} gives, and calls it about once per run in one page. */
-  private static void convertRuns(long[] values, int rowCount, int[] codes, LongToIntFunction lookup) {
+  private static void convertRuns(
+      long[] values, int rowCount, int[] codes, LongToIntFunction lookup) {
     int row = 0;
     while (row <= rowCount - LONGS.length()) {
       long firstValue = values[row] & ~OFFSET_MASK;

@@ -41,7 +41,8 @@ public final class Operators {
             ? createProjection(project, null, evaluation)
             : new SortRangeOperator(project, sortRange);
       }
-      case PlanNode.Aggregate aggregate -> createAggregation(aggregate, new AggregationHistory(), context);
+      case PlanNode.Aggregate aggregate ->
+          createAggregation(aggregate, new AggregationHistory(), context);
       case PlanNode.Expand expand -> new ExpandOperator(expand, evaluation);
       case PlanNode.Limit limit -> new LimitOperator(limit);
       case PlanNode.Unnest unnest -> new UnnestOperator(unnest, evaluation);
@@ -68,7 +69,9 @@ public final class Operators {
         node.step().outputsStates()
             ? new PartialAggregationOperator(node, context)
             : new HashAggregationOperator(node, history, context);
-    return DistinctOperator.isSupported(node) ? new DistinctOperator(node, general, context) : general;
+    return DistinctOperator.isSupported(node)
+        ? new DistinctOperator(node, general, context)
+        : general;
   }
 
   static Operator createProjection(

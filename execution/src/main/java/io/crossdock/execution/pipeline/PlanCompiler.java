@@ -1,7 +1,6 @@
 package io.crossdock.execution.pipeline;
 
 import io.crossdock.execution.aggregate.AggregationHistory;
-import java.util.Objects;
 import io.crossdock.execution.join.BroadcastJoinSource;
 import io.crossdock.execution.join.CachedJoinBuild;
 import io.crossdock.execution.join.HashJoinSource;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -45,7 +45,8 @@ public final class PlanCompiler {
   /** The size of each partitioned join's last table, unless that join spilled. */
   private final IdentityHashMap<PlanNode.Join, Integer> buildRowCounts = new IdentityHashMap<>();
 
-  private final IdentityHashMap<PlanNode.Aggregate, AggregationHistory> aggregationHistories = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode.Aggregate, AggregationHistory> aggregationHistories =
+      new IdentityHashMap<>();
 
   public PlanCompiler(
       TaskOperatorFactory factory, SharedJoinBuilds sharedBuilds, OperatorContext context) {

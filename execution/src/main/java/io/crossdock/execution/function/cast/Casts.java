@@ -1,7 +1,5 @@
 package io.crossdock.execution.function.cast;
 
-import io.crossdock.vector.Int128Vector;
-import io.crossdock.execution.hash.IntegerColumns;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.getLongs;
@@ -27,6 +25,7 @@ import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.execution.function.kernel.NullPropagation;
 import io.crossdock.execution.function.numeric.FixedPrecisionMath;
 import io.crossdock.execution.function.numeric.NumericErrors;
+import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.vector.ArrayVector;
@@ -35,6 +34,7 @@ import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.PhysicalType;

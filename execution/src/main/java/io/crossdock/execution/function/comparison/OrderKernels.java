@@ -13,18 +13,29 @@ final class OrderKernels {
 
   static void testLess(int[] first, int[] second, boolean isNegated, int count, boolean[] output) {
     int i = 0;
-    for (int bound = INTS.length() >= 4 ? INTS.loopBound(count) : 0; i < bound; i += INTS.length()) {
-      IntVector.fromArray(INTS, first, i).lt(IntVector.fromArray(INTS, second, i)).xor(INTS.maskAll(isNegated)).intoArray(output, i);
+    for (int bound = INTS.length() >= 4 ? INTS.loopBound(count) : 0;
+        i < bound;
+        i += INTS.length()) {
+      IntVector.fromArray(INTS, first, i)
+          .lt(IntVector.fromArray(INTS, second, i))
+          .xor(INTS.maskAll(isNegated))
+          .intoArray(output, i);
     }
     for (; i < count; i++) {
       output[i] = (first[i] < second[i]) ^ isNegated;
     }
   }
 
-  static void testLess(long[] first, long[] second, boolean isNegated, int count, boolean[] output) {
+  static void testLess(
+      long[] first, long[] second, boolean isNegated, int count, boolean[] output) {
     int i = 0;
-    for (int bound = LONGS.length() >= 4 ? LONGS.loopBound(count) : 0; i < bound; i += LONGS.length()) {
-      LongVector.fromArray(LONGS, first, i).lt(LongVector.fromArray(LONGS, second, i)).xor(LONGS.maskAll(isNegated)).intoArray(output, i);
+    for (int bound = LONGS.length() >= 4 ? LONGS.loopBound(count) : 0;
+        i < bound;
+        i += LONGS.length()) {
+      LongVector.fromArray(LONGS, first, i)
+          .lt(LongVector.fromArray(LONGS, second, i))
+          .xor(LONGS.maskAll(isNegated))
+          .intoArray(output, i);
     }
     for (; i < count; i++) {
       output[i] = (first[i] < second[i]) ^ isNegated;
