@@ -223,4 +223,13 @@ public final class Decimals {
                 + (type.isUnconstrainedNumeric() ? "; use double precision" : "")
             : type + " out of range");
   }
+
+  /** Returns at least the largest magnitude of the first {@code count} values, within rounding. */
+  public static double computeMagnitudeBound(long[] values, int count) {
+    long magnitudeBits = 0;
+    for (int row = 0; row < count; row++) {
+      magnitudeBits |= values[row] ^ (values[row] >> 63);
+    }
+    return (double) magnitudeBits + 1;
+  }
 }

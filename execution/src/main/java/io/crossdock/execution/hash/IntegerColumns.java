@@ -112,15 +112,6 @@ public final class IntegerColumns {
     }
   }
 
-  /** Returns at least the largest magnitude of the first {@code count} values, within rounding. */
-  public static double computeMagnitudeBound(long[] values, int count) {
-    long magnitudeBits = 0;
-    for (int row = 0; row < count; row++) {
-      magnitudeBits |= values[row] ^ (values[row] >> 63);
-    }
-    return (double) magnitudeBits + 1;
-  }
-
   static void narrowValues(long[] values, int rowCount, int[] output) {
     for (int row = 0; row < rowCount; row++) {
       output[row] = (int) values[row];

@@ -79,7 +79,7 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
   }
 
   void addValues(int[] groupIds, long[] values, int count) {
-    sumBound += IntegerColumns.computeMagnitudeBound(values, count) * count;
+    sumBound += Decimals.computeMagnitudeBound(values, count) * count;
     long[] totals = store.getWords();
     int stride = store.getStride();
     if (sumBound >= (double) (1L << CARRY_SHIFT)) {

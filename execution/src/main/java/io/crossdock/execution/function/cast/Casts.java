@@ -25,7 +25,6 @@ import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.execution.function.kernel.NullPropagation;
 import io.crossdock.execution.function.numeric.FixedPrecisionMath;
 import io.crossdock.execution.function.numeric.NumericErrors;
-import io.crossdock.execution.hash.IntegerColumns;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.vector.ArrayVector;
@@ -326,7 +325,7 @@ public final class Casts {
     if (values == null
         || shift < 0
         || shift > DataType.MAX_LONG_PRECISION
-        || IntegerColumns.computeMagnitudeBound(values, rowCount)
+        || Decimals.computeMagnitudeBound(values, rowCount)
             >= (double) Decimals.getPowerOfTen(DataType.MAX_LONG_PRECISION - shift)) {
       return false;
     }
