@@ -45,7 +45,7 @@ class ManyKeysDifferentialTest {
   private static final List<String> QUERIES =
       List.of(
           "SELECT count(*), count(k), sum(k), sum(s), sum(length(label)) FROM (SELECT DISTINCT k, s, label FROM t) d",
-          "SELECT right(label, 1), count(DISTINCT k), count(DISTINCT s) FROM t GROUP BY 1",
+          "SELECT right(label, 1), count(DISTINCT k), count(DISTINCT s) FROM t GROUP BY 1 ORDER BY 1",
           """
           SELECT t.label, count(*), sum(g.total - t.amount), max(g.scaled)
           FROM t JOIN (SELECT k, sum(amount) AS total, sum(amount) * 1000 AS scaled FROM t GROUP BY k) g USING (k)
