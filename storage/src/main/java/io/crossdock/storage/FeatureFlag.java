@@ -115,7 +115,7 @@ public enum FeatureFlag {
   EARLY_LIMIT,
   /** A job keeps the outputs of its finished stages while the workers' disks have room. */
   OUTPUT_RETENTION,
-  /** A silent worker is declared lost later if many workers have been late. */
+  /** Timeouts of workers and tasks grow if many workers have been late, or most lack CPU. */
   ADAPTIVE_FAILURE_DETECTION,
   /** The reruns of all jobs share a part of the cores. */
   RERUN_BUDGET,

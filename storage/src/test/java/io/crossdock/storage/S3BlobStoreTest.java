@@ -1,5 +1,7 @@
 package io.crossdock.storage;
 
+import java.util.ArrayList;
+import java.net.SocketTimeoutException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -55,6 +57,27 @@ class S3BlobStoreTest {
     server.unavailableReplyCount.set(2);
     store.writeAll("s3://bucket/a", new byte[] {1, 2, 3});
     assertThat(store.readAll("s3://bucket/a")).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void repeatedListingGetsALongerTimeoutOnlyWhileTheStoreAnswers() throws IOException {
+    S3Config config = new S3Config(List.of(server.getEndpoint()), "us-east-1", "key", "secret");
+    try (S3Requests requests = new S3Requests(config, S3Requests.THROTTLING_TIMEOUT)) {
+      List<Boolean> hasLongTimeout = new ArrayList<>();
+      requests.sendListing(
+          "s3://bucket/d",
+          _ -> {
+            hasLongTimeout.add(S3HttpClient.EXPECTS_SLOW_REPLY.get());
+            if (hasLongTimeout.size() < 3) {
+              requests.sendRead("s3://bucket/a", _ -> true);
+            }
+            if (hasLongTimeout.size() < 4) {
+              throw new SocketTimeoutException();
+            }
+            return true;
+          });
+      assertThat(hasLongTimeout).containsExactly(false, false, true, false);
+    }
   }
 
   @Test
