@@ -57,6 +57,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Pushed against pulled shuffle](pushed-shuffle.md)
 - [Priorities on the network between workers](network-priorities.md)
 - [Sharing the blob store](store-congestion.md)
+- [Kafka and S3 as they are operated](real-services.md)
 - [Queries on live data](live-queries.md)
 - [A join of ten times the memory beside the views](spilling-join.md)
 - [The workers' disks as one cache](cluster-cache.md)

@@ -44,6 +44,40 @@ A stage's output was deleted once its consumers' output had replicas. The loss o
 Output now stays until any worker has used a quarter of its disk limit. The threshold is low because a heartbeat is up to 500 ms old, and a
 full disk fails a job where a double loss only slows it.
 
+## CPU starvation
+
+Cold workers of 256 MB with empty disks, 3 masters, 3 Garage nodes and the client shared 4 vCPUs of a busy machine. `bench analysts` sent the same 28
+queries in 60 s, at scale 0.5. The versions alternated, and also differ by unrelated changes of the engine. No master lost its quorum, and every answer was right.
+
+| Workers per core | Version | Retried of about 590 tasks | False losses | p95, s |
+| --- | --- | --- | --- | --- |
+| 5 (20 on 4) | With the bounds above | 36; 13; 31 | 0 | 18.8; 18.5; 14.9 |
+| | With the starvation factor | 0; 0; 0 | 0 | 17.6; 17.5; 16.4 |
+| 18 (36 on 2) | With the bounds above | 75 of 526 | 3 | 14 queries unfinished 30 s after the load |
+| | With the starvation factor | 0 of 542 | 0 | 12 unfinished |
+
+We expected false losses, but at five per core there were none. The repeats came from the two faster detectors, hedging and speculation after a stall;
+the runs do not separate them. Each sees one late worker at a time, so neither sees mass suspicion. A hedged output also restarts all its readers, which
+are as many as the workers.
+
+| Option | Against |
+| --- | --- |
+| A smaller hedge budget | It is spent on false suspicions first, and then a frozen worker costs 5 s again |
+| Timeouts from recent probe delays | The evidence arrives with the first false suspicions, and an idle cold cluster has none |
+| **Timeouts from the workers' elapsed time per CPU second** | Blind to an overloaded network or disk |
+
+Only the last was built. Heartbeats already have both times, and the synthetic warm-up supplies them before the first query: the factor was 10 when
+the workers had registered. It removes the repeats, but latency did not change measurably at this width. At 18 per core the load exceeds the capacity, and queries queue.
+
+## Raft's threads
+
+Raft shared the event loops with the reports of every worker, and served calls on virtual threads, whose carriers planning sessions can occupy. It now has its own
+connections, event loop and platform threads. A second port would have changed every deployment, so the greeting marks such a connection, and
+the accepting node moves it. `RaftMetadataLogTest` reads and commits while all shared loops are blocked. The runs above show no gain from it, because their quorum held before.
+
 ## Not built
 
-Raft still shares the event loops, although no large job runs on them now. The budgets are per master, and connections and cache fills have none.
+- The budgets are per master.
+- A hedge still discards a suspect's unreplicated output and restarts its readers. They could instead abandon only their reads from the suspect.
+- Idle connections stay open, so a worker has up to two descriptors per peer. Closing one means a failure to stream channels and replicas.
+- Reads into the disk cache have no budget beyond the blob store's windows. The workers fetched 93 to 116 MB in the runs that recorded it, at either density.

@@ -25,4 +25,4 @@ One run each, with 4 workers, packets dropped for 120 s, and a shared machine. T
 
 ## Limits
 
-A worker that reaches some brokers, but not a partition's leader, is not detected. A link that stays broken is tried again every 5 minutes, which costs a restart.
+A worker that reaches some brokers, but not a partition's leader, needed [a later probe](real-services.md#kafka). A link that stays broken is tried again every 5 minutes, which costs a restart.

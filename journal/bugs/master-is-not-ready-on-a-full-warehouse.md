@@ -7,7 +7,7 @@
 
 **Cause.** A starting master writes its claim before it serves or deletes anything, as the documentation of warehouse ownership states.
 
-**Fix.** None was attempted, because the claim is what keeps a copy of the cluster from deleting the original's files. The deployment page now
-says how to free a full warehouse.
+**Fix.** A master whose stored claim still identifies its directory writes an empty generation file instead, which refuses older copies of the log too.
+After a reboot or a restore it still waits, because the claim is what keeps a copy of the cluster from deleting the original's files.
 
-**Test.** None.
+**Test.** `WarehouseOwnershipTest.restartsOnAFullWarehouseAndStillRefusesAnOlderLog`.
