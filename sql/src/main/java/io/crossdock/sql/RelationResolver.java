@@ -15,6 +15,14 @@ public interface RelationResolver {
   /** Returns the relation, or nothing if it does not exist. */
   Optional<Relation> findRelation(QualifiedName name);
 
+  /** A function, with the schema in which the calls in its body are resolved. */
+  record ResolvedFunction(String schemaName, FunctionDefinition definition) {}
+
+  /** Returns a function of CREATE FUNCTION. */
+  default Optional<ResolvedFunction> findFunction(QualifiedName name) {
+    return Optional.empty();
+  }
+
   /** Returns whether the statement is a materialized view or sink, whose plan outlives it. */
   default boolean isStreaming() {
     return false;

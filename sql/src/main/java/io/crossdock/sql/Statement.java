@@ -91,6 +91,11 @@ public sealed interface Statement {
   record CreateView(QualifiedName name, boolean orReplace, ParsedQuery query)
       implements Statement {}
 
+  record CreateFunction(QualifiedName name, boolean orReplace, FunctionDefinition definition)
+      implements Statement {}
+
+  record DropFunction(QualifiedName name, boolean ifExists) implements Statement {}
+
   record CreateSchema(String name, boolean ifNotExists, @Nullable String ownerName)
       implements Statement {}
 

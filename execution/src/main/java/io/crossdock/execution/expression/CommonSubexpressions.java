@@ -73,6 +73,7 @@ record CommonSubexpressions(List<PlanNode.Assignment> shared, List<Expression> o
           expression.getChildren().stream().limit(1).toList();
       case Expression.Call call
           when call.name().equals(ExpressionCompiler.REDACT_ERRORS)
+              || call.name().equals(FunctionRegistry.TRY_CAST)
               || call.name().equals(ExpressionCompiler.IS_TRUE_OR_ERROR) ->
           List.of();
       default -> expression.getChildren();

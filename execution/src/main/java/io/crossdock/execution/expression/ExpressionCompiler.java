@@ -110,6 +110,13 @@ public final class ExpressionCompiler {
           redactErrors(createEvaluator(call.arguments().getFirst()));
       case Expression.Call call when call.name().equals(IS_TRUE_OR_ERROR) ->
           new TrueOrErrorEvaluator(() -> compileFilter(call.arguments().getFirst()));
+      case Expression.Call call when call.name().equals(FunctionRegistry.TRY_CAST) ->
+          new TryCastEvaluator(
+              () ->
+                  new ExpressionCompiler(indexesByColumnId, context, false, null)
+                      .createEvaluator(call.arguments().getFirst()),
+              createEvaluator(call.arguments().getLast()),
+              call.type());
       case Expression.Call call -> createCallEvaluator(call);
       case Expression.Cast(Expression operand, DataType type) when operand.type().equals(type) ->
           createEvaluator(operand);

@@ -42,6 +42,12 @@ import java.util.TreeSet;
  * {@link Expression.Literal} of type UNKNOWN that holds its text.
  */
 public final class FunctionRegistry {
+  /**
+   * The call of a cast and its operand that returns NULL where the cast alone has a data error. It
+   * has no overload.
+   */
+  public static final String TRY_CAST = "try_cast";
+
   private static final FunctionTable TABLE = createTable();
 
   private record Resolution(FunctionTable.Overload overload, Signature.Match match) {
@@ -86,7 +92,8 @@ public final class FunctionRegistry {
         node ->
             switch (node) {
               case Expression.Call call ->
-                  !DecimalArithmetic.alwaysFits(call)
+                  !call.name().equals(TRY_CAST)
+                      && !DecimalArithmetic.alwaysFits(call)
                       && !resolveOverload(call.name(), call.arguments())
                           .overload()
                           .traits()

@@ -14,6 +14,7 @@ import io.crossdock.master.statement.authorization.TableProcedures;
 import io.crossdock.master.statement.ddl.CatalogStatements;
 import io.crossdock.master.statement.ddl.ColumnStatements;
 import io.crossdock.master.statement.ddl.CommentStatements;
+import io.crossdock.master.statement.ddl.FunctionStatements;
 import io.crossdock.master.statement.ddl.LayoutStatements;
 import io.crossdock.master.statement.ddl.RoleStatements;
 import io.crossdock.master.statement.ddl.SecretStatements;
@@ -555,6 +556,11 @@ public final class StatementExecutor {
           stageChange("CREATE VIEW", scope, view -> CatalogStatements.createView(create, view));
       case Statement.Comment comment ->
           stageChange("COMMENT", scope, view -> CommentStatements.setComment(comment, view));
+      case Statement.CreateFunction create ->
+          stageChange(
+              "CREATE FUNCTION", scope, view -> FunctionStatements.createFunction(create, view));
+      case Statement.DropFunction drop ->
+          stageChange("DROP FUNCTION", scope, view -> FunctionStatements.dropFunction(drop, view));
       case Statement.CreateSchema create ->
           stageChange("CREATE SCHEMA", scope, view -> CatalogStatements.createSchema(create, view));
       case Statement.Drop drop when isTableOrView(drop.kind()) ->

@@ -11,6 +11,7 @@ import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.RoleOptions;
+import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.CatalogRows;
@@ -68,6 +69,8 @@ public final class PostgresCatalog {
 
     Map<String, String> getSettings();
 
+    boolean canUseSchema(String schemaName);
+
     boolean canSelect(io.crossdock.metastore.catalog.Relation relation);
 
     IcebergTable loadTable(io.crossdock.metastore.catalog.Relation table);
@@ -120,6 +123,9 @@ public final class PostgresCatalog {
       String privilegeType) {}
 
   private record ReferenceRow(long viewOid, long inputOid) {}
+
+  private record FunctionRow(
+      String schemaName, String functionName, String resultType, String body) {}
 
   private record SettingRow(String name, String setting) {}
 
@@ -212,6 +218,17 @@ public final class PostgresCatalog {
       case "pg_catalog.crossdock_grants" -> createRows(GrantRow.class, listGrants());
       case "pg_catalog.crossdock_view_references" ->
           createRows(ReferenceRow.class, listViewReferences());
+      case "pg_catalog.crossdock_functions" ->
+          createRows(
+              FunctionRow.class,
+              metadata.list(StoredFunction.KEYSPACE).values().stream()
+                  .filter(function -> session.canUseSchema(function.schemaName()))
+                  .map(function ->
+                      new FunctionRow(
+                          function.schemaName(),
+                          function.name(),
+                          function.definition().resultType(),
+                          function.definition().body())));
       case "pg_catalog.crossdock_settings" ->
           createRows(
               SettingRow.class,

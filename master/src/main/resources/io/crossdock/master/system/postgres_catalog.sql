@@ -129,6 +129,11 @@ SELECT current_database() AS table_catalog, schema_name AS table_schema, relatio
        CASE relation_kind WHEN 'r' THEN 'BASE TABLE' WHEN 'f' THEN 'FOREIGN' ELSE 'VIEW' END AS table_type
 FROM pg_catalog.crossdock_relations;
 
+CREATE VIEW information_schema.routines AS
+SELECT current_database() AS routine_catalog, schema_name AS routine_schema, function_name AS routine_name,
+       'FUNCTION' AS routine_type, result_type AS data_type, body AS routine_definition
+FROM pg_catalog.crossdock_functions;
+
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name, view_definition
 FROM pg_catalog.crossdock_relations WHERE relation_kind IN ('v', 'm');

@@ -559,7 +559,7 @@ class SessionTest {
         "CREATE JOB midnight SCHEDULE '0 0 29 2 *' TIME ZONE 'Europe/Berlin' AS CREATE TABLE local_day AS SELECT scheduled_time()::date AS d");
     runSql(other, "EXECUTE JOB midnight FOR TIMESTAMP '2026-12-10 00:00'; WAIT FOR JOB midnight");
     assertThat(runSql(other, "SELECT d FROM local_day")).containsExactly("2026-12-10");
-    assertSqlState(other, "PAUSE JOB midnight", "0A000");
+
     runSql(session, "DROP JOB midnight");
   }
 

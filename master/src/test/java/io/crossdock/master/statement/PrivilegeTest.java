@@ -69,6 +69,8 @@ class PrivilegeTest {
       COPY (SELECT 1) TO 'output.csv'
       CREATE VIEW x AS SELECT 1 AS id
       CREATE OR REPLACE VIEW v AS SELECT 2 AS id
+      CREATE FUNCTION x() RETURNS int RETURN 1
+      DROP FUNCTION f
       CREATE SCHEMA x
       DROP TABLE t
       DROP TABLE t, t CASCADE
@@ -158,6 +160,7 @@ class PrivilegeTest {
         admin,
         """
         CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE target (id int); CREATE VIEW v AS TABLE t;
+        CREATE FUNCTION f() RETURNS int RETURN 1;
         CREATE ROLE readers; CREATE SECRET p AS 'x'; CREATE JOB j SCHEDULE '0 0 29 2 *' AS SELECT 1;
         CREATE SOURCE s (id int) WITH (%s);
         CREATE MATERIALIZED VIEW m AS SELECT id, count(*) FROM s GROUP BY id; PAUSE JOB m;

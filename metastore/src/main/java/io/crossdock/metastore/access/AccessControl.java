@@ -105,7 +105,7 @@ public final class AccessControl {
         && hasSchemaPrivilege(relation.schemaName(), Privilege.USAGE);
   }
 
-  private boolean hasSchemaPrivilege(String schemaName, Privilege privilege) {
+  public boolean hasSchemaPrivilege(String schemaName, Privilege privilege) {
     return isSuperuser
         || view.get(Relations.SCHEMAS, schemaName)
             .map(schema ->

@@ -1,5 +1,6 @@
 package io.crossdock.sql.conversion;
 
+import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.array.ArrayDimensions;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.window.WindowFunctions;
@@ -183,6 +184,7 @@ final class ExpressionConverter {
                   : convertExpressions(operands));
       case Construct.Function(String name) -> convertFunction(name, operands);
       case Construct.Cast(TypeName type) -> convertCast(operands.getFirst(), type);
+      case Construct.TryCast(TypeName type) -> convertTryCast(operands.getFirst(), type);
       case Construct.Row row -> convertRow(row, convertExpressions(operands));
       case Construct.Named _, Construct.SeparateKey _ -> convertExpression(operands.getFirst());
       case Construct.Field(String name) ->
@@ -424,6 +426,22 @@ final class ExpressionConverter {
         context,
         name,
         Coercions.EXTREME_FUNCTIONS.contains(name) ? preserveScales(arguments) : arguments);
+  }
+
+  private Expression convertTryCast(RexNode operand, TypeName type) {
+    Expression value =
+        coercions.resolveUntyped(
+            (type.type().kind() == TypeKind.TEXT ? withPreservedScales() : this)
+                .convertExpression(operand));
+    try {
+      Expression cast = coercions.castExplicitly(value, type);
+      return new Expression.Call(FunctionRegistry.TRY_CAST, List.of(cast, value), cast.type());
+    } catch (QueryException e) {
+      if (!e.getSqlState().isDataError()) {
+        throw e;
+      }
+      return Literal.ofNull(type.type());
+    }
   }
 
   /** The cast of an array constructor applies to its elements, which need no common type. */

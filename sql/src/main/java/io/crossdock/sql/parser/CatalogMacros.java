@@ -143,7 +143,7 @@ final class CatalogMacros {
     return expandDefinition(typeName, definition, List.of(operand));
   }
 
-  private static SqlNode expandDefinition(String name, String definition, List<SqlNode> arguments) {
+  static SqlNode expandDefinition(String name, String definition, List<SqlNode> arguments) {
     // A definition can repeat an argument, so nested calls could grow exponentially.
     int[] nodeCount = {0};
     if (arguments.stream()

@@ -59,6 +59,9 @@ final class DefinitionParser {
 
   Statement parseCreate() throws ParseException {
     boolean orReplace = cursor.acceptTokens("or", "replace");
+    if (cursor.acceptTokens("function")) {
+      return new RoutineParser(cursor).parseCreate(orReplace);
+    }
     boolean isUser = cursor.isAt("user");
     boolean isTemporary = acceptTemporary();
     ObjectKind kind = parseObjectKind("CREATE");
@@ -150,6 +153,9 @@ final class DefinitionParser {
   }
 
   Statement parseDrop() throws ParseException {
+    if (cursor.acceptTokens("function")) {
+      return new RoutineParser(cursor).parseDrop();
+    }
     ObjectKind kind = parseObjectKind("DROP");
     boolean ifExists = cursor.acceptTokens("if", "exists");
     List<QualifiedName> names = cursor.parseList(() -> parseObjectName(kind));

@@ -475,7 +475,7 @@ final class FromParser {
   }
 
   private boolean isAtAlias() {
-    return cursor.isAt("as") || cursor.peekToken().isIdentifier();
+    return cursor.isAt("as") || (cursor.peekToken().isIdentifier() && !cursor.isAtQualify());
   }
 
   private Alias parseAlias(String defaultName) throws ParseException {

@@ -9,6 +9,7 @@ import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.plan.WindowCall.BoundKind;
 import io.crossdock.plan.WindowCall.Exclusion;
 import io.crossdock.plan.WindowCall.FrameMode;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.parser.ExpressionParser.Precedence;
 import io.crossdock.sql.parser.SqlToken.Category;
 import io.crossdock.sql.syntax.Construct;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +38,6 @@ final class FunctionParser {
 
   private static final List<String> INTERVAL_PARAMETERS =
       List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
-
-  private static final Set<String> JSON_AGGREGATES =
-      Set.of("json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg");
 
   private final QueryGrammar cursor;
 
@@ -85,8 +84,13 @@ final class FunctionParser {
   SqlNode parseCall(List<String> names) throws ParseException {
     String name = names.getLast();
     if (names.size() > 1 && !FUNCTION_SCHEMAS.contains(names.get(names.size() - 2))) {
-      throw new QueryException(
-          SqlState.UNDEFINED_FUNCTION, "function " + String.join(".", names) + " does not exist");
+      return createCall(
+          new Construct.Named(name),
+          createCall(
+              new Construct.QualifiedFunction(new QualifiedName(names.get(names.size() - 2), name)),
+              cursor.acceptTokens("(", ")")
+                  ? List.of()
+                  : cursor.parseParenthesizedList(this::parseExpression)));
     }
     UnsupportedFunctions.validateName(name);
     if (name.equals("exists")) {
@@ -102,6 +106,14 @@ final class FunctionParser {
           case "trim" -> parseTrim();
           case "make_interval" -> parseMakeInterval();
           case "coalesce" -> createCall(Form.COALESCE, cursor.parseList(this::parseExpression));
+          case "try_cast" -> {
+            SqlNode value = parseExpression();
+            cursor.expectTokens("as");
+            yield createCall(
+                new Construct.Named(name),
+                createCall(
+                    new Construct.TryCast(cursor.expressionParser.typeParser.parseType()), value));
+          }
           case "nullif" -> {
             SqlNode value = parseExpression();
             cursor.expectTokens(",");
@@ -111,10 +123,12 @@ final class FunctionParser {
           default -> null;
         };
     if (call == null) {
-      // A JSON aggregate is the scalar function of the same name, applied to array_agg.
-      return JSON_AGGREGATES.contains(name)
-          ? createFunction(name, parseOrdinaryCall("array_agg", name.contains("object")))
-          : parseOrdinaryCall(name, false);
+      DerivedAggregate derived = DerivedAggregate.findByName(name);
+      return derived == null
+          ? parseOrdinaryCall(name, arguments -> arguments)
+          : derived
+              .resultMapper()
+              .apply(parseOrdinaryCall(derived.baseName(), derived.argumentMapper()));
     }
     cursor.expectTokens(")");
     return call;
@@ -207,16 +221,15 @@ final class FunctionParser {
     return createCall(new Construct.Function("make_interval"), arguments);
   }
 
-  private SqlNode parseOrdinaryCall(String name, boolean packsArguments) throws ParseException {
+  private SqlNode parseOrdinaryCall(String name, UnaryOperator<List<SqlNode>> argumentMapper)
+      throws ParseException {
     boolean isDistinct = cursor.acceptTokens("distinct");
     cursor.acceptTokens("all");
 
     boolean hasStar = !isDistinct && cursor.acceptTokens("*");
     List<SqlNode> arguments =
         hasStar || cursor.isAt(")") ? new ArrayList<>() : cursor.parseList(this::parseExpression);
-    if (packsArguments) {
-      arguments = List.of(SyntaxNodes.createRow(arguments));
-    }
+    arguments = argumentMapper.apply(arguments);
     List<SqlNode> sortItems = parseSortItems();
     boolean ignoresNulls = parseNullTreatment();
     cursor.expectTokens(")");

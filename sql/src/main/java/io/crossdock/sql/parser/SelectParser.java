@@ -82,6 +82,17 @@ final class SelectParser {
     return Queries.createSelect(items, null);
   }
 
+  /** The condition is wrapped in IS TRUE, which distinguishes it from the keys of DISTINCT ON. */
+  SqlSelect parseQualify(SqlSelect select) throws ParseException {
+    if (cursor.acceptTokens("qualify")) {
+      if (select.getQualify() != null) {
+        throw QueryException.createUnsupported("QUALIFY with DISTINCT ON");
+      }
+      select.setQualify(SyntaxNodes.createCall(Form.IS_TRUE, refuseSubqueries(parseExpression())));
+    }
+    return select;
+  }
+
   void parseWindowDefinitions(SqlSelect select) throws ParseException {
     select
         .getWindowList()
@@ -210,7 +221,7 @@ final class SelectParser {
 
   private static SqlNode refuseSubqueries(SqlNode expression) {
     if (containsSubquery(expression)) {
-      throw QueryException.createUnsupported("subqueries in WINDOW");
+      throw QueryException.createUnsupported("subqueries in WINDOW or QUALIFY");
     }
     return expression;
   }

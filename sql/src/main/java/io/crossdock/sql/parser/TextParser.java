@@ -99,7 +99,7 @@ public final class TextParser {
   }
 
   /** Parses an expression in which {@code argumentFinder} supplies the tree of each {@code $n}. */
-  static SqlNode parseMacro(String text, IntFunction<SqlNode> argumentFinder) {
+  public static SqlNode parseMacro(String text, IntFunction<SqlNode> argumentFinder) {
     return parseText(
         text,
         grammar -> {

@@ -64,6 +64,23 @@ abstract class TokenCursor {
     return true;
   }
 
+  /** QUALIFY is not reserved. It starts a clause if what follows it cannot follow an alias. */
+  boolean isAtQualify() {
+    if (!isAt("qualify")) {
+      return false;
+    }
+    SqlToken next = peekToken().getNext();
+    if (next.matches("(")) {
+      SqlToken separator = next.getNext().getNext();
+      return !separator.matches(",") && !separator.matches(")");
+    }
+    return next.isIdentifier()
+        || next.category == Category.NUMBER
+        || next.category == Category.PARAMETER
+        || next.matches("not")
+        || next.matches("case");
+  }
+
   /** Returns true at the end of a statement. */
   boolean isAtEnd() {
     return isAt(";") || peekToken().category == Category.END;

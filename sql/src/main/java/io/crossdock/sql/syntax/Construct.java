@@ -2,6 +2,7 @@ package io.crossdock.sql.syntax;
 
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.WindowCall;
+import io.crossdock.sql.QualifiedName;
 import java.util.List;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,11 @@ public sealed interface Construct {
   record Operator(String name) implements Construct {}
 
   record Cast(TypeName type) implements Construct {}
+
+  record TryCast(TypeName type) implements Construct {}
+
+  /** A call of a function of CREATE FUNCTION by its qualified name. */
+  record QualifiedFunction(QualifiedName name) implements Construct {}
 
   /** A row constructor, or all columns of a FROM item if {@code isWholeRow}. */
   record Row(List<String> fieldNames, boolean isWholeRow) implements Construct {}

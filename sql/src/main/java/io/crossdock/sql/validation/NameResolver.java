@@ -80,7 +80,10 @@ final class NameResolver {
     } else if (construct == Construct.Form.COLLATE) {
       return resolveExpression(call.operand(0));
     } else if (call.operandCount() == 0 && !(construct instanceof WindowSpecification)) {
-      return call;
+      return construct instanceof Construct.QualifiedFunction
+              || (construct instanceof Construct.Function && !construct.isVolatile())
+          ? validator.getFunctionExpander().createCall(construct, List.of())
+          : call;
     }
     int firstAggregateId = validator.getOuterAggregates().getNextId();
     List<SqlNode> operands = new ArrayList<>();
@@ -121,7 +124,7 @@ final class NameResolver {
     }
     return construct instanceof WindowSpecification window && window.baseName() != null
         ? extendWindow(window, operands)
-        : SyntaxNodes.createCall(construct, operands);
+        : validator.getFunctionExpander().createCall(construct, operands);
   }
 
   /** Returns the columns of the FROM item that qualifies {@code star}. */

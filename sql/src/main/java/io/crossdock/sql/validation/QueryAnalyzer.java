@@ -67,7 +67,7 @@ public final class QueryAnalyzer {
       CatalogReader catalog =
           new CatalogReader(identifier -> resolveRelation(identifier).columnNames());
       QueryValidator validator =
-          new QueryValidator(catalog, this::resolveRelation, resolver::qualifyName, typeDeriver);
+          new QueryValidator(catalog, this::resolveRelation, resolver, typeDeriver);
       SqlNode query = validator.validate(tree);
       RelNode root = validator.createConverter().convertToAlgebra(query);
       List<String> columnNames = RowTypes.getColumnNames(validator.getValidatedNodeType(query));

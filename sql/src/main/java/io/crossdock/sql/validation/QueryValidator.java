@@ -3,6 +3,7 @@ package io.crossdock.sql.validation;
 import com.google.common.collect.Sets;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
@@ -65,18 +66,20 @@ final class QueryValidator extends SqlValidatorImpl {
   private final CatalogReader catalog;
   private final Function<String, ResolvedRelation> relationLoader;
   private final UnaryOperator<QualifiedName> nameQualifier;
+  private final FunctionExpander functionExpander;
   private final Function<RelNode, DataType> typeDeriver;
 
   /** {@code typeDeriver} returns the type of a query's only column. */
   QueryValidator(
       CatalogReader catalog,
       Function<String, ResolvedRelation> relationLoader,
-      UnaryOperator<QualifiedName> nameQualifier,
+      RelationResolver resolver,
       Function<RelNode, DataType> typeDeriver) {
     super(SqlStdOperatorTable.instance(), catalog, RowTypes.TYPE_FACTORY, CONFIG);
     this.catalog = catalog;
     this.relationLoader = relationLoader;
-    this.nameQualifier = nameQualifier;
+    nameQualifier = resolver::qualifyName;
+    functionExpander = new FunctionExpander(resolver);
     this.typeDeriver = typeDeriver;
   }
 
@@ -94,6 +97,10 @@ final class QueryValidator extends SqlValidatorImpl {
     SqlNode node = SqlUtil.stripAs(item);
     return Objects.requireNonNull(
         getNamespace(node.getKind() == SqlKind.LATERAL ? ((SqlCall) node).operand(0) : node));
+  }
+
+  FunctionExpander getFunctionExpander() {
+    return functionExpander;
   }
 
   OuterAggregates getOuterAggregates() {

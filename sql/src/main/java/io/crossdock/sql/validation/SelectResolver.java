@@ -99,7 +99,10 @@ final class SelectResolver {
             .filter(item -> !(item instanceof ConstructCall)) // A LIMIT or OFFSET with a subquery.
             .map(this::resolveSortItem)
             .toList();
-    if (select.getQualify() instanceof SqlCall writtenKeys) {
+    if (select.getQualify() instanceof ConstructCall condition
+        && condition.getConstruct() == Construct.Form.IS_TRUE) {
+      select.setQualify(resolveQualify(condition.operand(0)));
+    } else if (select.getQualify() instanceof SqlCall writtenKeys) {
       List<SqlNode> keys =
           writtenKeys.getOperandList().stream()
               .map(key -> resolveOutputOrExpression(key, "DISTINCT ON"))
@@ -359,9 +362,17 @@ final class SelectResolver {
     return match;
   }
 
-  /** Returns {@code row_number() OVER (PARTITION BY keys ORDER BY sortItems) = 1}. */
-  private SqlNode createDistinctOnCondition(List<SqlNode> keys, List<SqlNode> sortItems) {
-    // The row number is computed before these functions multiply the rows.
+  private SqlNode resolveQualify(SqlNode condition) {
+    refuseSetReturningOutputs("QUALIFY");
+    SqlNode resolved = nameResolver.resolveExpression(condition);
+    if (SyntaxNodes.mayBeVolatile(resolved)) {
+      throw QueryException.createUnsupported("volatile functions or subqueries in QUALIFY");
+    }
+    return substituteGroupKeys(resolved);
+  }
+
+  /** The clause applies before these functions multiply the rows. */
+  private void refuseSetReturningOutputs(String clauseName) {
     if (outputs.stream()
         .anyMatch(output ->
             SyntaxNodes.containsConstruct(
@@ -370,8 +381,14 @@ final class SelectResolver {
                     construct instanceof Construct.Function(String name)
                         && SetReturningFunctions.hasFunction(name)))) {
       throw QueryException.createUnsupported(
-          "set-returning functions in the select list of DISTINCT ON; call them in FROM");
+          "set-returning functions in the select list of %s; call them in FROM"
+              .formatted(clauseName));
     }
+  }
+
+  /** Returns {@code row_number() OVER (PARTITION BY keys ORDER BY sortItems) = 1}. */
+  private SqlNode createDistinctOnCondition(List<SqlNode> keys, List<SqlNode> sortItems) {
+    refuseSetReturningOutputs("DISTINCT ON");
     List<SqlNode> unsortedKeys = new ArrayList<>(keys);
     List<SqlNode> operands = new ArrayList<>(keys);
     List<Construct.SortOrder> sortOrders = new ArrayList<>();

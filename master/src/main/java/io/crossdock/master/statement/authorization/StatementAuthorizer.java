@@ -39,6 +39,7 @@ public final class StatementAuthorizer {
         new AccessControl(scope.transaction().getSnapshot(), scope.userName())
             .checkAnyPrivilege("create a job");
       }
+      case Statement.CreateFunction create -> checkCreate(create.name(), false);
       case Statement.CreateTable create -> checkCreate(create.name(), false);
       case Statement.CreateTableAs create -> checkCreate(create.name(), create.orReplace());
       case Statement.CreateView create -> checkCreate(create.name(), create.orReplace());
@@ -124,6 +125,7 @@ public final class StatementAuthorizer {
           Statement.PauseJob _,
           Statement.ResumeJob _,
           Statement.ExecuteJob _,
+          Statement.DropFunction _,
           Statement.AlterJob _,
           Statement.WaitForJob _,
           Statement.CancelJob _,

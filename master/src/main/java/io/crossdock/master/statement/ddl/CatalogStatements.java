@@ -257,6 +257,7 @@ public final class CatalogStatements {
         SinkTargets.checkNoSink(transaction, relation);
         Relations.dropRelation(transaction, relation);
       }
+      FunctionStatements.dropFunctionsOfSchema(name.name(), drop.isCascade(), transaction);
       transaction.remove(Relations.SCHEMAS, name.name());
       transaction.remove(Grants.KEYSPACE, Grants.buildSchemaKey(name.name()));
       transaction.remove(Comments.KEYSPACE, Grants.buildSchemaKey(name.name()));

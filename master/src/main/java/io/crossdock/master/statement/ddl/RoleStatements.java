@@ -10,6 +10,7 @@ import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.RoleOptions;
 import io.crossdock.metastore.catalog.ScramVerifier;
+import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.sql.QualifiedName;
@@ -131,6 +132,9 @@ public final class RoleStatements {
             view.list(Relations.SCHEMAS).values().stream()
                 .filter(schema -> schema.ownerName().equals(roleName))
                 .map(schema -> "schema " + schema.name()),
+            view.list(StoredFunction.KEYSPACE).values().stream()
+                .filter(function -> function.ownerName().equals(roleName))
+                .map(function -> "function " + function.name()),
             view.list(DurableJob.KEYSPACE).values().stream()
                 .filter(job -> job.userName().equals(roleName))
                 .map(job -> "job " + job.name()))

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.IcebergTable;
+import io.crossdock.execution.function.ResolvedFunction;
 import io.crossdock.master.statement.query.BoundView.MissingColumnPolicy;
 import io.crossdock.master.system.PostgresCatalog;
 import io.crossdock.master.system.SessionDirectory;
@@ -215,6 +216,17 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
   }
 
   @Override
+  public Optional<ResolvedFunction> findFunction(QualifiedName name) {
+    return scope
+        .findFunction(name)
+        .map(function -> {
+          hasUnversionedInput = true;
+          scope.getAccessControl().checkSchema(function.schemaName(), Statement.Privilege.USAGE);
+          return new ResolvedFunction(function.schemaName(), function.definition());
+        });
+  }
+
+  @Override
   public boolean isStreaming() {
     return readListener != null;
   }
@@ -234,6 +246,12 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
   @Override
   public IcebergTable loadTable(Relation table) {
     return scope.loadTable(table);
+  }
+
+  @Override
+  public boolean canUseSchema(String schemaName) {
+    return new AccessControl(scope.transaction(), sessionUserName)
+        .hasSchemaPrivilege(schemaName, Statement.Privilege.USAGE);
   }
 
   @Override

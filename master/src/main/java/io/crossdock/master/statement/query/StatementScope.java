@@ -11,6 +11,7 @@ import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
+import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.transaction.SqlTransaction;
@@ -253,6 +254,10 @@ public record StatementScope(
     return schemaName.equals(SystemCatalog.SCHEMA_NAME)
         ? services.systemCatalog().findColumns(name).isPresent()
         : Relations.findRelation(transaction, schemaName, name).isPresent();
+  }
+
+  public Optional<StoredFunction> findFunction(QualifiedName name) {
+    return StoredFunction.findFunction(transaction, name, settings.getSearchPath(userName));
   }
 
   /** Returns a table that statements may write, or throws. */

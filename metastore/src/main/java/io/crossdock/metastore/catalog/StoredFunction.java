@@ -1,0 +1,33 @@
+package io.crossdock.metastore.catalog;
+
+import io.crossdock.metadata.CatalogObject;
+import io.crossdock.metadata.Keyspace;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.sql.FunctionDefinition;
+import io.crossdock.sql.QualifiedName;
+import java.util.List;
+import java.util.Optional;
+
+/** A function of CREATE FUNCTION. A schema has one function of each name. */
+public record StoredFunction(
+    String id, String schemaName, String name, String ownerName, FunctionDefinition definition)
+    implements CatalogObject {
+  public static final Keyspace<StoredFunction> KEYSPACE =
+      new Keyspace<>("functions", StoredFunction.class);
+
+  public static String buildKey(String schemaName, String name) {
+    return schemaName + '\0' + name;
+  }
+
+  /**
+   * Returns the function in the schema of {@code name}, or else in the first of {@code searchPath}
+   * that has one.
+   */
+  public static Optional<StoredFunction> findFunction(
+      MetadataView view, QualifiedName name, List<String> searchPath) {
+    return (name.schema() == null ? searchPath : List.of(name.schema()))
+        .stream()
+            .flatMap(schemaName -> view.get(KEYSPACE, buildKey(schemaName, name.name())).stream())
+            .findFirst();
+  }
+}

@@ -1,0 +1,116 @@
+package io.crossdock.sql.validation;
+
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.sql.FunctionDefinition;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.RelationResolver;
+import io.crossdock.sql.parser.TextParser;
+import io.crossdock.sql.syntax.Construct;
+import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the calls of the functions of CREATE FUNCTION by their bodies. */
+final class FunctionExpander {
+  private static final int MAX_DEPTH = 16;
+  private static final int MAX_NODE_COUNT = 10_000;
+
+  private final RelationResolver resolver;
+
+  FunctionExpander(RelationResolver resolver) {
+    this.resolver = resolver;
+  }
+
+  /** Returns the call of {@code construct} on resolved {@code operands}, or its expansion. */
+  SqlNode createCall(Construct construct, List<SqlNode> operands) {
+    return createCall(construct, operands, null, 0);
+  }
+
+  private SqlNode createCall(
+      Construct construct, List<SqlNode> operands, @Nullable String schemaName, int depth) {
+    QualifiedName name =
+        switch (construct) {
+          case Construct.QualifiedFunction function -> function.name();
+          case Construct.Function function when !FunctionRegistry.hasFunction(function.name()) ->
+              new QualifiedName(schemaName, function.name());
+          default -> null;
+        };
+    RelationResolver.ResolvedFunction function =
+        name == null ? null : resolver.findFunction(name).orElse(null);
+    if (function == null && !(construct instanceof Construct.QualifiedFunction)) {
+      return SyntaxNodes.createCall(construct, operands);
+    } else if (function == null
+        || function.definition().parameterTypes().size() != operands.size()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function %s with %d arguments does not exist".formatted(name, operands.size()));
+    } else if (operands.stream()
+        .anyMatch(operand -> SyntaxNodes.containsConstruct(operand, Construct::isVolatile))) {
+      throw QueryException.createUnsupported("a volatile argument of function " + name);
+    } else if (depth == MAX_DEPTH) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "function %s is recursive or nested more than %d levels deep".formatted(name, MAX_DEPTH));
+    }
+    SqlNode expansion = expandBody(function, operands, depth + 1);
+    int[] nodeCount = {0};
+    if (SyntaxNodes.containsConstruct(expansion, _ -> ++nodeCount[0] > MAX_NODE_COUNT)) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "a call of %s expands to more than %d nodes".formatted(name, MAX_NODE_COUNT));
+    }
+    return expansion;
+  }
+
+  private SqlNode expandBody(
+      RelationResolver.ResolvedFunction function, List<SqlNode> operands, int depth) {
+    FunctionDefinition definition = function.definition();
+    List<SqlNode> arguments =
+        IntStream.range(0, operands.size())
+            .mapToObj(index ->
+                TextParser.parseMacro(
+                    "$1::" + definition.parameterTypes().get(index), _ -> operands.get(index)))
+            .toList();
+    String text = "(%s)::%s".formatted(definition.body(), definition.resultType());
+    for (int number = 1; definition.isStrict() && number <= arguments.size(); number++) {
+      text = "CASE WHEN num_nulls($%d) = 0 THEN %s END".formatted(number, text);
+    }
+    Map<String, SqlNode> argumentsByName = new HashMap<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      argumentsByName.put(definition.parameterNames().get(index), arguments.get(index));
+      argumentsByName.put("$" + (index + 1), arguments.get(index));
+    }
+    return substituteArguments(
+        TextParser.parseMacro(text, number -> SyntaxNodes.createIdentifier("$" + number)),
+        argumentsByName,
+        function.schemaName(),
+        depth);
+  }
+
+  private SqlNode substituteArguments(
+      SqlNode node, Map<String, SqlNode> argumentsByName, String schemaName, int depth) {
+    if (node instanceof ConstructCall call) {
+      return createCall(
+          call.getConstruct(),
+          call.getOperandList().stream()
+              .map(operand -> substituteArguments(operand, argumentsByName, schemaName, depth))
+              .toList(),
+          schemaName,
+          depth);
+    }
+    String name = String.join(".", ((SqlIdentifier) node).names);
+    return Optional.ofNullable(argumentsByName.get(name))
+        .orElseThrow(() ->
+            new QueryException(
+                SqlState.UNDEFINED_COLUMN, "the function has no parameter \"%s\"".formatted(name)));
+  }
+}
