@@ -14,6 +14,7 @@ class StoredSchemaTest {
       Set.of(
           "EvaluationContext.functionVersion: int",
           "EvaluationContext.isStream: Boolean",
+          "Stage.cacheLayout: String",
           "StreamPlan.aggregation: AggregationPlan",
           "StreamPlan.input: PlanNode");
 
