@@ -30,8 +30,7 @@ import org.jspecify.annotations.Nullable;
  * LargeKey}. Not thread-safe.
  */
 final class KeyedRecomputation extends BufferedOperator {
-  /** Exceeds what an interval of many small keys takes. */
-  private static final long MIN_LOAD_LIMIT_BYTES = 32 << 20;
+  
 
   private final KeyedFunction.Recomputation function;
 
@@ -70,7 +69,8 @@ final class KeyedRecomputation extends BufferedOperator {
                 shared,
                 createLayout(inputColumns, -1, locality == null ? null : locality.order()),
                 manifests));
-    store.limitLoads(Math.max(MIN_LOAD_LIMIT_BYTES, operatorContext.getDirectTableBytes()));
+    // With the sort, and the results before and after, a key takes about 6 times its size.
+ store.limitLoads(operatorContext.getDirectTableBytes());
     plan = new RecomputedPlan(function.plan(), operatorContext, store);
     firstRows =
         locality instanceof KeyedFunction.FirstRows first

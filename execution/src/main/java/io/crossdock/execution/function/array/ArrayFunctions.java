@@ -338,7 +338,12 @@ public final class ArrayFunctions {
       throw new QueryException(
           SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
     }
-    return findPositions(row).filter(i -> i >= row.getLong(2, 1)).boxed().findFirst().orElse(null);
+    for (long position = Math.max(1, row.getLong(2, 1)); position <= row.getLength(0); position++) {
+      if (matchesElement(row, (int) position - 1)) {
+        return (int) position;
+      }
+    }
+    return null;
   }
 
   private static IntStream findPositions(Arguments row) {

@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.regex;
 
+import java.util.BitSet;
 import com.google.common.base.CharMatcher;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -18,6 +19,9 @@ final class BitStateMatcher implements RegexMatcher {
   private final Function<String, RegexMatcher> generalMatchers;
   private final int[] boundaries;
   private final int[] matchBoundaries;
+  /** By character: 1 if a match inside the text can start with it, -1 if not, and 0 if unknown. */
+  private final byte[] startCharacters = new byte[128];
+
   private long[] visited = new long[0];
 
   /** Pairs of a state and a position, or of a complemented boundary index and its old value. */
@@ -65,7 +69,7 @@ final class BitStateMatcher implements RegexMatcher {
       if (start < 0) {
         return false;
       }
-      if ((first.kind != RegexProgram.Kind.CHARACTER || acceptsPosition(first, start))
+      if ((start == 0 || start == text.length() || canStartWith(text.charAt(start)))
           && searchPaths(start, false)) {
         isResolved =
             !program.requiresUniquePath
@@ -194,6 +198,28 @@ final class BitStateMatcher implements RegexMatcher {
         return;
       }
     }
+  }
+
+  private boolean canStartWith(char character) {
+    if (startCharacters[character] == 0) {
+      startCharacters[character] = (byte) (canContinueWith(program.startState, character, new BitSet()) ? 1 : -1);
+    }
+    return startCharacters[character] > 0;
+  }
+
+  private boolean canContinueWith(int stateIndex, char character, BitSet seenStates) {
+    if (seenStates.get(stateIndex)) {
+      return false;
+    }
+    seenStates.set(stateIndex);
+    RegexProgram.State state = states[stateIndex];
+    return switch (state.kind) {
+      case CHARACTER -> state.acceptsCharacter(character);
+      case SPLIT -> canContinueWith(state.next, character, seenStates) || canContinueWith(state.operand, character, seenStates);
+      case SAVE -> canContinueWith(state.next, character, seenStates);
+      case TEXT_START, TEXT_END -> false;
+      case MATCH -> true;
+    };
   }
 
   private boolean acceptsPosition(RegexProgram.State state, int position) {
