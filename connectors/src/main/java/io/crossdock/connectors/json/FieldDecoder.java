@@ -35,6 +35,7 @@ final class FieldDecoder {
   }
 
   private static final int NO_MATCH = -1;
+ private static final long ZERO_DIGITS = '0' * Utf8.LOW_BITS;
   private static final int NULL_WORD = 'n' | ('u' << 8) | ('l' << 16) | ('l' << 24);
 
   private final DataType.Field column;
@@ -47,7 +48,8 @@ final class FieldDecoder {
   private final boolean isLocalTimeUtc;
   private final FlatVector convertedValue;
 
-  private long valueRecordNumber;
+  private final IsoTimestampParser timestamps = new IsoTimestampParser();
+ private long valueRecordNumber;
   private long exactNameRecordNumber;
   private boolean isConverted;
   // A number, the bits of a double, or the start and length of a string.
@@ -110,13 +112,15 @@ final class FieldDecoder {
     int next = NO_MATCH;
     // The fast paths may read into the next record, but then return a position that is too large.
     if (start <= data.length - Long.BYTES - 1) {
-      if ((int) Utf8.readWord(data, start) == NULL_WORD && start + 4 < end) {
+      long word = Utf8.readWord(data, start);
+ if ((int) word == NULL_WORD && start + 4 < end) {
         valueRecordNumber = 0;
         return start + 4;
       }
       next =
           switch (fastPath) {
-            case INTEGER, DECIMAL, DOUBLE -> parseNumber(data, start);
+            case INTEGER -> parseInteger(data, start, word);
+ case DECIMAL, DOUBLE -> parseNumber(data, start);
             case TEXT -> parsePlainString(data, start, end);
             case TIMESTAMP -> parseTimestamp(data, start, end);
             case NONE -> NO_MATCH;
@@ -159,6 +163,31 @@ final class FieldDecoder {
     return scanner.getPosition();
   }
 
+  /** Parses up to 7 digits and a comma from the first {@code word} alone. */
+  private int parseInteger(byte[] data, int start, long word) {
+    long digits = word ^ ZERO_DIGITS;
+    int count = countDigits(digits);
+    if (count == 0 || count == Long.BYTES || (byte) (word >>> (count * Byte.SIZE)) != ',' || ((byte) digits | (count == 1 ? 1 : 0)) == 0) {
+      return parseNumber(data, start);
+    }
+    value = combineDigits(digits, count);
+    return value < magnitudeLimit ? start + count : NO_MATCH;
+  }
+
+  /** Returns how many of the first bytes are from 0 to 9. */
+  private static int countDigits(long digits) {
+    // Adding 0x76 sets the high bit of a byte above 9. A carry can only start at such a byte.
+    return Long.numberOfTrailingZeros(((digits + 0x76 * Utf8.LOW_BITS) | digits) & Utf8.HIGH_BITS) >>> 3;
+  }
+
+  /** Returns the number that the first 1 to 8 {@code digits} form. */
+  private static long combineDigits(long digits, int count) {
+    long parts = digits << (Long.SIZE - count * Byte.SIZE);
+    parts = (parts * 10 + (parts >>> 8)) & 0x00FF00FF00FF00FFL;
+    parts = (parts * 100 + (parts >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (parts * 10_000 + (parts >>> 32)) & 0xFFFFFFFFL;
+  }
+
   /** Parses up to 18 digits without an exponent. */
   private int parseNumber(byte[] data, int start) {
     boolean isNegative = data[start] == '-';
@@ -193,17 +222,10 @@ final class FieldDecoder {
   /** Appends the digits at {@code start} to the value, and returns the position after them. */
   private int accumulateDigits(byte[] data, int start) {
     for (int position = start; position <= data.length - Long.BYTES; position += Long.BYTES) {
-      long digits = Utf8.readWord(data, position) ^ ('0' * Utf8.LOW_BITS);
-      // Adding 0x76 sets the high bit of a byte above 9. A carry can only start at such a byte.
-      long others = ((digits + 0x76 * Utf8.LOW_BITS) | digits) & Utf8.HIGH_BITS;
-      int count = Long.numberOfTrailingZeros(others) >>> 3;
+      long digits = Utf8.readWord(data, position) ^ ZERO_DIGITS;
+      int count = countDigits(digits);
       if (count > 0) {
-        digits <<= Long.SIZE - count * Byte.SIZE;
-        digits = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
-        digits = (digits * 100 + (digits >>> 16)) & 0x0000FFFF0000FFFFL;
-        value =
-            value * Decimals.getPowerOfTen(count)
-                + ((digits * 10_000 + (digits >>> 32)) & 0xFFFFFFFFL);
+        value = value * Decimals.getPowerOfTen(count) + combineDigits(digits, count);
       }
       if (count < Long.BYTES) {
         return position + count;
@@ -262,7 +284,7 @@ final class FieldDecoder {
     } else if (!isLocalTimeUtc) {
       return NO_MATCH;
     }
-    long local = IsoTimestampParser.parseLocal(data, start + 1, length);
+    long local = timestamps.parseDateAndTime(data, start + 1, length);
     value = local - offsetMicros;
     return local == IsoTimestampParser.NO_MATCH ? NO_MATCH : next;
   }

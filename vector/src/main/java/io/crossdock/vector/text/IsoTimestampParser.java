@@ -7,7 +7,29 @@ public final class IsoTimestampParser {
 
   private static final int[] FRACTION_FACTORS = {0, 100_000, 10_000, 1_000, 100, 10, 1};
 
-  private IsoTimestampParser() {}
+  /** The length of a timestamp up to its minute. */
+  private static final int MINUTE_LENGTH = 16;
+
+  // The first 16 bytes of the previous valid timestamp, and their value.
+  private long firstWord;
+  private long secondWord;
+  private long minuteMicros = NO_MATCH;
+
+  /** Like {@link #parseLocal} for at least 19 bytes, and faster in the minute of the previous call. Not thread-safe. */
+  public long parseDateAndTime(byte[] data, int start, int length) {
+    long first = Utf8.readWord(data, start);
+    long second = Utf8.readWord(data, start + Long.BYTES);
+    if (first == firstWord && second == secondWord && minuteMicros != NO_MATCH) {
+      return addSeconds(minuteMicros, data, start, length);
+    }
+    long micros = parseLocal(data, start, length);
+    if (micros != NO_MATCH) {
+      firstWord = first;
+      secondWord = second;
+      minuteMicros = micros - Math.floorMod(micros, Dates.MICROS_PER_MINUTE);
+    }
+    return micros;
+  }
 
   /** Returns the microseconds since 1970-01-01. The separator may be a space or {@code T}. */
   public static long parseLocal(byte[] data, int start, int length) {
@@ -29,16 +51,23 @@ public final class IsoTimestampParser {
     if (length < 19
         || (data[start + 10] != ' ' && data[start + 10] != 'T')
         || data[start + 13] != ':'
-        || data[start + 16] != ':') {
+        ) {
       return NO_MATCH;
     }
     int hour = parseTwoDigits(data, start + 11);
     int minute = parseTwoDigits(data, start + 14);
-    int second = parseTwoDigits(data, start + 17);
-    if ((hour | minute | second) < 0 || hour > 23 || minute > 59 || second > 59) {
+    if ((hour | minute) < 0 || hour > 23 || minute > 59) {
       return NO_MATCH;
     }
-    micros += ((hour * 60L + minute) * 60 + second) * Dates.MICROS_PER_SECOND;
+    return addSeconds(micros + (hour * 60L + minute) * Dates.MICROS_PER_MINUTE, data, start, length);
+  }
+
+  private static long addSeconds(long minuteStartMicros, byte[] data, int start, int length) {
+    int second = parseTwoDigits(data, start + MINUTE_LENGTH + 1);
+    if (data[start + MINUTE_LENGTH] != ':' || second < 0 || second > 59) {
+      return NO_MATCH;
+    }
+    long micros = minuteStartMicros + second * Dates.MICROS_PER_SECOND;
     if (length == 19) {
       return micros;
     }
