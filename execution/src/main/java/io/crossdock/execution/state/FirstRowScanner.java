@@ -1,5 +1,6 @@
 package io.crossdock.execution.state;
 
+import io.crossdock.execution.operator.OperatorContext;
 import com.google.common.collect.Comparators;
 import io.crossdock.execution.stream.Step;
 import io.crossdock.execution.stream.StepQueue;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
  * Computes the top-N of a {@link LargeKey} from the start of its rows, in bounded parts. Not
  * thread-safe.
  */
-final class FirstRowScanner {
+final class FirstRowScanner implements AutoCloseable {
   private static final int MAX_BLOCK_COUNT = 8;
 
   private final RowStore store;
@@ -29,9 +30,9 @@ final class FirstRowScanner {
    */
   private final Map<LargeKey.Identity, StateKey> startsByKey = new HashMap<>();
 
-  FirstRowScanner(RowStore store, RecomputedPlan plan, KeyedFunction.FirstRows locality) {
+  FirstRowScanner(RowStore store, OperatorContext context, KeyedFunction.FirstRows locality) {
     this.store = store;
-    this.plan = plan;
+    plan = new RecomputedPlan(locality.selection(), context, store);
     steps = store.steps;
     maxCopyCount = locality.maxCopyCount();
   }
@@ -56,7 +57,12 @@ final class FirstRowScanner {
     });
   }
 
-  private final class Scan implements Step {
+  @Override
+ public void close() {
+ plan.close();
+ }
+
+ private final class Scan implements Step {
     private final LargeKey key;
     private final boolean includesChanges;
     private final WeightedRows part = new WeightedRows(store.layout);

@@ -74,7 +74,7 @@ final class KeyedRecomputation extends BufferedOperator {
     plan = new RecomputedPlan(function.plan(), operatorContext, store);
     firstRows =
         locality instanceof KeyedFunction.FirstRows first
-            ? new FirstRowScanner(store, plan, first)
+            ? new FirstRowScanner(store, operatorContext, first)
             : null;
     storesResult = !storesAllRows() && function.plan().getOutputColumns().equals(inputColumns);
     buffers = createBuffers();
@@ -161,7 +161,7 @@ final class KeyedRecomputation extends BufferedOperator {
 
   @Override
   public void close() {
-    Resources.closeAll(plan, super::close);
+    Resources.closeAll(plan, firstRows, super::close);
   }
 
   private boolean storesAllRows() {

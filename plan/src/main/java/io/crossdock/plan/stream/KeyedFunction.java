@@ -49,11 +49,12 @@ public sealed interface KeyedFunction {
   }
 
   /**
-   * The result is the first rows, and starts with their columns.
+   * The result depends only on the first rows.
    *
+   * @param selection returns those rows, possibly with further columns
    * @param maxCopyCount the most copies of a row that the result can have
    */
-  record FirstRows(SortKey order, long maxCopyCount) implements Locality {}
+  record FirstRows(PlanNode selection, SortKey order, long maxCopyCount) implements Locality {}
 
   /**
    * A row covers the times from {@code start} to {@code gapMicros} after its ascending {@code

@@ -61,7 +61,7 @@ final class RecomputationPlanner {
             origin.input(),
             new PlanNode.Values(origin.input().getOutputColumns(), List.of()));
     return createFlow(
-            origin.rows(), makeRepeatable(plan), StoredRows.ALL, SessionPattern.findLocality(plan))
+            origin.rows(), makeRepeatable(plan), StoredRows.ALL, findLocality(plan))
         .withDelays(origin.delays());
   }
 
@@ -78,11 +78,10 @@ final class RecomputationPlanner {
 
   /** Plans {@code ORDER BY} with {@code LIMIT}. */
   Flow planTopN(PlanNode.TopN topN, Flow input) {
-    return createFlow(
-        graph.partitionFlow(input, List.of()),
-        topN.mapInputs(_ -> input.createLeaf()),
+    PlanNode plan = topN.mapInputs(_ -> input.createLeaf());
+ return createFlow(graph.partitionFlow(input, List.of()), plan,
         input.isWeighted() ? StoredRows.ALL : StoredRows.RESULT,
-        findFirstRows(input, topN.keys(), topN.count()));
+        input.isWeighted() ? findFirstRows(plan, topN.keys(), topN.count()) : null);
   }
 
   /**
@@ -182,7 +181,7 @@ final class RecomputationPlanner {
                 partitionFlow(input, window.partitionKeys(), delays),
                 plan,
                 storedRows,
-                findFirstRows(input, order, maxCopyCount))
+                input.isWeighted() ? findFirstRows(plan, order, maxCopyCount) : null)
             .withDelays(delays);
     return hasConstantRank
         ? flow.addColumns(
@@ -262,14 +261,28 @@ final class RecomputationPlanner {
     return condition.right().equals(Expression.Literal.ofLong(condition.left().type(), 1));
   }
 
+  /** An aggregation with only one {@code min} or {@code max} needs the first row of each group. */
+  private static KeyedFunction.@Nullable Locality findLocality(PlanNode plan) {
+    if (plan instanceof PlanNode.Aggregate(PlanNode.Values leaf, List<Column> keys, List<AggregateCall> calls, _)
+        && keys.stream().allMatch(Column::hasExactEquality)
+        && calls.size() == 1
+        && Set.of("min", "max").contains(calls.getFirst().name())
+        && calls.getFirst().filter() == null
+        && calls.getFirst().arguments().size() == 1
+        && calls.getFirst().arguments().getFirst() instanceof Column value
+        && value.hasExactEquality()) {
+      List<SortKey> order = List.of(new SortKey(value, calls.getFirst().name().equals("min"), false));
+      return findFirstRows(new PlanNode.TopN(leaf, order, 1), order, 1);
+    }
+    return SessionPattern.findLocality(plan);
+  }
+
   /** A comparison of JSON can fail, which takes the result of the whole key. */
-  private static KeyedFunction.@Nullable Locality findFirstRows(
-      Flow input, List<SortKey> order, long maxCopyCount) {
-    return !input.isWeighted()
-            || order.isEmpty()
+  private static KeyedFunction.@Nullable Locality findFirstRows(PlanNode selection, List<SortKey> order, long maxCopyCount) {
+    return order.isEmpty()
             || order.stream().anyMatch(key -> key.column().type().containsType(DataType::isJson))
         ? null
-        : new KeyedFunction.FirstRows(order.getFirst(), maxCopyCount);
+        : new KeyedFunction.FirstRows(selection, order.getFirst(), maxCopyCount);
   }
 
   static Flow createFlow(
