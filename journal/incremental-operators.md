@@ -53,7 +53,6 @@ this size, the joins are at two to three times that floor. No function has over 
 
 ## Open
 
-- `min`, `max` and top-N after a revising operator, window functions and sessions reread all rows of a changed key, in memory. A store in the order of
-  the sort key would read only a prefix or a frame.
+- Window functions reread all rows of a changed key. Top-N and sessions [no longer do](large-keys.md).
 - A top-N that ends a view stores its rows twice.
 - A table cannot be joined after a revising operator, because a retraction would have to find the table's earlier rows.

@@ -35,7 +35,7 @@ final class FieldDecoder {
   }
 
   private static final int NO_MATCH = -1;
- private static final long ZERO_DIGITS = '0' * Utf8.LOW_BITS;
+  private static final long ZERO_DIGITS = '0' * Utf8.LOW_BITS;
   private static final int NULL_WORD = 'n' | ('u' << 8) | ('l' << 16) | ('l' << 24);
 
   private final DataType.Field column;
@@ -49,7 +49,7 @@ final class FieldDecoder {
   private final FlatVector convertedValue;
 
   private final IsoTimestampParser timestamps = new IsoTimestampParser();
- private long valueRecordNumber;
+  private long valueRecordNumber;
   private long exactNameRecordNumber;
   private boolean isConverted;
   // A number, the bits of a double, or the start and length of a string.
@@ -113,14 +113,14 @@ final class FieldDecoder {
     // The fast paths may read into the next record, but then return a position that is too large.
     if (start <= data.length - Long.BYTES - 1) {
       long word = Utf8.readWord(data, start);
- if ((int) word == NULL_WORD && start + 4 < end) {
+      if ((int) word == NULL_WORD && start + 4 < end) {
         valueRecordNumber = 0;
         return start + 4;
       }
       next =
           switch (fastPath) {
             case INTEGER -> parseInteger(data, start, word);
- case DECIMAL, DOUBLE -> parseNumber(data, start);
+            case DECIMAL, DOUBLE -> parseNumber(data, start);
             case TEXT -> parsePlainString(data, start, end);
             case TIMESTAMP -> parseTimestamp(data, start, end);
             case NONE -> NO_MATCH;
@@ -167,7 +167,10 @@ final class FieldDecoder {
   private int parseInteger(byte[] data, int start, long word) {
     long digits = word ^ ZERO_DIGITS;
     int count = countDigits(digits);
-    if (count == 0 || count == Long.BYTES || (byte) (word >>> (count * Byte.SIZE)) != ',' || ((byte) digits | (count == 1 ? 1 : 0)) == 0) {
+    if (count == 0
+        || count == Long.BYTES
+        || (byte) (word >>> (count * Byte.SIZE)) != ','
+        || ((byte) digits | (count == 1 ? 1 : 0)) == 0) {
       return parseNumber(data, start);
     }
     value = combineDigits(digits, count);
@@ -177,7 +180,8 @@ final class FieldDecoder {
   /** Returns how many of the first bytes are from 0 to 9. */
   private static int countDigits(long digits) {
     // Adding 0x76 sets the high bit of a byte above 9. A carry can only start at such a byte.
-    return Long.numberOfTrailingZeros(((digits + 0x76 * Utf8.LOW_BITS) | digits) & Utf8.HIGH_BITS) >>> 3;
+    return Long.numberOfTrailingZeros(((digits + 0x76 * Utf8.LOW_BITS) | digits) & Utf8.HIGH_BITS)
+        >>> 3;
   }
 
   /** Returns the number that the first 1 to 8 {@code digits} form. */

@@ -1,7 +1,7 @@
 package io.crossdock.execution.state;
 
-import io.crossdock.execution.operator.OperatorContext;
 import com.google.common.collect.Comparators;
+import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.stream.Step;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.stream.KeyedFunction;
@@ -58,11 +58,11 @@ final class FirstRowScanner implements AutoCloseable {
   }
 
   @Override
- public void close() {
- plan.close();
- }
+  public void close() {
+    plan.close();
+  }
 
- private final class Scan implements Step {
+  private final class Scan implements Step {
     private final LargeKey key;
     private final boolean includesChanges;
     private final WeightedRows part = new WeightedRows(store.layout);

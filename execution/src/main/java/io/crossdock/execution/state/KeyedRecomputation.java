@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * LargeKey}. Not thread-safe.
  */
 final class KeyedRecomputation extends BufferedOperator {
-  
 
   private final KeyedFunction.Recomputation function;
 
@@ -70,7 +69,7 @@ final class KeyedRecomputation extends BufferedOperator {
                 createLayout(inputColumns, -1, locality == null ? null : locality.order()),
                 manifests));
     // With the sort, and the results before and after, a key takes about 6 times its size.
- store.limitLoads(operatorContext.getDirectTableBytes());
+    store.limitLoads(operatorContext.getDirectTableBytes());
     plan = new RecomputedPlan(function.plan(), operatorContext, store);
     firstRows =
         locality instanceof KeyedFunction.FirstRows first

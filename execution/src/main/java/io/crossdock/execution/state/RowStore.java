@@ -55,14 +55,19 @@ class RowStore extends SortedStore {
             });
   }
 
-  /** Makes the load of a larger key fail instead of exhausting the memory that other outputs use too. */
+  /**
+   * Makes the load of a larger key fail instead of exhausting the memory that other outputs use
+   * too.
+   */
   final void limitLoads(long maxBytes) {
     maxLoadedBytes = maxBytes;
   }
 
   final void loadRows(WeightedRows buffer, RowBatch stored, int[] rows, int count) {
     buffer.addStoredRows(stored, rows, 0, count);
-    if (count > 0 && buffer.getRetainedBytes() > maxLoadedBytes && buffer.estimateLastKeyBytes() > maxLoadedBytes) {
+    if (count > 0
+        && buffer.getRetainedBytes() > maxLoadedBytes
+        && buffer.estimateLastKeyBytes() > maxLoadedBytes) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the rows that one changed partition, group or session needs exceed %d MB; use a finer key, or give the workers more memory"

@@ -319,7 +319,10 @@ final class WeightedRows {
   /** Returns the share of {@link #getRetainedBytes} of the key of the last added row. */
   long estimateLastKeyBytes() {
     long keyHash = RowLayout.getKeyHash(getHashes()[getRowCount() - 1]);
-    long rowCount = Arrays.stream(getHashes(), 0, getRowCount()).filter(hash -> RowLayout.getKeyHash(hash) == keyHash).count();
+    long rowCount =
+        Arrays.stream(getHashes(), 0, getRowCount())
+            .filter(hash -> RowLayout.getKeyHash(hash) == keyHash)
+            .count();
     return getRetainedBytes() / getRowCount() * rowCount;
   }
 

@@ -33,8 +33,8 @@ class LargeKeyTest {
         "SELECT * FROM " + LATEST + " a ORDER BY d DESC, v LIMIT 700 OFFSET 3",
         "SELECT s, v FROM " + LATEST + " a ORDER BY s, v LIMIT 5",
         "SELECT k, min(ts) FROM " + RECENT + " a GROUP BY k",
- "SELECT max(nullif(v, 7999) / 100) FROM " + LATEST + " a",
- "SELECT DISTINCT ON (k) k, d FROM " + RECENT + " a ORDER BY k, d NULLS FIRST",
+        "SELECT max(nullif(v, 7999) / 100) FROM " + LATEST + " a",
+        "SELECT DISTINCT ON (k) k, d FROM " + RECENT + " a ORDER BY k, d NULLS FIRST",
         "SELECT * FROM (SELECT *, dense_rank() OVER (PARTITION BY k ORDER BY v / 50 DESC) AS r FROM "
             + LATEST
             + " a) b WHERE r <= 3",
@@ -78,14 +78,24 @@ class LargeKeyTest {
 
   @Test
   void failureRemovesOnlyItsSession(@TempDir Path directory) throws IOException {
-    String sql = "SELECT window_start, count(DISTINCT 600 / %s) FROM TABLE(SESSION(TABLE x, DESCRIPTOR(ts), INTERVAL '1' SECOND)) GROUP BY 1";
+    String sql =
+        "SELECT window_start, count(DISTINCT 600 / %s) FROM TABLE(SESSION(TABLE x, DESCRIPTOR(ts), INTERVAL '1' SECOND)) GROUP BY 1";
     Random random = new Random(2);
     try (SimulatedJob job = new SimulatedJob(directory, random)) {
       SimulatedOutput view = job.createOutput("failing", sql.formatted("v"), SimulatedJob.VIEW);
       for (int step = 0; step < 4; step++) {
-        List<List<Object>> events = Stream.generate(() -> TestRows.createRow(5_000_000L * random.nextInt(300), 1L, "", random.nextLong(100), 0.0)).limit(700).toList();
-        job.commitStep(Map.of("x", events), new SimulatedOutput.StepTime(SimulatedJob.START_MICROS, 0));
-        IncrementalViewTest.assertSameRows(view.readRows(), job.runQuery(sql.formatted("nullif(v, 0)") + " HAVING min(v) > 0"), "step " + step);
+        List<List<Object>> events =
+            Stream.generate(() ->
+                    TestRows.createRow(
+                        5_000_000L * random.nextInt(300), 1L, "", random.nextLong(100), 0.0))
+                .limit(700)
+                .toList();
+        job.commitStep(
+            Map.of("x", events), new SimulatedOutput.StepTime(SimulatedJob.START_MICROS, 0));
+        IncrementalViewTest.assertSameRows(
+            view.readRows(),
+            job.runQuery(sql.formatted("nullif(v, 0)") + " HAVING min(v) > 0"),
+            "step " + step);
       }
       assertThat(view.readErrors()).isNotEmpty();
     }

@@ -60,8 +60,7 @@ final class RecomputationPlanner {
             root,
             origin.input(),
             new PlanNode.Values(origin.input().getOutputColumns(), List.of()));
-    return createFlow(
-            origin.rows(), makeRepeatable(plan), StoredRows.ALL, findLocality(plan))
+    return createFlow(origin.rows(), makeRepeatable(plan), StoredRows.ALL, findLocality(plan))
         .withDelays(origin.delays());
   }
 
@@ -79,7 +78,9 @@ final class RecomputationPlanner {
   /** Plans {@code ORDER BY} with {@code LIMIT}. */
   Flow planTopN(PlanNode.TopN topN, Flow input) {
     PlanNode plan = topN.mapInputs(_ -> input.createLeaf());
- return createFlow(graph.partitionFlow(input, List.of()), plan,
+    return createFlow(
+        graph.partitionFlow(input, List.of()),
+        plan,
         input.isWeighted() ? StoredRows.ALL : StoredRows.RESULT,
         input.isWeighted() ? findFirstRows(plan, topN.keys(), topN.count()) : null);
   }
@@ -263,7 +264,13 @@ final class RecomputationPlanner {
 
   /** An aggregation with only one {@code min} or {@code max} needs the first row of each group. */
   private static KeyedFunction.@Nullable Locality findLocality(PlanNode plan) {
-    if (plan instanceof PlanNode.Aggregate(PlanNode.Values leaf, List<Column> keys, List<AggregateCall> calls, _)
+    if (plan
+            instanceof
+            PlanNode.Aggregate(
+                PlanNode.Values leaf,
+                List<Column> keys,
+                List<AggregateCall> calls,
+                _)
         && keys.stream().allMatch(Column::hasExactEquality)
         && calls.size() == 1
         && Set.of("min", "max").contains(calls.getFirst().name())
@@ -271,14 +278,16 @@ final class RecomputationPlanner {
         && calls.getFirst().arguments().size() == 1
         && calls.getFirst().arguments().getFirst() instanceof Column value
         && value.hasExactEquality()) {
-      List<SortKey> order = List.of(new SortKey(value, calls.getFirst().name().equals("min"), false));
+      List<SortKey> order =
+          List.of(new SortKey(value, calls.getFirst().name().equals("min"), false));
       return findFirstRows(new PlanNode.TopN(leaf, order, 1), order, 1);
     }
     return SessionPattern.findLocality(plan);
   }
 
   /** A comparison of JSON can fail, which takes the result of the whole key. */
-  private static KeyedFunction.@Nullable Locality findFirstRows(PlanNode selection, List<SortKey> order, long maxCopyCount) {
+  private static KeyedFunction.@Nullable Locality findFirstRows(
+      PlanNode selection, List<SortKey> order, long maxCopyCount) {
     return order.isEmpty()
             || order.stream().anyMatch(key -> key.column().type().containsType(DataType::isJson))
         ? null

@@ -15,7 +15,10 @@ public final class IsoTimestampParser {
   private long secondWord;
   private long minuteMicros = NO_MATCH;
 
-  /** Like {@link #parseLocal} for at least 19 bytes, and faster in the minute of the previous call. Not thread-safe. */
+  /**
+   * Like {@link #parseLocal} for at least 19 bytes, and faster in the minute of the previous call.
+   * Not thread-safe.
+   */
   public long parseDateAndTime(byte[] data, int start, int length) {
     long first = Utf8.readWord(data, start);
     long second = Utf8.readWord(data, start + Long.BYTES);
@@ -50,8 +53,7 @@ public final class IsoTimestampParser {
     }
     if (length < 19
         || (data[start + 10] != ' ' && data[start + 10] != 'T')
-        || data[start + 13] != ':'
-        ) {
+        || data[start + 13] != ':') {
       return NO_MATCH;
     }
     int hour = parseTwoDigits(data, start + 11);
@@ -59,7 +61,8 @@ public final class IsoTimestampParser {
     if ((hour | minute) < 0 || hour > 23 || minute > 59) {
       return NO_MATCH;
     }
-    return addSeconds(micros + (hour * 60L + minute) * Dates.MICROS_PER_MINUTE, data, start, length);
+    return addSeconds(
+        micros + (hour * 60L + minute) * Dates.MICROS_PER_MINUTE, data, start, length);
   }
 
   private static long addSeconds(long minuteStartMicros, byte[] data, int start, int length) {

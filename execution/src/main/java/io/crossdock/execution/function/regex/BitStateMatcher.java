@@ -1,8 +1,8 @@
 package io.crossdock.execution.function.regex;
 
-import java.util.BitSet;
 import com.google.common.base.CharMatcher;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +19,7 @@ final class BitStateMatcher implements RegexMatcher {
   private final Function<String, RegexMatcher> generalMatchers;
   private final int[] boundaries;
   private final int[] matchBoundaries;
+
   /** By character: 1 if a match inside the text can start with it, -1 if not, and 0 if unknown. */
   private final byte[] startCharacters = new byte[128];
 
@@ -202,7 +203,8 @@ final class BitStateMatcher implements RegexMatcher {
 
   private boolean canStartWith(char character) {
     if (startCharacters[character] == 0) {
-      startCharacters[character] = (byte) (canContinueWith(program.startState, character, new BitSet()) ? 1 : -1);
+      startCharacters[character] =
+          (byte) (canContinueWith(program.startState, character, new BitSet()) ? 1 : -1);
     }
     return startCharacters[character] > 0;
   }
@@ -215,7 +217,9 @@ final class BitStateMatcher implements RegexMatcher {
     RegexProgram.State state = states[stateIndex];
     return switch (state.kind) {
       case CHARACTER -> state.acceptsCharacter(character);
-      case SPLIT -> canContinueWith(state.next, character, seenStates) || canContinueWith(state.operand, character, seenStates);
+      case SPLIT ->
+          canContinueWith(state.next, character, seenStates)
+              || canContinueWith(state.operand, character, seenStates);
       case SAVE -> canContinueWith(state.next, character, seenStates);
       case TEXT_START, TEXT_END -> false;
       case MATCH -> true;
