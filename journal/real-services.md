@@ -32,7 +32,7 @@ The first test of this passed with a lag of 2.4 s and showed nothing: probably a
 | The same listing exceeds the socket timeout | Its third attempt gets 3 minutes if the store answers other requests. A long first timeout would hold the warehouse lease on a silent server | Unit test only |
 | Deletions are denied | One retry per round for all entries, and two more per success. A backoff per entry would still grow with the garbage | 2.7 requests/s and 50 bytes/s of log, constant; they were 34 and 15 KB, rising |
 | A policy denies presigned URLs | Range reads reuse a header signature for a minute. `Range` need not be signed | Unit test, and reads from Garage |
-| Latency varies by a mean of 60 ms without load | The window follows the minimum of 8 delays, but discounts at most 150 ms, so that one congested Garage node among several still counts | In simulation the batch window exceeds 128 MB; it was computed to stay near 9. Not timed on a congested store |
+| Latency varies by a mean of 60 ms without load | The window follows the minimum of 8 delays, but discounts at most 150 ms, so that one congested Garage node among several still counts | In simulation the batch window exceeds 128 MB; it ended at 21 before. Not timed on a congested store |
 | 100,000 adopted files in small directories | A directory with fewer than 16 scanned files is listed through its parent, up to 10 objects per file | In a unit test, 100 listings replace 2,400 lookups |
 
 ## Space
@@ -40,7 +40,8 @@ The first test of this passed with a lag of 2.4 s and showed nothing: probably a
 - A restarting master that cannot replace its claim writes an empty generation file, which refuses older logs as a renewal does. On a full tmpfs it
   answered a query, and `DROP TABLE` freed space. A rebooted, restored or copied master still waits, because its claim must change.
 - A task that found the disk full failed five times within a moment. Now only the job that holds the most on that worker does. The others retry with
-  backoff for 30 minutes. "Wait while the others together hold more" would deadlock three equal jobs.
+  backoff for 30 minutes. "Wait while the others together hold more" would deadlock three equal jobs. At first queries without rows waited too, but they then
+  kept space that their restart frees for the larger job.
 - A metadata snapshot is decoded from a stream, because an array ends at 2 GiB. No snapshot of that size was loaded.
 
 ## Not changed

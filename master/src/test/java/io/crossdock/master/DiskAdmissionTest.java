@@ -4,11 +4,22 @@ import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.exchange.SegmentId;
+import io.crossdock.exchange.SegmentOptions;
+import io.crossdock.exchange.SegmentStore;
+import io.crossdock.exchange.SegmentWriter;
 import io.crossdock.master.session.Session;
 import io.crossdock.metadata.Polling;
+import io.crossdock.storage.IoClass;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -43,6 +54,40 @@ class DiskAdmissionTest {
       for (Future<List<String>> result : results) {
         assertThat(result.get()).containsExactly("1100000");
       }
+    }
+  }
+
+  @Test
+  void writeWaitsForTheSpaceOfAJobWithoutAnEstimate() throws Exception {
+    try (InProcessCluster cluster = startCluster(1);
+        Session session = cluster.openSession("master-1");
+        Session observer = cluster.openSession("master-1")) {
+      SegmentStore store = cluster.getWorker("worker-1").getContext().segmentStore();
+      CompletableFuture<List<String>> write;
+      // The worker keeps the segments of its own builds, although no master knows that job.
+      try (SegmentWriter filler =
+          store.createWriter(
+              new SegmentId("derived-data", "filler"),
+              List.of(DataType.BIGINT),
+              1,
+              SegmentOptions.forSpill(IoClass.BATCH))) {
+        LongVector values = new LongVector(DataType.BIGINT);
+        new Random(1).longs(RowBatch.MAX_ROW_COUNT).forEach(values::appendLong);
+        while (store.getDiskUsedBytes() < DISK_LIMIT_BYTES * 3 / 4) {
+          filler.appendBatch(0, RowBatch.of(RowBatch.MAX_ROW_COUNT, values));
+          Optional.ofNullable(filler.getBlockingFuture()).ifPresent(CompletableFuture::join);
+        }
+        write =
+            CompletableFuture.supplyAsync(
+                () -> runSql(session, "CREATE TABLE totals AS " + JOIN.formatted(1_100_000)),
+                Thread::startVirtualThread);
+        Polling.waitUntil(() ->
+            write.isDone()
+                || !runSql(observer, "SELECT job_id FROM system.jobs WHERE retried_task_count > 5")
+                    .isEmpty());
+      }
+      assertThat(write.get()).containsExactly("SELECT 1");
+      assertThat(runSql(observer, "SELECT * FROM totals")).containsExactly("1100000");
     }
   }
 

@@ -301,6 +301,10 @@ final class JobCoordinator {
           case WORKER_ERROR -> ++task.workerErrorCount >= MAX_WORKER_ERRORS_PER_TASK;
           case LOST_INPUT -> ++task.lostInputCount >= MAX_LOST_INPUTS_PER_TASK;
           case DISK_CONTENTION -> {
+            if (!result.isWrite() && !result.hasDeliveredRows()) {
+              // Its session restarts this query alone, which frees its space for the larger job.
+              yield ++task.workerErrorCount >= MAX_WORKER_ERRORS_PER_TASK;
+            }
             dispatcher.pauseDispatch(
                 1 << Math.min(task.diskContentionCount, MAX_BACKOFF_DOUBLINGS));
             yield ++task.diskContentionCount >= MAX_DISK_CONTENTIONS_PER_TASK;

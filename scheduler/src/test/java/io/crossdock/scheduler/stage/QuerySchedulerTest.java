@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
@@ -80,8 +81,14 @@ final class QuerySchedulerTest {
   }
 
   @Test
-  void taskWaitsWithBackoffForTheDiskSpaceOfALargerJob() {
-    RunningJob job = cluster.submitQuery("query", Map.of(0, createFiles("file-", 1, 10)), SCAN);
+  void writeWaitsWithBackoffForTheDiskSpaceOfALargerJob() {
+    PlanNode write =
+        new PlanNode.TableWrite(SCAN.root(), WriteTarget.of("directory", List.of()), List.of());
+    RunningJob job =
+        cluster.submitQuery(
+            "query",
+            Map.of(0, createFiles("file-", 1, 10)),
+            new Stage(0, write, List.of(), 1, false));
     List<StartedTask> tasks = cluster.takeTasks();
     int attemptCount = 0;
     for (int tick = 0; tick < 3000 || tasks.isEmpty(); tick++) {
