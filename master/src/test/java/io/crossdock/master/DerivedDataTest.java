@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -171,6 +173,34 @@ final class DerivedDataTest {
                 "(%1$s EXCEPT ALL TABLE joined) UNION ALL (TABLE joined EXCEPT ALL %1$s)"
                     .formatted(query)))
         .isEmpty();
+  }
+
+  @Test
+  void aWorkerLossCausesNoScanOnceTheBucketsHaveReplicas() throws IOException {
+    String query =
+        "SELECT max(total) FROM (SELECT sum(weight) AS total FROM parcels GROUP BY tag) t";
+    BooleanSupplier scansNoRow =
+        () ->
+            runSql(derived, "EXPLAIN ANALYZE " + query).stream()
+                .noneMatch(line -> line.matches(".*Scan .*rows=.*"));
+    waitUntil(scansNoRow);
+    waitUntil(this::hasReplicaOfEachEntry);
+    long builtRowCount = readCounter("bucketed_copy_written_row_count");
+    cluster.stopWorker("worker-2");
+    compareResults(query);
+    waitUntil(scansNoRow);
+    cluster.startWorker("worker-2");
+    waitUntil(this::hasReplicaOfEachEntry);
+    compareResults(query);
+    assertThat(readCounter("bucketed_copy_written_row_count")).isEqualTo(builtRowCount);
+  }
+
+  private boolean hasReplicaOfEachEntry() {
+    return listEntryFiles().stream()
+        .collect(Collectors.groupingBy(file -> file.toFile().length(), Collectors.counting()))
+        .values()
+        .stream()
+        .allMatch(count -> count > 1);
   }
 
   @Test

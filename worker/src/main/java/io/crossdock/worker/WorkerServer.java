@@ -126,7 +126,9 @@ public final class WorkerServer implements AutoCloseable {
             transport);
     EntryStore derivedEntries =
         new EntryStore(
-            dataDirectory.getDerivedDirectory(), config.diskCacheBytes(), Ticker.systemTicker());
+            dataDirectory.getDerivedDirectory(),
+            config.getDerivedDataLimitBytes(),
+            Ticker.systemTicker());
     CopyReaders copyReaders = new CopyReaders(derivedEntries, transport);
     LocalBuckets buckets = new LocalBuckets(derivedEntries);
     // The column cache registers its evictor first, so it yields to the segments of running jobs.

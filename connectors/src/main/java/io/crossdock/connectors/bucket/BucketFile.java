@@ -1,15 +1,23 @@
 package io.crossdock.connectors.bucket;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.plan.table.CopyPart;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.encoding.ByteSink;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,49 +31,55 @@ public final class BucketFile {
    *
    * @param min with {@code max}, the bounds of integers without NULLs; otherwise above {@code max}
    */
-  record Chunk(long offset, int length, int checksum, long min, long max) {}
+  public record Chunk(long offset, int length, int checksum, long min, long max) {}
 
   /** The rows of one batch. */
-  record Block(int rowCount, List<Chunk> chunks) {}
+  public record Block(int rowCount, List<Chunk> chunks) {}
 
-  final List<List<Block>> blocksByPartition;
+  /** Everything that a reader needs besides the file. */
+  public record Index(
+      CopyPart part,
+      int bucket,
+      long sizeBytes,
+      List<List<Block>> blocksByPartition,
+      List<ScalarValue> runValues) {
+    public Index withPart(CopyPart equalPart) {
+      return new Index(equalPart, bucket, sizeBytes, blocksByPartition, runValues);
+    }
+  }
 
   /** The file has the run column as indexes into these values. */
   final @Nullable FlatVector runValues;
 
   final MemorySegment bytes;
-  private final CopyPart part;
-  private final int bucket;
+  private final Index index;
   private final long rowCount;
   private final Path path;
   private final Arena arena = Arena.ofShared();
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** Blocks. */
-  BucketFile(
-      CopyPart part,
-      int bucket,
-      Path path,
-      List<List<Block>> blocksByPartition,
-      @Nullable FlatVector runValues)
-      throws IOException {
-    this.part = part;
-    this.bucket = bucket;
+  public BucketFile(Path path, Index index) throws IOException {
     this.path = path;
-    this.blocksByPartition = blocksByPartition;
-    this.runValues = runValues;
-    rowCount = blocksByPartition.stream().flatMap(List::stream).mapToLong(Block::rowCount).sum();
+    this.index = index;
+    TableColumn runColumn = index.part().runColumn();
+    runValues = runColumn == null ? null : FlatVector.create(runColumn.type());
+    for (ScalarValue value : index.runValues()) {
+      value.appendTo(requireNonNull(runValues));
+    }
+    rowCount =
+        index.blocksByPartition().stream().flatMap(List::stream).mapToLong(Block::rowCount).sum();
     try (FileChannel channel = FileChannel.open(path)) {
-      bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, index.sizeBytes(), arena);
     }
   }
 
   public CopyPart getPart() {
-    return part;
+    return index.part();
   }
 
   public int getBucket() {
-    return bucket;
+    return index.bucket();
   }
 
   public long getRowCount() {
@@ -74,6 +88,44 @@ public final class BucketFile {
 
   public long getSizeBytes() {
     return bytes.byteSize();
+  }
+
+  public Index getIndex() {
+    return index;
+  }
+
+  /** Extends a file that is not mapped yet. Blocks. */
+  public static void appendBytes(Path path, byte[] bytes, int length, boolean syncs)
+      throws IOException {
+    try (FileOutputStream output = new FileOutputStream(path.toFile(), true)) {
+      output.write(bytes, 0, length);
+      if (syncs) {
+        output.getChannel().force(false);
+      }
+    }
+  }
+
+  /** Blocks. */
+  public byte[] readBytes(long position, int length) {
+    return bytes.asSlice(position, length).toArray(ValueLayout.JAVA_BYTE);
+  }
+
+  /** Reads the whole file. Blocks. */
+  public boolean hasValidChecksums() {
+    ByteSink buffer = new ByteSink();
+    return index.blocksByPartition().stream()
+        .flatMap(List::stream)
+        .flatMap(block -> block.chunks().stream())
+        .allMatch(chunk -> readChunk(chunk, buffer.reserve(chunk.length())));
+  }
+
+  /** Returns false if the chunk is damaged. */
+  boolean readChunk(Chunk chunk, byte[] destination) {
+    MemorySegment.copy(
+        bytes, ValueLayout.JAVA_BYTE, chunk.offset(), destination, 0, chunk.length());
+    CRC32C checksum = new CRC32C();
+    checksum.update(destination, 0, chunk.length());
+    return (int) checksum.getValue() == chunk.checksum();
   }
 
   /** Returns false if the file is no longer mapped. */

@@ -88,7 +88,9 @@ public final class BucketScanner {
       int endPartition,
       Supplier<RuntimeException> damageHandler) {
     return new FileSource(
-        file, file.blocksByPartition.subList(firstPartition, endPartition), damageHandler);
+        file,
+        file.getIndex().blocksByPartition().subList(firstPartition, endPartition),
+        damageHandler);
   }
 
   private BlockFilter getFilter(BitSet conjunctIndexes) {

@@ -19,7 +19,6 @@ import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.encoding.ByteSink;
 import io.crossdock.vector.memory.MemoryReservation;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +50,7 @@ public final class BucketWriter implements Operator {
   private final PartitionSorter rowSorter = new PartitionSorter();
   private final int sortKeyIndex;
   private final int runColumnIndex;
-  private final @Nullable RunDictionary runDictionary;
+  private final RunDictionary runDictionary = new RunDictionary();
   private final List<ChunkEncoder> encoders;
   private final RowBuffer blockRows;
 
@@ -86,8 +85,9 @@ public final class BucketWriter implements Operator {
     sortKeyIndex = keepsPages ? keyIndexes[0] : -1;
     List<DataType> types = new ArrayList<>(part.columns().stream().map(TableColumn::type).toList());
     runColumnIndex = part.runColumn() == null ? -1 : part.columns().indexOf(part.runColumn());
-    runDictionary =
-        runColumnIndex < 0 ? null : new RunDictionary(types.set(runColumnIndex, DataType.INTEGER));
+    if (runColumnIndex >= 0) {
+      types.set(runColumnIndex, DataType.INTEGER);
+    }
     encoders = types.stream().map(ChunkEncoder::new).toList();
     blockRows = new RowBuffer(types);
     int capacity = (int) Math.min(part.rowCount() / partitionCount * 5 / 4, 1 << 16);
@@ -114,7 +114,7 @@ public final class BucketWriter implements Operator {
             0,
             partitions.size());
     ColumnVector[] columns = batch.columns().toArray(ColumnVector[]::new);
-    if (runDictionary != null) {
+    if (runColumnIndex >= 0) {
       columns[runColumnIndex] = runDictionary.encodeRows(columns[runColumnIndex], batch.rowCount());
     }
     RowBatch stored = RowBatch.of(batch.rowCount(), columns);
@@ -201,20 +201,15 @@ public final class BucketWriter implements Operator {
   private void writeBytes() throws IOException {
     Path target = path == null ? store.createPath() : path;
     path = target;
-    try (FileOutputStream output = new FileOutputStream(target.toFile(), true)) {
-      output.write(unwritten.getBytes(), 0, unwritten.getSize());
-      output.getChannel().force(false);
-    }
+    BucketFile.appendBytes(target, unwritten.getBytes(), unwritten.getSize(), true);
     writtenBytes += unwritten.getSize();
     unwritten.clear();
     if (partitions.isEmpty()) {
       BucketFile file =
           new BucketFile(
-              part,
-              bucket,
               target,
-              blocksByPartition,
-              runDictionary == null ? null : runDictionary.values);
+              new BucketFile.Index(
+                  part, bucket, writtenBytes, blocksByPartition, runDictionary.values));
       path = null;
       store.addBucket(file);
       ROW_COUNT.add(file.getRowCount());

@@ -12,12 +12,9 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.encoding.ByteSink;
 import io.crossdock.vector.encoding.ColumnDecoder;
 import io.crossdock.vector.encoding.FixedLengthStrings;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the chunks of a {@link ChunkEncoder} of the same type. Not thread-safe. */
@@ -29,7 +26,7 @@ final class ChunkDecoder {
   private final FlatVector output;
   private final ByteSink encoded = new ByteSink();
   private final ByteSink strings = new ByteSink();
-  private final CRC32C checksum = new CRC32C();
+
   private long[] words = new long[0];
 
   ChunkDecoder(DataType type) {
@@ -40,10 +37,7 @@ final class ChunkDecoder {
   /** Returns a vector that is valid until the next call, or null if the chunk is damaged. */
   @Nullable ColumnVector decodeChunk(BucketFile file, BucketFile.Chunk chunk, int count) {
     byte[] bytes = encoded.reserve(chunk.length());
-    MemorySegment.copy(file.bytes, ValueLayout.JAVA_BYTE, chunk.offset(), bytes, 0, chunk.length());
-    checksum.reset();
-    checksum.update(bytes, 0, chunk.length());
-    if ((int) checksum.getValue() != chunk.checksum()) {
+    if (!file.readChunk(chunk, bytes)) {
       return null;
     }
     output.reset(count);

@@ -2,14 +2,15 @@ package io.crossdock.connectors.bucket;
 
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Numbers the values of a run column in the order of their first occurrence. Not thread-safe. */
@@ -17,13 +18,9 @@ final class RunDictionary {
   /** The statistics that chose the column were far off if it has more values. */
   private static final int MAX_VALUE_COUNT = RowBatch.MAX_ROW_COUNT;
 
-  final FlatVector values;
+  final List<ScalarValue> values = new ArrayList<>();
   private final Map<ScalarValue, Integer> indexesByValue = new HashMap<>();
   private final IntVector output = new IntVector(DataType.INTEGER);
-
-  RunDictionary(DataType type) {
-    values = FlatVector.create(type);
-  }
 
   /** Returns the index of each row's value, in a vector that the next call reuses. */
   IntVector encodeRows(ColumnVector column, int rowCount) {
@@ -43,12 +40,12 @@ final class RunDictionary {
   }
 
   private int addValue(ScalarValue value) {
-    if (values.getSize() == MAX_VALUE_COUNT) {
+    if (values.size() == MAX_VALUE_COUNT) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the run column has more than %d values".formatted(MAX_VALUE_COUNT));
     }
-    value.appendTo(values);
-    return values.getSize() - 1;
+    values.add(value);
+    return values.size() - 1;
   }
 }

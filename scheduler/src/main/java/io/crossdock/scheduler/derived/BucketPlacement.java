@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.derived;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.crossdock.plan.table.CopyPart;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
@@ -7,6 +9,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the bucket count and the owners, which all copies share so that any two can be joined.
@@ -18,7 +22,13 @@ final class BucketPlacement {
   /** Stored parts keep their count within this factor of the best one. */
   private static final double MAX_COUNT_RATIO = 2;
 
-  private record Holding(int bucket, int workerIndex) {}
+  /**
+   * The replicas of one worker's buckets are on this many others, which share its load if it is
+   * lost.
+   */
+  private static final int PEER_COUNT = 4;
+
+  private record Holding(int bucket, int workerIndex, boolean isReplica) {}
 
   private BucketPlacement() {}
 
@@ -45,25 +55,13 @@ final class BucketPlacement {
    */
   static List<LiveWorker> assignOwners(
       int bucketCount, List<HeldPart> parts, List<LiveWorker> workers) {
-    Map<Holding, Long> rowCounts = new LinkedHashMap<>();
-    for (int index = 0; index < workers.size(); index++) {
-      for (HeldPart held : parts) {
-        if (held.part().bucketCount() == bucketCount) {
-          for (Map.Entry<Integer, Long> bucket : held.getBuckets(workers.get(index)).entrySet()) {
-            rowCounts.merge(new Holding(bucket.getKey(), index), bucket.getValue(), Long::sum);
-          }
-        }
-      }
-    }
     LiveWorker[] owners = new LiveWorker[bucketCount];
     // A bucket has the size coreCount, so that each worker's share is an integer.
     int coreCount = countCores(workers);
     long[] freeShares =
         workers.stream().mapToLong(worker -> (long) bucketCount * worker.coreCount()).toArray();
-    rowCounts.entrySet().stream()
-        .sorted(Map.Entry.<Holding, Long>comparingByValue().reversed())
-        .map(Map.Entry::getKey)
-        .forEachOrdered(holding -> {
+    listHoldings(bucketCount, parts, workers)
+        .forEach(holding -> {
           if (owners[holding.bucket()] == null && freeShares[holding.workerIndex()] > 0) {
             owners[holding.bucket()] = workers.get(holding.workerIndex());
             freeShares[holding.workerIndex()] -= coreCount;
@@ -81,5 +79,69 @@ final class BucketPlacement {
       }
     }
     return List.of(owners);
+  }
+
+  /**
+   * Returns the holder of each bucket's replica, or its owner if no other failure domain exists.
+   */
+  static List<LiveWorker> assignReplicas(
+      List<LiveWorker> owners, List<HeldPart> parts, List<LiveWorker> workers) {
+    LiveWorker[] holders = new LiveWorker[owners.size()];
+    // A worker holds as many replicas as it owns buckets, if the failure domains allow it.
+    Multiset<LiveWorker> freeSlots = HashMultiset.create(owners);
+    for (Holding holding : listHoldings(owners.size(), parts, workers)) {
+      LiveWorker worker = workers.get(holding.workerIndex());
+      if (holders[holding.bucket()] == null && !worker.equals(owners.get(holding.bucket()))) {
+        holders[holding.bucket()] = worker;
+        freeSlots.remove(worker);
+      }
+    }
+    IntStream.range(0, owners.size())
+        .boxed()
+        .collect(Collectors.groupingBy(owners::get, LinkedHashMap::new, Collectors.toList()))
+        .forEach((owner, buckets) -> {
+          int ownerIndex = workers.indexOf(owner);
+          List<LiveWorker> peers =
+              IntStream.range(1, workers.size())
+                  .mapToObj(distance -> workers.get((ownerIndex + distance) % workers.size()))
+                  .filter(peer -> !peer.failureDomain().equals(owner.failureDomain()))
+                  .toList();
+          for (int i = 0; i < buckets.size(); i++) {
+            if (holders[buckets.get(i)] == null) {
+              int firstPeer = i * Math.min(PEER_COUNT, peers.size()) / buckets.size();
+              LiveWorker holder =
+                  IntStream.range(firstPeer, firstPeer + peers.size())
+                      .mapToObj(index -> peers.get(index % peers.size()))
+                      .filter(freeSlots::contains)
+                      .findFirst()
+                      .orElse(peers.isEmpty() ? owner : peers.get(firstPeer));
+              holders[buckets.get(i)] = holder;
+              freeSlots.remove(holder);
+            }
+          }
+        });
+    return List.of(holders);
+  }
+
+  /** Returns those that are no replicas first, and among each kind those with the most rows. */
+  private static List<Holding> listHoldings(
+      int bucketCount, List<HeldPart> parts, List<LiveWorker> workers) {
+    Map<Holding, Long> rowCounts = new LinkedHashMap<>();
+    for (int index = 0; index < workers.size(); index++) {
+      for (HeldPart held : parts) {
+        if (held.part().bucketCount() == bucketCount) {
+          for (Map.Entry<Integer, Long> bucket : held.getBuckets(workers.get(index)).entrySet()) {
+            boolean isReplica = held.isReplica(workers.get(index), bucket.getKey());
+            rowCounts.merge(
+                new Holding(bucket.getKey(), index, isReplica), bucket.getValue(), Long::sum);
+          }
+        }
+      }
+    }
+    return rowCounts.keySet().stream()
+        .sorted(
+            Comparator.comparing(Holding::isReplica)
+                .thenComparingLong(holding -> -rowCounts.getOrDefault(holding, 0L)))
+        .toList();
   }
 }

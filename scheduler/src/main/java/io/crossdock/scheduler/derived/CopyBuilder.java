@@ -20,6 +20,8 @@ import io.crossdock.plan.table.CopyPart;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.derived.CopyDemand;
+import io.crossdock.protocol.derived.FetchBuckets;
+import io.crossdock.rpc.Lane;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.CopyInventory;
 import io.crossdock.scheduler.stage.JobPlan;
@@ -29,7 +31,6 @@ import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,16 +40,18 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds and repairs bucketed copies on the leader, one part at a time, as batch jobs. Its own
- * thread owns all state. Thread-safe.
+ * Builds bucketed copies on the leader, one part at a time, as batch jobs, and then replicates
+ * them. Its own thread owns all state. Thread-safe.
  */
 final class CopyBuilder implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CopyBuilder.class);
@@ -59,6 +62,7 @@ final class CopyBuilder implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private static final Duration REPORT_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(30);
 
   /**
@@ -73,17 +77,66 @@ final class CopyBuilder implements AutoCloseable {
 
   private record CopyName(String tableName, List<TableColumn> keys) {}
 
-  private static final class Copy {
-    final CopyPolicy policy;
-    CopyDemand lastDemand;
+  /** The state of the builds or of the transfers of one copy. */
+  private static final class Progress {
+    boolean isComplete;
     long remainingRowCount;
     int failureCount;
     long retryMillis;
-    boolean isComplete;
+
+    /** Marks the work as complete, so that only the next demand resumes it after an exception. */
+    boolean tryStartStep() {
+      boolean isDue =
+          !isComplete && remainingRowCount > 0 && System.currentTimeMillis() >= retryMillis;
+      isComplete |= isDue;
+      return isDue;
+    }
+
+    /** Waits for {@code step}, and returns whether it has succeeded. */
+    boolean finishStep(CompletableFuture<?> step, CopyPart part, String action)
+        throws InterruptedException {
+      long startMillis = System.currentTimeMillis();
+      remainingRowCount -= Math.max(1, part.rowCount());
+      isComplete = false;
+      try {
+        step.get();
+        LOGGER.info(
+            "The {} of {} rows with the columns {} took {} ms",
+            action,
+            part.rowCount(),
+            part.columns().stream().map(TableColumn::name).toList(),
+            System.currentTimeMillis() - startMillis);
+        failureCount = 0;
+        return true;
+      } catch (ExecutionException failure) {
+        LOGGER.info("The {} of a bucketed copy failed: {}", action, failure.getMessage());
+        retryMillis =
+            System.currentTimeMillis()
+                + (long)
+                    Math.min(
+                        Math.pow(4, ++failureCount) * POLL_INTERVAL.toMillis(),
+                        (double) MAX_RETRY_DELAY.toMillis());
+        return false;
+      }
+    }
+  }
+
+  private static final class Copy {
+    final CopyPolicy policy;
+    final Progress builds = new Progress();
+    final Progress transfers = new Progress();
+    CopyDemand lastDemand;
 
     Copy(CopyPolicy policy, CopyDemand lastDemand) {
       this.policy = policy;
       this.lastDemand = lastDemand;
+    }
+
+    void resumeWork() {
+      for (Progress progress : List.of(builds, transfers)) {
+        progress.isComplete = false;
+        progress.remainingRowCount = MAX_BUILT_ROW_RATIO * policy.getTableRowCount();
+      }
     }
   }
 
@@ -132,14 +185,7 @@ final class CopyBuilder implements AutoCloseable {
         demands.drainTo(taken);
         try {
           taken.forEach(this::recordDemand);
-          hasBuilt = false;
-          // A copy helps only when much of it exists, so the smallest table is completed first.
-          for (Copy copy :
-              copies.values().stream()
-                  .sorted(Comparator.comparingLong(other -> other.policy.getTableRowCount()))
-                  .toList()) {
-            hasBuilt = hasBuilt || buildNextPart(copy);
-          }
+          hasBuilt = runNextStep();
         } catch (RuntimeException failure) {
           // No snapshot is pinned, so its metadata may have been deleted.
           LOGGER.info("Cannot plan a bucketed copy: {}", failure.toString());
@@ -168,8 +214,7 @@ final class CopyBuilder implements AutoCloseable {
         scan.columns().stream().map(PlanNode.ScanColumn::source).collect(Collectors.toSet()),
         listRunColumns(scan),
         nowMillis);
-    copy.remainingRowCount = MAX_BUILT_ROW_RATIO * snapshot.rowCount;
-    copy.isComplete = false;
+    copy.resumeWork();
   }
 
   private List<TableColumn> listRunColumns(PlanNode.TableScan scan) {
@@ -189,42 +234,95 @@ final class CopyBuilder implements AutoCloseable {
         .toList();
   }
 
-  /** Returns whether {@code copy} had a part to build. */
-  private boolean buildNextPart(Copy copy) throws InterruptedException {
-    long nowMillis = System.currentTimeMillis();
-    int sizeFactor = copy.lastDemand.sizeFactor();
-    if (!updateWorkers(nowMillis, sizeFactor)
-        || copy.isComplete
-        || copy.remainingRowCount <= 0
-        || nowMillis < copy.retryMillis
+  /** Returns false if there is no work. */
+  private boolean runNextStep() throws InterruptedException {
+    // A copy helps only when much of it exists, so the smallest table is completed first.
+    List<Copy> sorted =
+        copies.values().stream()
+            .sorted(Comparator.comparingLong(copy -> copy.policy.getTableRowCount()))
+            .toList();
+    if (sorted.isEmpty()
+        || !updateWorkers(System.currentTimeMillis(), sorted.getFirst().lastDemand.sizeFactor())
         || !isLeader.getAsBoolean()) {
       return false;
     }
-    // After an exception, only the next demand resumes the builds.
-    copy.isComplete = true;
+    for (Copy copy : sorted) {
+      if (copy.builds.tryStartStep() && buildNextPart(copy)) {
+        return true;
+      }
+    }
+    for (Copy copy : sorted) {
+      if (copy.transfers.tryStartStep() && transferNextPart(copy)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean buildNextPart(Copy copy) throws InterruptedException {
     BucketedCopy.Build build =
         copy.policy.chooseBuild(
             inventory.listParts(),
             workers,
             workers.stream().mapToLong(inventory::getLimitBytes).sum(),
-            sizeFactor,
-            nowMillis);
+            copy.lastDemand.sizeFactor(),
+            System.currentTimeMillis());
     if (build == null) {
       return false;
     }
-    copy.remainingRowCount -= Math.max(1, build.part().rowCount());
-    if (runJob(createPlan(copy.lastDemand, build), build)) {
-      copy.failureCount = 0;
-      waitForReports(build);
-    } else {
-      copy.retryMillis =
-          System.currentTimeMillis()
-              + (long)
-                  Math.min(
-                      Math.pow(4, ++copy.failureCount) * POLL_INTERVAL.toMillis(),
-                      (double) MAX_RETRY_DELAY.toMillis());
+    RunningJob job =
+        catalog.scheduler.submitJob(
+            new JobSpec(
+                "bucketed-copy-" + UUID.randomUUID(),
+                WorkloadClass.BATCH,
+                createPlan(copy.lastDemand, build),
+                null));
+    try {
+      if (copy.builds.finishStep(job.getCompletion(), build.part(), "build")) {
+        waitForReports(
+            build.part(),
+            held ->
+                held.listBuckets(workers)
+                    .keySet()
+                    .containsAll(build.workerNamesByBucket().keySet()));
+      }
+    } finally {
+      job.release();
     }
-    copy.isComplete = false;
+    copy.transfers.isComplete = false;
+    return true;
+  }
+
+  private boolean transferNextPart(Copy copy) throws InterruptedException {
+    Map<LiveWorker, FetchBuckets> requests =
+        copy.policy.chooseTransfers(inventory.listParts(), workers);
+    CopyInventory.HeldPart source =
+        requests.values().stream()
+            .findAny()
+            .map(request -> inventory.findPart(request.partId()))
+            .orElse(null);
+    if (source == null) {
+      return false;
+    }
+    CompletableFuture<?>[] replies =
+        requests.entrySet().stream()
+            .map(request ->
+                request
+                    .getKey()
+                    .connection()
+                    .request(Lane.BATCH, request.getValue(), FetchBuckets.class, TRANSFER_TIMEOUT))
+            .toArray(CompletableFuture<?>[]::new);
+    if (copy.transfers.finishStep(CompletableFuture.allOf(replies), source.part(), "transfer")) {
+      waitForReports(
+          source.part(),
+          held ->
+              requests.entrySet().stream()
+                  .allMatch(request ->
+                      request.getValue().sources().stream()
+                          .allMatch(bucket ->
+                              held.hasBucket(
+                                  request.getKey(), bucket.bucket(), bucket.isReplica()))));
+    }
     return true;
   }
 
@@ -233,7 +331,7 @@ final class CopyBuilder implements AutoCloseable {
     List<LiveWorker> current = catalog.scheduler.listWorkersInService();
     if (!current.equals(workers)) {
       workers = current;
-      copies.values().forEach(copy -> copy.isComplete = false);
+      copies.values().forEach(Copy::resumeWork);
     }
     if (workers.size() >= fullWorkerCount
         || nowMillis - fullMillis > REPLACEMENT_TIMEOUT.toMillis() / sizeFactor) {
@@ -283,45 +381,14 @@ final class CopyBuilder implements AutoCloseable {
         new DistributedPlan(stages, demand.context()), Map.of(0, splits), Map.of(), 1);
   }
 
-  /** Returns whether the job has succeeded. */
-  private boolean runJob(JobPlan plan, BucketedCopy.Build build) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    RunningJob job =
-        catalog.scheduler.submitJob(
-            new JobSpec("bucketed-copy-" + UUID.randomUUID(), WorkloadClass.BATCH, plan, null));
-    try {
-      job.getCompletion().get();
-      LOGGER.info(
-          "Built {} buckets of a copy of {} rows with the columns {} in {} ms",
-          build.workerNamesByBucket().size(),
-          build.part().rowCount(),
-          build.part().columns().stream().map(TableColumn::name).toList(),
-          Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
-      return true;
-    } catch (ExecutionException failure) {
-      LOGGER.info("Cannot build a bucketed copy: {}", failure.getMessage());
-      return false;
-    } finally {
-      job.release();
-    }
-  }
-
-  private void waitForReports(BucketedCopy.Build build) throws InterruptedException {
-    for (long i = 0; i < POLL_INTERVAL.dividedBy(REPORT_POLL_INTERVAL) && !isReported(build); i++) {
+  private void waitForReports(CopyPart part, Predicate<CopyInventory.HeldPart> isReported)
+      throws InterruptedException {
+    for (long i = 0;
+        i < POLL_INTERVAL.dividedBy(REPORT_POLL_INTERVAL)
+            && Optional.ofNullable(inventory.findPart(part.id())).filter(isReported).isEmpty();
+        i++) {
       Thread.sleep(REPORT_POLL_INTERVAL);
     }
-  }
-
-  private boolean isReported(BucketedCopy.Build build) {
-    CopyInventory.HeldPart held = inventory.findPart(build.part().id());
-    Map<Integer, String> missing = new HashMap<>(build.workerNamesByBucket());
-    if (held != null) {
-      workers.forEach(worker ->
-          held.getBuckets(worker)
-              .keySet()
-              .forEach(bucket -> missing.remove(bucket, worker.name())));
-    }
-    return missing.isEmpty();
   }
 
   @Override

@@ -9,9 +9,11 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.table.CopyPart;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.protocol.derived.FetchBuckets;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.storage.FeatureFlag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -167,12 +170,7 @@ final class CopyPolicy {
       int sizeFactor,
       long nowMillis) {
     int bucketCount = BucketPlacement.chooseBucketCount(parts, workers);
-    List<HeldPart> valid =
-        snapshot.selectParts(
-            parts.stream()
-                .filter(held ->
-                    held.part().bucketCount() == bucketCount && held.part().keys().equals(keys)),
-            workers);
+    List<HeldPart> valid = selectParts(parts, bucketCount, workers);
     // An earlier leader has seen the requests for these.
     valid.forEach(held -> repeatedFiles.addAll(held.part().files()));
     Map<FileId, Set<TableColumn>> columnsByFile = new LinkedHashMap<>();
@@ -196,7 +194,8 @@ final class CopyPolicy {
       List<Set<TableColumn>> requested =
           part.files().stream().map(columnsByFile::get).filter(Objects::nonNull).toList();
       if (!requested.isEmpty() && requested.stream().allMatch(part.columns()::containsAll)) {
-        BucketedCopy.Build repair = listMissingBuckets(held, owners);
+        BucketedCopy.Build repair =
+            listMissingBuckets(held.part(), held.listBuckets(workers).keySet(), owners);
         if (!repair.workerNamesByBucket().isEmpty()) {
           return repair;
         }
@@ -222,11 +221,54 @@ final class CopyPolicy {
       if (snapshot.countRows(files) >= Math.min(minRowCount, maxRowCount / 2)) {
         FileGroup group = new FileGroup(columns, files);
         mergeSmallParts(group, keptParts, maxRowCount);
-        return listMissingBuckets(
-            new HeldPart(createPart(group, bucketCount, nowMillis), Map.of()), owners);
+        return listMissingBuckets(createPart(group, bucketCount, nowMillis), Set.of(), owners);
       }
     }
     return null;
+  }
+
+  private List<HeldPart> selectParts(
+      List<HeldPart> parts, int bucketCount, List<LiveWorker> workers) {
+    return snapshot.selectParts(
+        parts.stream()
+            .filter(held ->
+                held.part().bucketCount() == bucketCount && held.part().keys().equals(keys)),
+        workers);
+  }
+
+  /**
+   * Returns the requests that bring the buckets of one part to their owners and replica holders.
+   */
+  Map<LiveWorker, FetchBuckets> chooseTransfers(List<HeldPart> parts, List<LiveWorker> workers) {
+    int bucketCount = BucketPlacement.chooseBucketCount(parts, workers);
+    List<HeldPart> valid = selectParts(parts, bucketCount, workers);
+    List<LiveWorker> owners = BucketPlacement.assignOwners(bucketCount, parts, workers);
+    List<LiveWorker> replicaHolders =
+        FeatureFlag.BUCKET_REPLICAS.isEnabled()
+            ? BucketPlacement.assignReplicas(owners, parts, workers)
+            : owners;
+    Map<LiveWorker, FetchBuckets> requests = new HashMap<>();
+    for (HeldPart held : SnapshotFiles.isSkewed(valid, workers) ? List.<HeldPart>of() : valid) {
+      Map<Integer, LiveWorker> sources = new TreeMap<>();
+      workers.forEach(worker ->
+          held.getBuckets(worker).keySet().forEach(bucket -> sources.put(bucket, worker)));
+      sources.forEach((bucket, source) -> {
+        for (LiveWorker target :
+            new HashSet<>(List.of(owners.get(bucket), replicaHolders.get(bucket)))) {
+          boolean isReplica = !target.equals(owners.get(bucket));
+          if (!held.hasBucket(target, bucket, isReplica)) {
+            requests
+                .computeIfAbsent(target, _ -> new FetchBuckets(held.part().id(), new ArrayList<>()))
+                .sources()
+                .add(new FetchBuckets.Source(bucket, source.address(), isReplica));
+          }
+        }
+      });
+      if (!requests.isEmpty()) {
+        break;
+      }
+    }
+    return requests;
   }
 
   private List<FileId> takeFiles(Collection<FileId> candidates, double maxRowCount) {
@@ -272,11 +314,12 @@ final class CopyPolicy {
         snapshot.countRows(group.files()));
   }
 
-  private static BucketedCopy.Build listMissingBuckets(HeldPart held, List<LiveWorker> owners) {
+  private static BucketedCopy.Build listMissingBuckets(
+      CopyPart part, Set<Integer> heldBuckets, List<LiveWorker> owners) {
     return new BucketedCopy.Build(
-        held.part(),
+        part,
         IntStream.range(0, owners.size())
-            .filter(bucket -> !held.getBuckets(owners.get(bucket)).containsKey(bucket))
+            .filter(bucket -> !heldBuckets.contains(bucket))
             .boxed()
             .collect(Collectors.toMap(bucket -> bucket, bucket -> owners.get(bucket).name())));
   }

@@ -10,19 +10,16 @@ import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Stage;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Places the tasks of a stage on the holders of its inputs' buckets. Reports only predict what a
@@ -42,6 +39,9 @@ final class CopyInputs {
   /** Any worker can process a bucket that is absent. */
   private final Map<Integer, WorkerSlots> ownersByBucket = new HashMap<>();
 
+  /** The workers with rows of each bucket: the most rows first, and replicas last among equals. */
+  private final Map<Integer, List<WorkerSlots>> holdersByBucket = new HashMap<>();
+
   /** Requires an input with a {@link BucketedCopy}. */
   CopyInputs(StageRun consumer, JobPlan plan, List<WorkerSlots> workers, CopyInventory inventory) {
     this.consumer = consumer;
@@ -57,7 +57,8 @@ final class CopyInputs {
     BucketedCopy.Build build = copy.build();
     if (build == null) {
       buckets = IntStream.range(0, copy.bucketCount()).boxed().toList();
-      chooseHolders(workers);
+      rankHolders(workers);
+      holdersByBucket.forEach((bucket, holders) -> ownersByBucket.put(bucket, holders.getFirst()));
     } else {
       buckets = build.workerNamesByBucket().keySet().stream().sorted().toList();
       Map<String, WorkerSlots> workersByName = new HashMap<>();
@@ -67,37 +68,35 @@ final class CopyInputs {
           .forEach(
               (bucket, name) -> ownersByBucket.compute(bucket, (_, _) -> workersByName.get(name)));
     }
-    shuffleBuckets(
-        part -> buckets.stream().filter(bucket -> !isHeldByOwner(part, bucket)).toList());
+    shuffleMissingBuckets(buckets);
   }
 
-  /** Gives each bucket to the worker with the most of its rows, or to the least loaded of those. */
-  private void chooseHolders(List<WorkerSlots> workers) {
-    Map<Integer, Map<WorkerSlots, Long>> rowCountsByBucket = new TreeMap<>();
+  private void rankHolders(List<WorkerSlots> workers) {
+    record Holding(int bucket, WorkerSlots worker, boolean isReplica) {}
+    Map<Holding, Long> rowCounts = new LinkedHashMap<>();
     for (WorkerSlots worker : workers) {
-      outputs.values().stream()
-          .flatMap(output -> output.parts.stream())
-          .forEach(part ->
-              part.held
-                  .getBuckets(worker.getWorker())
-                  .forEach((bucket, rowCount) ->
-                      rowCountsByBucket
-                          .computeIfAbsent(bucket, _ -> new LinkedHashMap<>())
-                          .merge(worker, rowCount, Long::sum)));
+      for (CopyOutput output : outputs.values()) {
+        for (CopyOutput.Part part : output.parts) {
+          part.held
+              .getBuckets(worker.getWorker())
+              .forEach((bucket, rowCount) ->
+                  rowCounts.merge(
+                      new Holding(bucket, worker, part.held.isReplica(worker.getWorker(), bucket)),
+                      rowCount,
+                      Long::sum));
+        }
+      }
     }
-    Multiset<WorkerSlots> bucketCounts = HashMultiset.create();
-    Comparator<Map.Entry<WorkerSlots, Long>> preference =
-        Map.Entry.<WorkerSlots, Long>comparingByValue()
-            .thenComparingDouble(holder ->
-                -(double) bucketCounts.count(holder.getKey())
-                    / holder.getKey().getWorker().coreCount());
-    rowCountsByBucket.entrySet().stream()
-        .sorted(Comparator.comparingInt(bucket -> bucket.getValue().size()))
-        .forEachOrdered(bucket -> {
-          WorkerSlots owner = Collections.max(bucket.getValue().entrySet(), preference).getKey();
-          ownersByBucket.put(bucket.getKey(), owner);
-          bucketCounts.add(owner);
-        });
+    rowCounts.entrySet().stream()
+        .sorted(
+            Map.Entry.<Holding, Long>comparingByValue()
+                .reversed()
+                .thenComparing(entry -> entry.getKey().isReplica()))
+        .map(Map.Entry::getKey)
+        .forEachOrdered(holding ->
+            holdersByBucket
+                .computeIfAbsent(holding.bucket(), _ -> new ArrayList<>())
+                .add(holding.worker()));
   }
 
   private boolean isHeldByOwner(CopyOutput.Part part, int bucket) {
@@ -111,7 +110,7 @@ final class CopyInputs {
     }
   }
 
-  /** Returns tasks of up to {@code driversPerTask} adjacent buckets of one owner. */
+  /** Returns tasks of up to {@code driversPerTask} adjacent buckets with the same holders. */
   StageLayout createLayout(int driversPerTask) {
     Multiset<Optional<WorkerSlots>> taskCounts = HashMultiset.create();
     Map<Integer, List<TaskInput>> tasksByWave = new TreeMap<>();
@@ -122,6 +121,7 @@ final class CopyInputs {
       while (index < buckets.size()
           && buckets.get(index) == end
           && ownersByBucket.get(end) == owner
+          && Objects.equals(holdersByBucket.get(end), holdersByBucket.get(first))
           && end - first < (owner == null ? 1 : driversPerTask)) {
         index++;
         end++;
@@ -142,46 +142,63 @@ final class CopyInputs {
     return new StageLayout(tasksByWave.values().stream().flatMap(List::stream).toList());
   }
 
+  /** An attempt of {@code task} on {@code sender} lacks a bucket of {@code partId}. */
+  void handleMiss(Task task, String partId, WorkerSlots sender) {
+    List<Integer> taskBuckets = listBuckets(task);
+    if (sender != ownersByBucket.get(taskBuckets.getFirst())
+        || task.lostInputCount > MAX_MISSED_PART_COUNT) {
+      shuffleBuckets(_ -> taskBuckets);
+    } else {
+      // A part that one owner has evicted or replaced is usually missing on the others too.
+      shuffleBuckets(part -> part.held.part().id().equals(partId) ? buckets : List.of());
+    }
+  }
+
+  private List<Integer> listBuckets(Task task) {
+    return IntStream.range(
+            task.input.startPartition() / partitionsPerBucket,
+            task.input.endPartition() / partitionsPerBucket)
+        .boxed()
+        .toList();
+  }
+
   /**
-   * An attempt of {@code task} on {@code sender} lacks a bucket of {@code partId}. The buckets of
-   * all lost owners are shuffled at once, so that the loss of a worker costs one scan.
+   * Moves the pending tasks of owners that are lost or get no tasks to their next holders, and
+   * shuffles what those lack. Returns whether any task has moved.
    */
-  void handleMiss(Task task, String partId, WorkerSlots sender, Collection<WorkerSlots> workers) {
-    boolean keepsOwner = sender == findOwner(task) && task.lostInputCount <= MAX_MISSED_PART_COUNT;
-    Set<WorkerSlots> eligible =
-        workers.stream().filter(WorkerSlots::isEligibleForLayout).collect(Collectors.toSet());
-    List<Integer> movedBuckets =
-        consumer.tasks.stream()
-            .filter(other -> other.committed == null)
-            .filter(other -> (other == task && !keepsOwner) || !eligible.contains(findOwner(other)))
-            .flatMap(other ->
-                IntStream.range(
-                        other.input.startPartition() / partitionsPerBucket,
-                        other.input.endPartition() / partitionsPerBucket)
-                    .boxed())
-            .toList();
-    // A part that one owner has evicted or replaced is usually missing on the others too.
+  boolean moveOrphanedTasks(JobWorkers workers) {
+    Predicate<WorkerSlots> isEligible =
+        worker ->
+            worker.isEligibleForLayout()
+                && workers.findWorker(worker.getWorker().address()) == worker;
+    List<Integer> movedBuckets = new ArrayList<>();
+    for (Task task : consumer.tasks) {
+      int firstBucket = task.input.startPartition() / partitionsPerBucket;
+      WorkerSlots owner = ownersByBucket.get(firstBucket);
+      if (task.committed == null
+          && task.attempts.isEmpty()
+          && owner != null
+          && !isEligible.test(owner)) {
+        WorkerSlots next =
+            holdersByBucket.getOrDefault(firstBucket, List.of()).stream()
+                .filter(isEligible)
+                .findFirst()
+                .orElse(null);
+        task.preferredWorker = next == null ? null : next.getWorker().name();
+        listBuckets(task).forEach(bucket -> ownersByBucket.compute(bucket, (_, _) -> next));
+        movedBuckets.addAll(listBuckets(task));
+      }
+    }
+    if (!movedBuckets.isEmpty()) {
+      consumer.rebuildPendingTasks();
+      shuffleMissingBuckets(movedBuckets);
+    }
+    return !movedBuckets.isEmpty();
+  }
+
+  private void shuffleMissingBuckets(List<Integer> candidates) {
     shuffleBuckets(
-        part -> keepsOwner && part.held.part().id().equals(partId) ? buckets : movedBuckets);
-  }
-
-  private @Nullable WorkerSlots findOwner(Task task) {
-    return ownersByBucket.get(task.input.startPartition() / partitionsPerBucket);
-  }
-
-  /** Lets any worker take the tasks of owners that get no tasks. Returns whether there are any. */
-  boolean releaseTasksOfIneligibleOwners(JobWorkers workers) {
-    PendingTasks pending = consumer.getPendingTasks();
-    List<String> names =
-        ownersByBucket.values().stream()
-            .filter(owner ->
-                !owner.isEligibleForLayout()
-                    || workers.findWorker(owner.getWorker().address()) != owner)
-            .map(owner -> owner.getWorker().name())
-            .filter(name -> pending.countPreferred(name) > 0)
-            .toList();
-    names.forEach(pending::expireQueue);
-    return !names.isEmpty();
+        part -> candidates.stream().filter(bucket -> !isHeldByOwner(part, bucket)).toList());
   }
 
   /** Makes the inputs ordinary shuffles, for a layout whose tasks are not whole buckets. */

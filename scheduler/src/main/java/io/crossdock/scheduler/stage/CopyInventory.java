@@ -2,6 +2,7 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.plan.table.CopyPart;
 import io.crossdock.protocol.derived.CopyReport;
 import io.crossdock.rpc.Connection;
@@ -9,12 +10,24 @@ import io.crossdock.scheduler.membership.LiveWorker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The buckets that connected workers have reported. It is only a prediction. Thread-safe. */
 public final class CopyInventory {
   /** A part, and the row count of each bucket on each worker. Immutable. */
-  public record HeldPart(CopyPart part, Map<Connection, Map<Integer, Long>> bucketsByHolder) {
+  public record HeldPart(
+      CopyPart part,
+      Map<Connection, Map<Integer, Long>> bucketsByHolder,
+      Map<Connection, Set<Integer>> replicaBucketsByHolder) {
+    public boolean isReplica(LiveWorker worker, int bucket) {
+      return replicaBucketsByHolder.getOrDefault(worker.connection(), Set.of()).contains(bucket);
+    }
+
+    public boolean hasBucket(LiveWorker worker, int bucket, boolean asReplica) {
+      return getBuckets(worker).containsKey(bucket) && isReplica(worker, bucket) == asReplica;
+    }
+
     public Map<Integer, Long> getBuckets(LiveWorker worker) {
       return bucketsByHolder.getOrDefault(worker.connection(), Map.of());
     }
@@ -31,7 +44,13 @@ public final class CopyInventory {
   private final Map<String, Map<Connection, Map<Integer, Long>>> holdersByPartId = new HashMap<>();
   private final Map<Connection, Long> limitsByHolder = new HashMap<>();
 
+  /** Copied on write, because each HeldPart shares it. */
+  private Map<Connection, Set<Integer>> replicaBucketsByHolder = Map.of();
+
   public synchronized void applyReport(Connection holder, CopyReport report) {
+    replicaBucketsByHolder =
+        new HashMap<>(Maps.filterKeys(replicaBucketsByHolder, limitsByHolder::containsKey));
+    replicaBucketsByHolder.put(holder, report.replicaBuckets());
     report.parts().forEach(part -> partsById.putIfAbsent(part.id(), part));
     report.rowCountsByPartId().forEach((partId, buckets) -> setBuckets(partId, holder, buckets));
     if (limitsByHolder.put(holder, report.limitBytes()) == null) {
@@ -59,7 +78,10 @@ public final class CopyInventory {
 
   public synchronized @Nullable HeldPart findPart(String partId) {
     CopyPart part = partsById.get(partId);
-    return part == null ? null : new HeldPart(part, holdersByPartId.getOrDefault(partId, Map.of()));
+    return part == null
+        ? null
+        : new HeldPart(
+            part, holdersByPartId.getOrDefault(partId, Map.of()), replicaBucketsByHolder);
   }
 
   public synchronized List<HeldPart> listParts() {

@@ -47,7 +47,7 @@ final class CopyOutput {
     BucketedCopy.Build build = copy.build();
     parts =
         build != null
-            ? List.of(new Part(new HeldPart(build.part(), Map.of())))
+            ? List.of(new Part(new HeldPart(build.part(), Map.of(), Map.of())))
             : copy.partIds().stream()
                 .map(inventory::findPart)
                 .filter(Objects::nonNull)

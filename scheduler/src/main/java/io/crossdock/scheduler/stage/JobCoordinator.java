@@ -313,10 +313,7 @@ final class JobCoordinator {
     String lostName = report.lostInput() == null ? "" : report.lostInput().name();
     if (stage.copyInputs != null && lostName.startsWith(CopyExchange.MISSING_SEGMENT_PREFIX)) {
       stage.copyInputs.handleMiss(
-          task,
-          lostName.substring(CopyExchange.MISSING_SEGMENT_PREFIX.length()),
-          sender,
-          workers.getLiveWorkers());
+          task, lostName.substring(CopyExchange.MISSING_SEGMENT_PREFIX.length()), sender);
     } else if (report.kind() == FailureKind.LOST_INPUT) {
       task.recordLostInput(sender);
     } else {
@@ -360,7 +357,7 @@ final class JobCoordinator {
     result.handleTick();
     dispatcher.handleTick();
     for (StageRun stage : stages) {
-      if (stage.copyInputs != null && stage.copyInputs.releaseTasksOfIneligibleOwners(workers)) {
+      if (stage.copyInputs != null && stage.copyInputs.moveOrphanedTasks(workers)) {
         dispatcher.requestDispatch();
       }
     }

@@ -33,7 +33,7 @@ final class PendingTasks {
   }
 
   void addTask(Task task) {
-    String worker = task.input.preferredWorker();
+    String worker = task.preferredWorker;
     if (worker == null || task.hasPenalties()) {
       withoutPreference.put(task.index, task);
       return;

@@ -478,7 +478,11 @@ final class StageRun {
       }
     }
     TaskDivider.divideTasks(job, this, lostTasks, workers.getLiveWorkers().size());
-    pending.expireQueue(worker.getWorker().name());
+    if (copyInputs == null) {
+      pending.expireQueue(worker.getWorker().name());
+    } else {
+      copyInputs.moveOrphanedTasks(workers);
+    }
   }
 
   /** Gives the pending {@code task} the first of {@code pieces}, and adds a task for each other. */

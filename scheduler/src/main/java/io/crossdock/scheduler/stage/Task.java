@@ -52,6 +52,9 @@ final class Task {
   /** The running attempts, oldest first, each on a different worker. */
   final List<Attempt> attempts = new ArrayList<>(1);
 
+  /** That of {@link #input}, until the task follows its buckets to another holder. */
+  @Nullable String preferredWorker;
+
   /** The worker that produced the committed output. */
   @Nullable WorkerSlots producer;
 
@@ -79,6 +82,7 @@ final class Task {
   Task(int index, StageLayout.TaskInput input) {
     this.index = index;
     this.input = input;
+    preferredWorker = input.preferredWorker();
   }
 
   TaskCommit describeCommit() {

@@ -1,11 +1,15 @@
 package io.crossdock.scheduler.derived;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.protocol.derived.FetchBuckets;
 import io.crossdock.rpc.Connection;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
@@ -13,6 +17,7 @@ import io.crossdock.scheduler.stage.StubWorker;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +39,8 @@ final class CopyPolicyTest {
   private final Map<String, HeldPart> partsById = new LinkedHashMap<>();
   private SnapshotFiles snapshot = createSnapshot(IntStream.range(0, 100));
   private final CopyPolicy policy = new CopyPolicy(COLUMNS.subList(0, 1), snapshot);
+  private final Map<Connection, Set<Integer>> replicaBuckets = new HashMap<>();
+  private final Multiset<String> fetchCountsByWorker = HashMultiset.create();
   private long limitBytes = Long.MAX_VALUE;
 
   @Test
@@ -85,21 +92,32 @@ final class CopyPolicyTest {
     int partCount = copyTable(workerCount, coreCount).size();
     addWorkers(1, coreCount);
     workers.remove(1);
+    assertThat(runBuilds()).isEmpty();
+    assertThat(fetchCountsByWorker)
+        .hasSize(2 * partCount * expectedBucketCount)
+        .containsOnly(workers.getLast().name());
+  }
+
+  @Test
+  void onlyABucketWithoutAHolderIsBuiltAgain() {
+    int partCount = copyTable(4, 1).size();
+    workers.subList(0, 2).clear();
     assertThat(runBuilds())
         .hasSize(partCount)
-        .allSatisfy(build ->
-            assertThat(build.workerNamesByBucket().values())
-                .hasSize(expectedBucketCount)
-                .containsOnly(workers.getLast().name()));
+        .allMatch(build -> build.workerNamesByBucket().size() == 2);
   }
 
   @Test
   void anAddedWorkerGetsTheSameBucketsOfEveryPart() {
-    copyTable(3, 1);
+    int partCount = copyTable(3, 1).size();
     addWorkers(1, 1);
-    assertThat(runBuilds().stream().map(BucketedCopy.Build::workerNamesByBucket).distinct())
-        .singleElement()
-        .satisfies(names -> assertThat(names.values()).hasSize(3).containsOnly("worker-3"));
+    assertThat(runBuilds()).isEmpty();
+    assertThat(fetchCountsByWorker).hasSize(3 * partCount).containsOnly("worker-3");
+    assertThat(
+            partsById.values().stream()
+                .map(held -> held.getBuckets(workers.getLast()).keySet())
+                .distinct())
+        .hasSize(1);
   }
 
   private List<BucketedCopy.Build> copyTable(int workerCount, int coreCount) {
@@ -140,13 +158,14 @@ final class CopyPolicyTest {
           policy.chooseBuild(
               List.copyOf(partsById.values()), workers, limitBytes, 1, partsById.size());
       if (build == null) {
+        runTransfers();
         return builds;
       }
       builds.add(build);
       assertThat(builds.size()).isLessThan(100);
       HeldPart held =
           partsById.computeIfAbsent(
-              build.part().id(), _ -> new HeldPart(build.part(), new HashMap<>()));
+              build.part().id(), _ -> new HeldPart(build.part(), new HashMap<>(), replicaBuckets));
       Map<String, Connection> connections =
           workers.stream().collect(Collectors.toMap(LiveWorker::name, LiveWorker::connection));
       build
@@ -155,6 +174,36 @@ final class CopyPolicyTest {
               held.bucketsByHolder()
                   .computeIfAbsent(connections.get(name), _ -> new HashMap<>())
                   .put(bucket, 1000L));
+    }
+  }
+
+  private void runTransfers() {
+    fetchCountsByWorker.clear();
+    for (int i = 0; i < partsById.size(); i++) {
+      policy
+          .chooseTransfers(List.copyOf(partsById.values()), workers)
+          .forEach((worker, request) ->
+              request
+                  .sources()
+                  .forEach(source ->
+                      fetchBucket(
+                          worker, requireNonNull(partsById.get(request.partId())), source)));
+    }
+    assertThat(policy.chooseTransfers(List.copyOf(partsById.values()), workers)).isEmpty();
+  }
+
+  private void fetchBucket(LiveWorker worker, HeldPart held, FetchBuckets.Source source) {
+    if (held.bucketsByHolder()
+            .computeIfAbsent(worker.connection(), _ -> new HashMap<>())
+            .put(source.bucket(), 1000L)
+        == null) {
+      fetchCountsByWorker.add(worker.name());
+    }
+    Set<Integer> replicas =
+        replicaBuckets.computeIfAbsent(worker.connection(), _ -> new HashSet<>());
+    replicas.remove(source.bucket());
+    if (source.isReplica()) {
+      replicas.add(source.bucket());
     }
   }
 

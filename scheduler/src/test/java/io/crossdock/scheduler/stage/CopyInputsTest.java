@@ -109,21 +109,27 @@ final class CopyInputsTest {
   }
 
   @Test
-  void aBucketWithTwoHoldersRunsOnTheLessLoaded() {
-    reportPartitions(workers.get(0), 0, 4, 5);
+  void aTaskMovesToTheReplicaOnlyWhenItsOwnerIsLost() {
+    reportBuckets(workers.get(0), Set.of(1, 2), 1, 2, 4, 5);
     submitJob(BASE_FILE);
-    assertThat(takeTasks(1))
+    List<StartedTask> readers = takeTasks(1);
+    assertThat(readers)
         .extracting(task -> task.assignment().firstPartition())
         .containsExactly(4, 5, 0, 3, 1, 2);
+    readers.subList(0, 4).forEach(this::finishTask);
+    scheduler.onWorkerLost(workers.get(2).identity);
+    assertThat(takeTasks(1))
+        .hasSize(2)
+        .extracting(StartedTask::worker)
+        .containsOnly(workers.get(0));
   }
 
   @Test
-  void oneMissRefillsAllPartitionsOfAWorkerThatIsLostDuringTheStage() {
+  void oneScanSuppliesAllBucketsOfAWorkerThatIsLostDuringTheStage() {
     submitJob(BASE_FILE);
     takeTasks(1).subList(0, 4).forEach(this::finishTask);
     scheduler.onWorkerLost(workers.get(2).identity);
-    takeTasks(1).forEach(this::reportMiss);
-    scheduler.handleTick();
+
     StartedTask scan = takeOnlyTask(0);
     finishTask(scan);
     assertThat(takeTasks(1))
@@ -166,7 +172,7 @@ final class CopyInputsTest {
     assertThat(workers.get(1).inbox).noneMatch(StartTasks.class::isInstance);
     scheduler.onWorkerDraining(workers.get(0).identity);
     scheduler.handleTick();
-    assertThat(takeOnlyTask(1).worker()).isSameAs(workers.get(1));
+    assertThat(takeOnlyTask(0).listShuffledBuckets()).containsOnly(Set.of(5));
   }
 
   @Test
@@ -231,12 +237,18 @@ final class CopyInputsTest {
   }
 
   private void reportPartitions(SimulatedWorker worker, Integer... partitions) {
+    reportBuckets(worker, Set.of(), partitions);
+  }
+
+  private void reportBuckets(
+      SimulatedWorker worker, Set<Integer> replicaBuckets, Integer... partitions) {
     Map<Integer, Long> rowCounts = Maps.toMap(List.of(partitions), _ -> 100L);
     scheduler
         .getCopyInventory()
         .applyReport(
             worker.identity.connection(),
-            new CopyReport(Map.of("base", rowCounts, "other", rowCounts), PARTS, 0));
+            new CopyReport(
+                Map.of("base", rowCounts, "other", rowCounts), PARTS, replicaBuckets, 0));
   }
 
   private RunningJob submitJob(Split... splits) {

@@ -82,7 +82,11 @@ final class ShuffleAvoidanceTest {
 
   @Test
   void requestsButDoesNotReadCopiesThatCoverFewRows() {
-    for (String query : List.of(JOIN.formatted("true"), AGGREGATION_AND_JOIN)) {
+    for (String query :
+        List.of(
+            JOIN.formatted("true"),
+            JOIN.formatted("shipment_id < 3000000"),
+            AGGREGATION_AND_JOIN)) {
       FixedAdvisor advisor = new FixedAdvisor(128, 0.1);
       assertThat(
               FreightSchema.explainQuery(

@@ -1,5 +1,6 @@
 package io.crossdock.worker.context;
 
+import com.google.common.math.LongMath;
 import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.S3Config;
@@ -88,6 +89,13 @@ public record WorkerConfig(
         0,
         null,
         CpuScheduler.DEFAULT_BATCH_SHARE);
+  }
+
+  /**
+   * Has room for as many bytes of bucketed copies as the disk cache holds, and for their replicas.
+   */
+  public long getDerivedDataLimitBytes() {
+    return LongMath.saturatedMultiply(2, diskCacheBytes);
   }
 
   @Override

@@ -49,6 +49,7 @@ public final class DerivedDataService implements AutoCloseable {
     store = readers.store;
     connectors = worker.connectors();
     builds = new BuildQueue(worker, store);
+    new BucketTransfers(worker, buckets).registerHandlers();
     worker.transport().registerHandler(DerivedMessage.class, this::handleMessage);
   }
 

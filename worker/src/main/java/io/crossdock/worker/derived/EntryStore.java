@@ -110,6 +110,16 @@ public final class EntryStore {
     return version.get();
   }
 
+  void incrementVersion() {
+    version.incrementAndGet();
+  }
+
+  /** Returns false for a replaced entry. */
+  boolean hasEntry(String id) {
+    Slot slot = slotsById.get(id);
+    return slot != null && !slot.isReplaced;
+  }
+
   /** Keeps {@code entry} only for the jobs that already know it. Never blocks. */
   void markReplaced(StoredEntry entry) {
     Slot slot = slotsById.get(entry.getId());
@@ -149,7 +159,9 @@ public final class EntryStore {
   /** Entries take at most a third of the space that shuffles, checkpoints and others leave. */
   private long getAvailableBytes() {
     long usedBytes = slotsById.values().stream().mapToLong(slot -> slot.entry.getSizeBytes()).sum();
-    return Math.min(limitBytes, (directory.toFile().getUsableSpace() + usedBytes) / 3) - usedBytes;
+    return Math.min(
+            limitBytes, (directory.toFile().getParentFile().getUsableSpace() + usedBytes) / 3)
+        - usedBytes;
   }
 
   /** Deletes idle entries, and what exceeds the budget. */

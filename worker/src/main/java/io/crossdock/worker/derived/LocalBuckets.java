@@ -1,6 +1,8 @@
 package io.crossdock.worker.derived;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.crossdock.connectors.bucket.BucketFile;
 import io.crossdock.connectors.bucket.BucketStore;
 import io.crossdock.plan.table.CopyPart;
@@ -16,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,11 @@ public final class LocalBuckets implements BucketStore {
           .<Long, Boolean>build()
           .asMap();
 
+  /** The buckets whose files are replicas, in every part. */
+  private final Set<Integer> replicaBuckets = ConcurrentHashMap.newKeySet();
+
+  private final Interner<CopyPart> partInterner = Interners.newWeakInterner();
+
   public LocalBuckets(EntryStore store) {
     this.store = store;
   }
@@ -49,22 +57,25 @@ public final class LocalBuckets implements BucketStore {
   }
 
   @Override
-  public synchronized void addBucket(BucketFile file) throws IOException {
-    CopyPart part = file.getPart();
-    List<BucketEntry> entries = store.listEntries(BucketEntry.class);
-    boolean isObsolete = hasAnyFile(part, deletedPathHashes.keySet());
-    if (isObsolete
-        || entries.size() >= MAX_BUCKET_COUNT
-        || !store.freeSpace(file.getSizeBytes(), BucketEntry.GAIN_RATIO)) {
+  public void addBucket(BucketFile file) throws IOException {
+    addBucket(file, false);
+  }
+
+  synchronized void addBucket(BucketFile file, boolean isReplica) throws IOException {
+    CopyPart part = internPart(file.getPart());
+    try {
+      if (hasAnyFile(part, deletedPathHashes.keySet())) {
+        throw new QueryException(
+            SqlState.UNDEFINED_FILE,
+            "a file of the copy part %s has been deleted".formatted(part.id()));
+      }
+      requireSpace(file.getSizeBytes(), isReplica);
+    } catch (QueryException failure) {
       file.deleteFile();
-      throw new QueryException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          isObsolete
-              ? "a source file has been deleted"
-              : "the disk budget has no room for %d bytes".formatted(file.getSizeBytes()));
+      throw failure;
     }
     Set<Long> pathHashes = part.files().stream().map(FileId::pathHash).collect(Collectors.toSet());
-    for (BucketEntry entry : entries) {
+    for (BucketEntry entry : store.listEntries(BucketEntry.class)) {
       CopyPart other = entry.file().getPart();
       if ((entry.file().getBucket() == file.getBucket()
               || other.bucketCount() != part.bucketCount())
@@ -73,7 +84,34 @@ public final class LocalBuckets implements BucketStore {
         store.markReplaced(entry);
       }
     }
-    store.addEntry(new BucketEntry(file));
+    store.addEntry(new BucketEntry(file, replicaBuckets));
+    trySetRole(part.id(), file.getBucket(), isReplica);
+  }
+
+  /** A replica displaces only replaced entries. Blocks. */
+  void requireSpace(long sizeBytes, boolean isReplica) {
+    if (store.listEntries(BucketEntry.class).size() >= MAX_BUCKET_COUNT
+        || !store.freeSpace(sizeBytes, isReplica ? -1 : BucketEntry.GAIN_RATIO)) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the disk budget has no room for %d bytes".formatted(sizeBytes));
+    }
+  }
+
+  /** Returns false, and changes nothing, if the worker lacks the bucket. */
+  synchronized boolean trySetRole(String partId, int bucket, boolean isReplica) {
+    if (!store.hasEntry(BucketEntry.formatId(partId, bucket))) {
+      return false;
+    }
+    if (isReplica ? replicaBuckets.add(bucket) : replicaBuckets.remove(bucket)) {
+      store.incrementVersion();
+    }
+    return true;
+  }
+
+  /** Lets the buckets of a part share its list of files. */
+  CopyPart internPart(CopyPart part) {
+    return partInterner.intern(part);
   }
 
   private static boolean hasAnyFile(CopyPart part, Set<Long> pathHashes) {
@@ -83,7 +121,7 @@ public final class LocalBuckets implements BucketStore {
   @Override
   public @Nullable BucketFile acquireBucket(String partId, int bucket) {
     return store.useEntry(BucketEntry.formatId(partId, bucket))
-                instanceof BucketEntry(BucketFile file)
+                instanceof BucketEntry(BucketFile file, _)
             && file.tryRetain()
         ? file
         : null;
@@ -91,7 +129,7 @@ public final class LocalBuckets implements BucketStore {
 
   @Override
   public void discardBucket(BucketFile file) {
-    store.markReplaced(new BucketEntry(file));
+    store.markReplaced(new BucketEntry(file, replicaBuckets));
   }
 
   /** Deletes the buckets that have rows of the files at {@code paths}. Blocks. */
@@ -100,7 +138,7 @@ public final class LocalBuckets implements BucketStore {
     pathHashes.forEach(hash -> deletedPathHashes.put(hash, true));
     Map<String, Boolean> matchesByPartId = new HashMap<>();
     store.deleteEntries(entry ->
-        entry instanceof BucketEntry(BucketFile file)
+        entry instanceof BucketEntry(BucketFile file, _)
             && matchesByPartId.computeIfAbsent(
                 file.getPart().id(), _ -> hasAnyFile(file.getPart(), pathHashes)));
   }
@@ -129,6 +167,7 @@ public final class LocalBuckets implements BucketStore {
         parts.put(part.id(), part);
       }
     }
-    return new CopyReport(changes, List.copyOf(parts.values()), store.limitBytes);
+    return new CopyReport(
+        changes, List.copyOf(parts.values()), Set.copyOf(replicaBuckets), store.limitBytes);
   }
 }

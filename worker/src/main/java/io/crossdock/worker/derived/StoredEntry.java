@@ -4,6 +4,7 @@ import io.crossdock.connectors.bucket.BucketFile;
 import io.crossdock.protocol.derived.EntryReport;
 import io.crossdock.protocol.derived.EntrySpec;
 import java.io.IOException;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One file of an {@link EntryStore}. */
@@ -46,8 +47,8 @@ sealed interface StoredEntry {
     }
   }
 
-  /** One bucket of a copy. */
-  record BucketEntry(BucketFile file) implements StoredEntry {
+  /** One bucket of a copy. All entries share {@code replicaBuckets}, which can change. */
+  record BucketEntry(BucketFile file, Set<Integer> replicaBuckets) implements StoredEntry {
     /** Measured in journal/derived-data.md. */
     static final double GAIN_RATIO = 0.25;
 
@@ -67,7 +68,7 @@ sealed interface StoredEntry {
 
     @Override
     public double getGainRatio() {
-      return GAIN_RATIO;
+      return replicaBuckets.contains(file.getBucket()) ? 0 : GAIN_RATIO;
     }
 
     @Override

@@ -50,6 +50,7 @@ public final class CardinalityEstimator {
   private final boolean isStream;
   private final IdentityHashMap<PlanNode, Estimate> estimates = new IdentityHashMap<>();
   private final Map<Column, ColumnEstimate> scanEstimates = new HashMap<>();
+  private final Map<Column, ColumnEstimate> tableEstimates = new HashMap<>();
   private final Map<ScanSource, TableStatistics> statistics = new HashMap<>();
   private final Map<Column, Range<Long>> knownRanges = new HashMap<>();
 
@@ -115,6 +116,11 @@ public final class CardinalityEstimator {
   /** Returns null unless {@code column} is read by a scan that has been estimated. */
   public @Nullable ColumnEstimate findScanEstimate(Column column) {
     return scanEstimates.get(column);
+  }
+
+  /** Like {@link #findScanEstimate}, for the whole source: no filter or known range narrows it. */
+  public @Nullable ColumnEstimate findTableEstimate(Column column) {
+    return tableEstimates.get(column);
   }
 
   /** Returns the rows of all sources below {@code node}, before any filter. */
@@ -241,6 +247,7 @@ public final class CardinalityEstimator {
               : ColumnEstimate.ofDomain(
                   scan.source() instanceof ScanSource.Kafka ? 1000 : rowCount, rowCount));
     }
+    tableEstimates.putAll(columns);
     Estimate filtered =
         FilterEstimator.applyConjuncts(
             new Estimate(rowCount, columns), Expressions.splitConjuncts(scan.filter()));
@@ -252,6 +259,7 @@ public final class CardinalityEstimator {
   }
 
   private ColumnEstimate narrowDomain(Column column, ColumnEstimate estimate) {
+
     Range<Long> range = knownRanges.get(column);
     return range != null && estimate.maximum() > estimate.minimum()
         ? estimate.narrowRange(

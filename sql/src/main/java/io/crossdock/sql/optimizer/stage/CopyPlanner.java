@@ -142,7 +142,7 @@ final class CopyPlanner {
   /** Assumes that the columns are independent. A copy whose buckets turn out uneven is not used. */
   boolean hasFewRowsPerValue(List<Column> keys) {
     List<ColumnEstimate> estimates =
-        keys.stream().map(estimator::findScanEstimate).filter(Objects::nonNull).toList();
+        keys.stream().map(estimator::findTableEstimate).filter(Objects::nonNull).toList();
     double valueCount =
         estimates.stream()
             .mapToDouble(ColumnEstimate::domainSize)
