@@ -139,7 +139,8 @@ final class TableReaders implements AutoCloseable {
         && hasSeveralOutputs
         && scans.values().stream()
             .anyMatch(outputScans -> countBytes(outputScans) > MAX_INTERVAL_BYTES)) {
-      needsNewEpoch = true;
+      // The epoch ends anyway after its rewrites, which an earlier end would repeat.
+needsNewEpoch = rewritingIds.isEmpty();
       scans.clear();
       locations.clear();
     }
