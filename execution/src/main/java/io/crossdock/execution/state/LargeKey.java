@@ -2,6 +2,7 @@ package io.crossdock.execution.state;
 
 import com.google.common.collect.Comparators;
 import io.crossdock.plan.stream.StateKey;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
@@ -173,7 +174,7 @@ record LargeKey(RowStore store, WeightedRows changes, int[] changedRows) {
     return row -> {
       for (int index : store.layout.keyIndexes()) {
         FlatVector key = changes.getColumn(index);
-        FlatVector other = (FlatVector) batch.getColumn(index);
+        ColumnVector other = batch.getColumn(index);
         boolean isNull = key.isNull(changedRows[0]);
         if (isNull != other.isNull(row)
             || (!isNull && ValueOrder.compareRows(key, changedRows[0], other, row) != 0)) {

@@ -45,10 +45,12 @@ class TableViewTest {
         "unmatched", "SELECT label FROM labels WHERE NOT EXISTS (SELECT FROM live WHERE v = k)");
     createView("chained", "SELECT label, n FROM united JOIN labels USING (k)");
     createView("events", "SELECT v FROM live");
-createView("mixed", "SELECT n FROM united UNION ALL SELECT v FROM live");
-fixture.executeSql("CREATE TABLE looked_up (v INTEGER)", "CREATE TABLE evens AS SELECT 2 * n AS v FROM generate_series(0, 9) t (n)",
- "CREATE SINK lookup INTO looked_up AS SELECT v FROM events JOIN evens USING (v)");
-int value = 0;
+    createView("mixed", "SELECT n FROM united UNION ALL SELECT v FROM live");
+    fixture.executeSql(
+        "CREATE TABLE looked_up (v INTEGER)",
+        "CREATE TABLE evens AS SELECT 2 * n AS v FROM generate_series(0, 9) t (n)",
+        "CREATE SINK lookup INTO looked_up AS SELECT v FROM events JOIN evens USING (v)");
+    int value = 0;
     for (String sql :
         List.of(
             "INSERT INTO history VALUES (1500), (2500), (NULL); INSERT INTO labels VALUES (4, 'new'), (4, 'new')",
@@ -66,7 +68,7 @@ int value = 0;
       waitForEqualRows();
     }
     fixture.waitForRows("TABLE looked_up", "0", "2", "4", "6");
-fixture.assertRefused("ALTER TABLE labels RENAME COLUMN label TO name", "2BP01");
+    fixture.assertRefused("ALTER TABLE labels RENAME COLUMN label TO name", "2BP01");
     fixture.assertRefused("CREATE SINK copy INTO history AS SELECT k FROM labels", "0A000");
   }
 
@@ -103,7 +105,10 @@ fixture.assertRefused("ALTER TABLE labels RENAME COLUMN label TO name", "2BP01")
     }
     waitForEqualRows();
 
-    String snapshotId = fixture.queryRows("SELECT snapshot_id FROM \"archive$snapshots\" ORDER BY valid_from").get(2);
+    String snapshotId =
+        fixture
+            .queryRows("SELECT snapshot_id FROM \"archive$snapshots\" ORDER BY valid_from")
+            .get(2);
     fixture.executeSql("CALL system.rollback_to_snapshot('archive', %s)".formatted(snapshotId));
     waitForEqualRows();
   }

@@ -50,6 +50,7 @@ class IncrementalViewTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  @ValueSource(longs = {1109, 1174, 1297, 1427})
   void viewsOfUpsertsAndTablesEqualTheirBatchQueries(long seed, @TempDir Path directory)
       throws IOException {
     switch ((int) (seed % 4)) {

@@ -45,6 +45,10 @@ final class AggregationPlanner {
   }
 
   static boolean canKeepStates(PlanNode.Aggregate aggregate, Flow input) {
+    // A group has the least form of its key, such as -0 or 1.0, which a state cannot retract.
+    if (input.isWeighted() && !aggregate.groupKeys().stream().allMatch(Column::hasExactEquality)) {
+      return false;
+    }
     return aggregate.calls().stream()
         .allMatch(call -> input.isWeighted() ? SignedSums.canSubtract(call) : canMerge(call));
   }

@@ -52,9 +52,14 @@ public final class KeyedSources {
             ids);
 
     // The barrier keeps the query's expressions from failing on a deleted key.
-    return new PlanNode.Barrier(
-        new PlanNode.Filter(
-            last, new Expression.Not(columnFinder.apply(SourceDefinition.IS_DELETED.name()))));
+    PlanNode rows =
+        new PlanNode.Barrier(
+            new PlanNode.Filter(
+                last, new Expression.Not(columnFinder.apply(SourceDefinition.IS_DELETED.name()))));
+
+    // Decorrelation treats a filter directly on a barrier as deferred, which costs another join.
+    return PlanNode.Project.ofColumns(
+        rows, source.columns().stream().map(DataType.Field::name).map(columnFinder).toList());
   }
 
   static boolean isKeyed(PlanNode.TableScan scan) {
@@ -62,7 +67,7 @@ public final class KeyedSources {
         && !source.primaryKey().isEmpty();
   }
 
-  /** Returns true if {@code node} is a result of {@link #selectCurrentRows}. */
+  /** Returns true if {@code node} is the barrier of {@link #selectCurrentRows}. */
   static boolean isExpansion(PlanNode node) {
     return node instanceof PlanNode.Barrier(PlanNode.Filter(_, Expression.Not(Column isDeleted)))
         && StreamPlan.findLeaf(node) instanceof PlanNode.TableScan scan

@@ -140,7 +140,7 @@ final class TableReaders implements AutoCloseable {
         && scans.values().stream()
             .anyMatch(outputScans -> countBytes(outputScans) > MAX_INTERVAL_BYTES)) {
       // The epoch ends anyway after its rewrites, which an earlier end would repeat.
-needsNewEpoch = rewritingIds.isEmpty();
+      needsNewEpoch = rewritingIds.isEmpty();
       scans.clear();
       locations.clear();
     }
