@@ -64,6 +64,7 @@ public final class TableStore implements ScanPlanner {
   private final MetadataListings metadataListings;
   private final StagedFileIo readOnlyIo;
   private final ParquetFileFinder parquetFileFinder;
+  private final RowGroupSelector rowGroupSelector;
   private final AdoptedFileVersions adoptedFileVersions;
   private final Cache<String, IcebergTable> tables;
   private final UnaryOperator<String> directoryResolver;
@@ -93,6 +94,7 @@ public final class TableStore implements ScanPlanner {
     this.readOnlyIo = new StagedFileIo(metadataFiles);
     this.adoptedFileVersions = new AdoptedFileVersions(blobStore);
     this.parquetFileFinder = new ParquetFileFinder(blobStore);
+ this.rowGroupSelector = new RowGroupSelector(blobStore);
     this.tables =
         Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_TABLE_COUNT)
@@ -108,6 +110,7 @@ public final class TableStore implements ScanPlanner {
     this.readOnlyIo = shared.readOnlyIo;
     this.adoptedFileVersions = shared.adoptedFileVersions;
     this.parquetFileFinder = shared.parquetFileFinder;
+    rowGroupSelector = shared.rowGroupSelector;
     this.tables = shared.tables;
     this.directoryResolver = directoryResolver;
     metadataListings = shared.metadataListings;
@@ -361,7 +364,11 @@ public final class TableStore implements ScanPlanner {
     metadataFiles.invalidateFile(metadataLocation);
   }
 
-  /** Lists the files that match a path, a directory or a glob, and reads their footers. */
+  public RowGroupSelector getRowGroupSelector() {
+ return rowGroupSelector;
+ }
+
+ /** Lists the files that match a path, a directory or a glob, and reads their footers. */
   public ParquetFileSet openParquetFiles(String pattern) {
     return parquetFileFinder.openFiles(pattern);
   }

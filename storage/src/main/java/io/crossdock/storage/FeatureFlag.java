@@ -50,6 +50,10 @@ public enum FeatureFlag {
   BYTE_PARSING,
   /** Several threads of a master encode the rows of a large result. */
   PARALLEL_ENCODING,
+  /** A session reuses the name resolution of a query that it repeats with other values. */
+  ANALYSIS_REUSE,
+  /** A master keeps the row groups' bounds of the files in which queries often look up values. */
+  ROW_GROUP_SELECTION,
 
   /** Jobs leave a worker that is far slower than the others. */
   SLOW_WORKER_AVOIDANCE,

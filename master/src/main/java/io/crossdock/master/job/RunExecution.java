@@ -226,7 +226,7 @@ final class RunExecution {
         permit.close();
         log.update(view -> recordStart(view, null));
         try (StatementResult result =
-            new StatementExecutor(services, transaction, null)
+            new StatementExecutor(services, transaction)
                 .execute(parsed, List.of(), scope, cancellation)) {
           result.skipRows();
         }

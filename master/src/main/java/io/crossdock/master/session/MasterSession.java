@@ -1,5 +1,6 @@
 package io.crossdock.master.session;
 
+import io.crossdock.sql.api.AnalysisCache;
 import com.google.common.collect.Sets;
 import io.crossdock.master.result.ClientHandle;
 import io.crossdock.master.result.CopyChannel;
@@ -73,7 +74,7 @@ final class MasterSession implements Session {
   /** The open implicit or explicit transaction. */
   private final class OpenTransaction {
     final SqlTransaction changes = new SqlTransaction(services.context(), Instant.now(), user);
-    final StatementExecutor executor = new StatementExecutor(services, changes, copyChannel);
+    final StatementExecutor executor = new StatementExecutor(services, changes, copyChannel, analysisCache);
     final List<Savepoint> savepoints = new ArrayList<>();
     final Cursors cursors = new Cursors();
     final SessionSettings settingsAfterRollback = settings;
@@ -89,6 +90,7 @@ final class MasterSession implements Session {
 
   private final StatementServices services;
   private final GroupCommitter groupCommitter;
+  private final AnalysisCache analysisCache = new AnalysisCache();
   private final Role user;
   private final TemporaryTables temporaryTables;
   private final Consumer<Session> closeListener;

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.sql.api.AnalysisCache;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -84,12 +85,18 @@ public final class StatementExecutor {
   private final SqlTransaction transaction;
   private final @Nullable CopyChannel copyChannel;
   private final CopiedTables copiedTables;
+  private final AnalysisCache analysisCache;
   private @Nullable DescribedQuery described;
   private @Nullable InsertBuffer insertBuffer;
 
+  /** Creates the executor of a transaction that has no session. */
+  public StatementExecutor(StatementServices services, SqlTransaction transaction) {
+    this(services, transaction, null, new AnalysisCache());
+  }
+
   /** {@code copyChannel} is null without a client that speaks the COPY protocol. */
-  public StatementExecutor(
-      StatementServices services, SqlTransaction transaction, @Nullable CopyChannel copyChannel) {
+  public StatementExecutor(StatementServices services, SqlTransaction transaction, @Nullable CopyChannel copyChannel, AnalysisCache analysisCache) {
+    this.analysisCache = analysisCache;
     this.copyChannel = copyChannel;
     this.services = services;
     this.transaction = transaction;
@@ -303,8 +310,8 @@ public final class StatementExecutor {
                 parameters,
                 scope.withPlanEvaluator(
                     new PlanEvaluator(
-                        sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans)));
-    DistributedPlan plan = query.distribute(query.logical().root(), scope);
+                        sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans)), analysisCache);
+ DistributedPlan plan = query.distribute(query.logical().root(), scope);
     if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
       List<List<ScalarValue>> rows =
           LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context());

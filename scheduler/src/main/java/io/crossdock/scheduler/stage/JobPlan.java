@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.Column;
@@ -96,6 +97,15 @@ public record JobPlan(
     List<Stage> stages = plan.stages().stream().map(Stage::withoutCopy).toList();
     return new JobPlan(
         new DistributedPlan(stages, plan.context()), splits, keyBoundsByScanId, sizeFactor);
+  }
+
+  /** Applies {@code selector} if the plan has one scan, and no layout that needs whole files. */
+  public JobPlan narrowOnlyScan(BiFunction<PlanNode.TableScan, List<Split>, List<Split>> selector) {
+    if (splitsByScanId.size() != 1 || plan.stages().stream().anyMatch(stage -> stage.ranges() != null || stage.copy() != null)) {
+      return this;
+    }
+    PlanNode.TableScan scan = plan.stages().stream().flatMap(stage -> stage.getScans().stream()).findFirst().orElseThrow();
+    return new JobPlan(plan, Map.of(scan.scanId(), selector.apply(scan, getSplits(scan.scanId()))), keyBoundsByScanId, sizeFactor, encodedPlanBytes);
   }
 
   public List<Split> getSplits(int scanId) {

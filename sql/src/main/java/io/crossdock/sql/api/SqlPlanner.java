@@ -1,5 +1,7 @@
 package io.crossdock.sql.api;
 
+import io.crossdock.sql.parser.QueryTemplate;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression.Literal;
@@ -65,6 +67,22 @@ public final class SqlPlanner {
         query.sql(),
         parameters,
         (converter, analyzer) -> converter.convertClientQuery(analyzer.analyzeQuery(query)));
+  }
+
+  /** Returns the same plan as without {@code cache}. */
+  public LogicalPlan planClientQuery(ParsedQuery query, List<Literal> parameters, AnalysisCache cache) {
+    if (query.sql().length() > AnalysisCache.MAX_SQL_LENGTH
+        || !query.equals(new ParsedQuery(query.sql()))
+        || !FeatureFlag.ANALYSIS_REUSE.isEnabled()) {
+      return planClientQuery(query, parameters);
+    }
+    QueryTemplate template = parameters.isEmpty() ? QueryTemplate.extractLiterals(query.sql()) : new QueryTemplate(query.sql(), parameters);
+    LogicalPlan plan =
+        createPlan(
+            template.sql(),
+            template.values(),
+            (converter, analyzer) -> converter.convertClientQuery(cache.analyzeQuery(template.sql(), analyzer, resolver)));
+    return parameters.isEmpty() ? new LogicalPlan(plan.root(), plan.fields(), List.of(), plan.modifiers()) : plan;
   }
 
   /**

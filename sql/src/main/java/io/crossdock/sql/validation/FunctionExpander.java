@@ -1,5 +1,6 @@
 package io.crossdock.sql.validation;
 
+import java.util.function.Function;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.sql.FunctionDefinition;
 import io.crossdock.sql.QualifiedName;
@@ -24,10 +25,10 @@ final class FunctionExpander {
   private static final int MAX_DEPTH = 16;
   private static final int MAX_NODE_COUNT = 10_000;
 
-  private final RelationResolver resolver;
+  private final Function<QualifiedName, Optional<RelationResolver.ResolvedFunction>> functionFinder;
 
-  FunctionExpander(RelationResolver resolver) {
-    this.resolver = resolver;
+  FunctionExpander(Function<QualifiedName, Optional<RelationResolver.ResolvedFunction>> functionFinder) {
+    this.functionFinder = functionFinder;
   }
 
   /** Returns the call of {@code construct} on resolved {@code operands}, or its expansion. */
@@ -45,7 +46,7 @@ final class FunctionExpander {
           default -> null;
         };
     RelationResolver.ResolvedFunction function =
-        name == null ? null : resolver.findFunction(name).orElse(null);
+        name == null ? null : functionFinder.apply(name).orElse(null);
     if (function == null && !(construct instanceof Construct.QualifiedFunction)) {
       return SyntaxNodes.createCall(construct, operands);
     } else if (function == null

@@ -1,5 +1,6 @@
 package io.crossdock.sql.validation;
 
+import java.util.Optional;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
@@ -39,6 +40,7 @@ public final class QueryAnalyzer {
 
   private final Function<RelNode, DataType> typeDeriver;
   private final int viewDepth;
+  private boolean hasOtherInput;
 
   /** {@code typeDeriver} returns the type of a query's only column, which {@code (row).*} needs. */
   public QueryAnalyzer(RelationResolver resolver, Function<RelNode, DataType> typeDeriver) {
@@ -62,12 +64,39 @@ public final class QueryAnalyzer {
     return new AnalyzedRowChange(change, analyzeTree(change.createScopeQuery(target)).root());
   }
 
+  /** Returns the scans that names resolved to, if the analysis has depended on nothing else. */
+  public Optional<Map<QualifiedName, Relation>> findOnlyInputs() {
+    Map<QualifiedName, Relation> scans = new HashMap<>();
+    relations.forEach((identifier, resolved) -> {
+      if (TableReference.parseIdentifier(identifier) instanceof TableReference.Named(QualifiedName name)
+          && resolved.relation() instanceof Relation.Scan) {
+        scans.put(name, resolved.relation());
+      }
+    });
+    return hasOtherInput || scans.size() < relations.size() ? Optional.empty() : Optional.of(scans);
+  }
+
+  private QualifiedName qualifyName(QualifiedName name) {
+    hasOtherInput = true;
+    return resolver.qualifyName(name);
+  }
+
+  private Optional<RelationResolver.ResolvedFunction> findFunction(QualifiedName name) {
+    hasOtherInput = true;
+    return resolver.findFunction(name);
+  }
+
+  private DataType deriveType(RelNode query) {
+    hasOtherInput = true;
+    return typeDeriver.apply(query);
+  }
+
   private AnalyzedQuery analyzeTree(SqlNode tree) {
     try {
       CatalogReader catalog =
           new CatalogReader(identifier -> resolveRelation(identifier).columnNames());
       QueryValidator validator =
-          new QueryValidator(catalog, this::resolveRelation, resolver, typeDeriver);
+          new QueryValidator(catalog, this::resolveRelation, this::qualifyName, new FunctionExpander(this::findFunction), this::deriveType);
       SqlNode query = validator.validate(tree);
       RelNode root = validator.createConverter().convertToAlgebra(query);
       List<String> columnNames = RowTypes.getColumnNames(validator.getValidatedNodeType(query));

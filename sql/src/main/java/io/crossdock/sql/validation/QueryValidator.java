@@ -73,13 +73,14 @@ final class QueryValidator extends SqlValidatorImpl {
   QueryValidator(
       CatalogReader catalog,
       Function<String, ResolvedRelation> relationLoader,
-      RelationResolver resolver,
+      UnaryOperator<QualifiedName> nameQualifier,
+ FunctionExpander functionExpander,
       Function<RelNode, DataType> typeDeriver) {
     super(SqlStdOperatorTable.instance(), catalog, RowTypes.TYPE_FACTORY, CONFIG);
     this.catalog = catalog;
     this.relationLoader = relationLoader;
-    nameQualifier = resolver::qualifyName;
-    functionExpander = new FunctionExpander(resolver);
+    this.nameQualifier = nameQualifier;
+ this.functionExpander = functionExpander;
     this.typeDeriver = typeDeriver;
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import io.crossdock.sql.api.AnalysisCache;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.DistributedPlan;
@@ -48,7 +49,7 @@ public record PlannedQuery(
   public static Optional<PlannedQuery> planStatement(
       Statement statement, List<Expression.Literal> parameters, StatementScope scope) {
     return switch (statement) {
-      case Statement.Query query -> Optional.of(planClientQuery(query, parameters, scope));
+      case Statement.Query query -> Optional.of(runPlanner(scope, planner -> planner.planClientQuery(query.query(), parameters)));
       case Statement.CreateTableAs create ->
           Optional.of(planQuery(create.query(), parameters, scope));
       case Statement.Explain explain -> planStatement(explain.statement(), parameters, scope);
@@ -77,8 +78,8 @@ public record PlannedQuery(
   }
 
   public static PlannedQuery planClientQuery(
-      Statement.Query statement, List<Expression.Literal> parameters, StatementScope scope) {
-    return runPlanner(scope, planner -> planner.planClientQuery(statement.query(), parameters));
+      Statement.Query statement, List<Expression.Literal> parameters, StatementScope scope, AnalysisCache cache) {
+ return runPlanner(scope, planner -> planner.planClientQuery(statement.query(), parameters, cache));
   }
 
   private static PlannedQuery runPlanner(
