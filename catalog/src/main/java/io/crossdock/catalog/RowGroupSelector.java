@@ -1,38 +1,39 @@
 package io.crossdock.catalog;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Cache;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
-import io.crossdock.plan.Column;
-import io.crossdock.vector.DataType;
-import io.crossdock.parquet.read.StatisticsDecoder;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.parquet.pruning.StatisticsFilter;
-import io.crossdock.plan.table.FileSplit;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.Expressions;
+import io.crossdock.parquet.read.StatisticsDecoder;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
-import io.crossdock.plan.Split;
+import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.storage.BlobStore;
-import io.crossdock.parquet.format.ColumnBounds;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
+import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.DataType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /**
- * Removes the splits whose row groups a filter excludes, so that a lookup is one task instead of one
- * per core. A footer is read in the background once several scans have needed it, so no scan waits
- * for it. Thread-safe.
+ * Removes the splits whose row groups a filter excludes, so that a lookup is one task instead of
+ * one per core. A footer is read in the background once several scans have needed it, so no scan
+ * waits for it. Thread-safe.
  */
 public final class RowGroupSelector {
   private static final int MAX_FILE_COUNT = 8;
@@ -59,17 +60,26 @@ public final class RowGroupSelector {
   /** Returns a subset of {@code splits} that has all rows of {@code scan}. Does not block. */
   public List<Split> selectSplits(PlanNode.TableScan scan, List<Split> splits) {
     Expression filter = scan.filter();
-    if (!FeatureFlag.ROW_GROUP_SELECTION.isEnabled() || filter == null || splits.size() < 2 || !(scan.source() instanceof ScanSource.IcebergTable)) {
+    if (!FeatureFlag.ROW_GROUP_SELECTION.isEnabled()
+        || filter == null
+        || splits.size() < 2
+        || !(scan.source() instanceof ScanSource.IcebergTable)) {
       return splits;
     }
     Map<String, Map<Column, Entry>> entriesByPath = new HashMap<>();
-    if (splits.stream().map(split -> ((Split.File) split).file().path()).distinct().skip(MAX_FILE_COUNT).findAny().isPresent()) {
+    if (splits.stream()
+        .map(split -> ((Split.File) split).file().path())
+        .distinct()
+        .skip(MAX_FILE_COUNT)
+        .findAny()
+        .isPresent()) {
       return splits;
     }
     List<Split> selected = new ArrayList<>();
     for (Split split : splits) {
       FileSplit file = ((Split.File) split).file();
-      if (canMatch(filter, file, entriesByPath.computeIfAbsent(file.path(), _ -> findEntries(scan, file)))) {
+      if (canMatch(
+          filter, file, entriesByPath.computeIfAbsent(file.path(), _ -> findEntries(scan, file)))) {
         selected.add(split);
       }
     }
@@ -85,7 +95,9 @@ public final class RowGroupSelector {
       Function<Column, ColumnBounds> bounds =
           column -> {
             Entry entry = columns.get(column);
-            return entry == null ? ColumnBounds.UNKNOWN : requireNonNull(entry.boundsByOffset().get(offset));
+            return entry == null
+                ? ColumnBounds.UNKNOWN
+                : requireNonNull(entry.boundsByOffset().get(offset));
           };
       if (StatisticsFilter.evaluatePredicate(filter, bounds) != StatisticsFilter.Match.NONE) {
         return true;
@@ -98,7 +110,10 @@ public final class RowGroupSelector {
   private Map<Column, Entry> findEntries(PlanNode.TableScan scan, FileSplit file) {
     Map<Column, Entry> loaded = new HashMap<>();
     boolean isWholeFile = file.startOffset() == 0 && file.endOffset() >= file.fileSizeBytes();
-    if (isWholeFile || file.contentVersion() != 0 || file.projection() != null || file.hint() != null) {
+    if (isWholeFile
+        || file.contentVersion() != 0
+        || file.projection() != null
+        || file.hint() != null) {
       return loaded;
     }
     Set<Column> filterColumns = Expressions.findColumns(scan.filter());
@@ -122,10 +137,15 @@ public final class RowGroupSelector {
       ParquetFooter footer = ParquetFooter.readFooter(blobStore, key.path(), fileSizeBytes);
       ParquetField field = ParquetFooter.findField(footer.fields(), key.column());
       if (field != null && !type.isNested() && !type.isUnconstrainedNumeric()) {
-        StatisticsDecoder decoder = new StatisticsDecoder(field.requireLeaf(), type, footer.hasColumnOrders());
+        StatisticsDecoder decoder =
+            new StatisticsDecoder(field.requireLeaf(), type, footer.hasColumnOrders());
         NavigableMap<Long, ColumnBounds> bounds = new TreeMap<>();
         for (ParquetFooter.RowGroupMetadata rowGroup : footer.rowGroups()) {
-          bounds.put(rowGroup.startOffset(), decoder.decodeChunkBounds(rowGroup.getChunk(field.requireLeaf())).convertFromStored(type));
+          bounds.put(
+              rowGroup.startOffset(),
+              decoder
+                  .decodeChunkBounds(rowGroup.getChunk(field.requireLeaf()))
+                  .convertFromStored(type));
         }
         entries.put(key, new Entry(new AtomicInteger(MIN_USE_COUNT), bounds));
       }

@@ -94,7 +94,7 @@ public final class TableStore implements ScanPlanner {
     this.readOnlyIo = new StagedFileIo(metadataFiles);
     this.adoptedFileVersions = new AdoptedFileVersions(blobStore);
     this.parquetFileFinder = new ParquetFileFinder(blobStore);
- this.rowGroupSelector = new RowGroupSelector(blobStore);
+    this.rowGroupSelector = new RowGroupSelector(blobStore);
     this.tables =
         Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_TABLE_COUNT)
@@ -365,10 +365,10 @@ public final class TableStore implements ScanPlanner {
   }
 
   public RowGroupSelector getRowGroupSelector() {
- return rowGroupSelector;
- }
+    return rowGroupSelector;
+  }
 
- /** Lists the files that match a path, a directory or a glob, and reads their footers. */
+  /** Lists the files that match a path, a directory or a glob, and reads their footers. */
   public ParquetFileSet openParquetFiles(String pattern) {
     return parquetFileFinder.openFiles(pattern);
   }

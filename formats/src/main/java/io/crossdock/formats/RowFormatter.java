@@ -3,12 +3,11 @@ package io.crossdock.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.plan.TextFormat;
-import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.encoding.ByteSink;
-import io.crossdock.vector.text.TextBuffer;
-import io.crossdock.vector.text.ValueText;
+import io.crossdock.vector.text.ColumnText;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +32,8 @@ public final class RowFormatter {
   /** Whether no number or date can contain a special byte or equal the NULL text. */
   private final boolean hasPlainScalars;
 
-  private final TextBuffer field = new TextBuffer();
+  private ColumnText[] texts = new ColumnText[0];
+  private boolean[] isPlainColumn = new boolean[0];
   private final ByteSink lines = new ByteSink();
 
   /** True for each byte that can make {@link #appendField} change a field. */
@@ -72,7 +72,7 @@ public final class RowFormatter {
         lines.write(delimiterBytes);
       }
       byte[] name = names.get(i).getBytes(UTF_8);
-      appendField(name, name.length);
+      appendField(name, 0, name.length);
     }
     lines.write('\n');
     byte[] header = lines.toByteArray();
@@ -90,67 +90,73 @@ public final class RowFormatter {
     return lines;
   }
 
-  public void appendRow(RowBatch batch, int row) {
-    for (int i = 0; i < batch.getColumnCount(); i++) {
-      if (i > 0) {
-        lines.write(delimiterBytes);
+  public void selectRows(RowBatch batch, int firstRow, int rowCount) {
+    texts = ColumnText.selectColumns(texts, batch, firstRow, rowCount, zone);
+    isPlainColumn = new boolean[texts.length];
+    for (int i = 0; i < texts.length; i++) {
+      DataType type = batch.getColumn(i).getType();
+      isPlainColumn[i] = hasPlainScalars && (type.isNumber() || DateFormat.isDateType(type));
+    }
+  }
+
+  /** Appends the line of a selected {@code row}. */
+  public void appendRow(int row) {
+    for (int i = 0; i < texts.length; i++) {
+      for (int j = 0; i > 0 && j < delimiterBytes.length; j++) {
+        lines.write(delimiterBytes[j]);
       }
-      ColumnVector column = batch.getColumn(i);
-      if (column.isNull(row)) {
+      ColumnText text = texts[i];
+      int length = text.locateRow(row);
+      if (length < 0) {
         lines.write(nullBytes);
-        continue;
-      }
-      field.clear();
-      ValueText.appendText(column, row, zone, field);
-      if (hasPlainScalars
-          && (column.getType().isNumber() || DateFormat.isDateType(column.getType()))) {
-        lines.write(field.getData(), 0, field.getSize());
+      } else if (isPlainColumn[i]) {
+        lines.write(text.getData(), text.getStart(row), length);
       } else {
-        appendField(field.getData(), field.getSize());
+        appendField(text.getData(), text.getStart(row), text.getStart(row) + length);
       }
     }
     lines.write('\n');
   }
 
   /** Escapes the UTF-8 bytes without copying them, since a value can take much of the heap. */
-  private void appendField(byte[] text, int length) {
-    if (!mayNeedEscaping(text, length)) {
-      lines.write(text, 0, length);
+  private void appendField(byte[] text, int start, int end) {
+    if (!mayNeedEscaping(text, start, end)) {
+      lines.write(text, start, end - start);
     } else if (format.kind() != TextFormat.Kind.CSV) {
-      appendEscapedField(text, length);
-    } else if (needsQuotes(text, length)) {
-      appendQuotedField(text, length);
+      appendEscapedField(text, start, end);
+    } else if (needsQuotes(text, start, end)) {
+      appendQuotedField(text, start, end);
     } else {
-      lines.write(text, 0, length);
+      lines.write(text, start, end - start);
     }
   }
 
-  private boolean mayNeedEscaping(byte[] text, int length) {
+  private boolean mayNeedEscaping(byte[] text, int start, int end) {
     boolean hasSpecialByte = false;
-    for (int i = 0; i < length; i++) {
+    for (int i = start; i < end; i++) {
       hasSpecialByte |= isSpecialByte[Byte.toUnsignedInt(text[i])];
     }
-    return hasSpecialByte || equalsBytes(text, length, nullBytes);
+    return hasSpecialByte || equalsBytes(text, start, end, nullBytes);
   }
 
-  private boolean needsQuotes(byte[] text, int length) {
-    for (int i = 0; i < length; i++) {
+  private boolean needsQuotes(byte[] text, int start, int end) {
+    for (int i = start; i < end; i++) {
       if (text[i] == '\n'
           || text[i] == '\r'
-          || hasBytesAt(text, length, i, delimiterBytes)
-          || hasBytesAt(text, length, i, quoteBytes)) {
+          || hasBytesAt(text, end, i, delimiterBytes)
+          || hasBytesAt(text, end, i, quoteBytes)) {
         return true;
       }
     }
-    return equalsBytes(text, length, nullBytes)
-        || equalsBytes(text, length, END_MARKER)
-        || hasBytesAt(text, length, 0, BYTE_ORDER_MARK);
+    return equalsBytes(text, start, end, nullBytes)
+        || equalsBytes(text, start, end, END_MARKER)
+        || hasBytesAt(text, end, start, BYTE_ORDER_MARK);
   }
 
-  private void appendQuotedField(byte[] text, int length) {
+  private void appendQuotedField(byte[] text, int start, int end) {
     lines.write(quoteBytes);
-    for (int i = 0; i < length; i++) {
-      if (hasBytesAt(text, length, i, quoteBytes) || hasBytesAt(text, length, i, escapeBytes)) {
+    for (int i = start; i < end; i++) {
+      if (hasBytesAt(text, end, i, quoteBytes) || hasBytesAt(text, end, i, escapeBytes)) {
         lines.write(escapeBytes);
       }
       lines.write(text[i]);
@@ -158,26 +164,26 @@ public final class RowFormatter {
     lines.write(quoteBytes);
   }
 
-  private void appendEscapedField(byte[] text, int length) {
-    if (hasBytesAt(text, length, 0, BYTE_ORDER_MARK)) {
+  private void appendEscapedField(byte[] text, int start, int end) {
+    if (hasBytesAt(text, end, start, BYTE_ORDER_MARK)) {
       lines.write('\\');
     }
-    for (int i = 0; i < length; i++) {
+    for (int i = start; i < end; i++) {
       int index = ESCAPED_CHARACTERS.indexOf(text[i]);
-      if (index >= 0 || text[i] == '\\' || hasBytesAt(text, length, i, delimiterBytes)) {
+      if (index >= 0 || text[i] == '\\' || hasBytesAt(text, end, i, delimiterBytes)) {
         lines.write('\\');
       }
       lines.write(index >= 0 ? ESCAPE_LETTERS.charAt(index) : text[i]);
     }
   }
 
-  private static boolean equalsBytes(byte[] text, int length, byte[] expected) {
-    return Arrays.equals(text, 0, length, expected, 0, expected.length);
+  private static boolean equalsBytes(byte[] text, int start, int end, byte[] expected) {
+    return Arrays.equals(text, start, end, expected, 0, expected.length);
   }
 
-  private static boolean hasBytesAt(byte[] text, int length, int offset, byte[] expected) {
+  private static boolean hasBytesAt(byte[] text, int textEnd, int offset, byte[] expected) {
     int end = offset + expected.length;
-    return end <= length
+    return end <= textEnd
         && text[offset] == expected[0]
         && Arrays.equals(text, offset, end, expected, 0, expected.length);
   }

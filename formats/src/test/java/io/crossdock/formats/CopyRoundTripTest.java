@@ -131,7 +131,8 @@ class CopyRoundTripTest {
             row.stream()
                 .<ColumnVector>map(value -> ConstantVector.of(DataType.TEXT, value, 1))
                 .toList();
-        formatter.appendRow(new RowBatch(vectors, 1), 0);
+        formatter.selectRows(new RowBatch(vectors, 1), 0, 1);
+        formatter.appendRow(0);
       }
       output.write(formatter.getLines().toByteArray());
     }

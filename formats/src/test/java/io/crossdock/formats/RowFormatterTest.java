@@ -24,13 +24,14 @@ class RowFormatterTest {
     RowFormatter formatter = createFormatter(Map.of("format", formatName));
     ScalarValue value = ScalarValue.ofText("Łódź \"Fabryczna\"\n".repeat(100_000));
     RowBatch batch = RowBatch.of(1, ConstantVector.of(DataType.TEXT, value, 1));
-    formatter.appendRow(batch, 0);
+    formatter.selectRows(batch, 0, 1);
+    formatter.appendRow(0);
     int lineBytes = formatter.getLines().getSize();
     formatter.getLines().clear();
 
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long startBytes = threads.getCurrentThreadAllocatedBytes();
-    formatter.appendRow(batch, 0);
+    formatter.appendRow(0);
     byte[] line = formatter.getLines().toByteArray();
     long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
 

@@ -1,18 +1,19 @@
 package io.crossdock.master;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import java.util.List;
-import java.nio.file.Path;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.crossdock.metadata.Polling.waitUntil;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.metadata.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.master.session.Session;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What a master keeps for repeated lookups changes no answer. */
 @Timeout(120)
@@ -33,17 +34,23 @@ class RepeatedLookupTest {
   @Test
   void frequentLookupHasOneTask() {
     try (Session session = cluster.openSession("master-1")) {
-      runSql(session, "CREATE TABLE orders AS SELECT i::bigint AS id, 'n' || i AS note FROM generate_series(0, 1999999) s(i)");
+      runSql(
+          session,
+          "CREATE TABLE orders AS SELECT i::bigint AS id, 'n' || i AS note FROM generate_series(0, 1999999) s(i)");
       String sql = "SELECT note FROM orders WHERE id = 200000";
-      String taskCountSql = "SELECT min(task_count) FROM system.jobs WHERE sql = '%s'".formatted(sql);
+      String taskCountSql =
+          "SELECT min(task_count) FROM system.jobs WHERE sql = '%s'".formatted(sql);
       runSql(session, sql);
       assertThat(runSql(session, taskCountSql)).doesNotContain("1");
       waitUntil(() -> runSql(session, sql + ";" + taskCountSql).equals(List.of("n200000", "1")));
       for (int id = 0; id < 2_000_000; id += id % 2 == 0 ? 32_767 : 1) {
-        assertThat(runSql(session, "SELECT note FROM orders WHERE id = " + id)).containsExactly("n" + id);
+        assertThat(runSql(session, "SELECT note FROM orders WHERE id = " + id))
+            .containsExactly("n" + id);
       }
-      assertThat(runSql(session, "SELECT count(*) FROM orders WHERE id >= 131000 AND id < 300000")).containsExactly("169000");
-      assertThat(runSql(session, "SELECT id FROM orders WHERE id = 5 OR note = 'n400000'")).containsExactlyInAnyOrder("5", "400000");
+      assertThat(runSql(session, "SELECT count(*) FROM orders WHERE id >= 131000 AND id < 300000"))
+          .containsExactly("169000");
+      assertThat(runSql(session, "SELECT id FROM orders WHERE id = 5 OR note = 'n400000'"))
+          .containsExactlyInAnyOrder("5", "400000");
     }
   }
 

@@ -14,6 +14,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.ColumnText;
 import io.crossdock.vector.text.Dates;
 import io.crossdock.vector.text.TextBuffer;
 import io.crossdock.vector.text.ValueText;
@@ -37,6 +38,9 @@ final class RowEncoder implements ParallelRowWriter.Encoder {
   private final FormatCodes formats;
   private final ZoneId timeZone;
   private final TextBuffer textBuffer = new TextBuffer();
+
+  /** Empty if a column has the binary format. */
+  private ColumnText[] texts = new ColumnText[0];
 
   RowEncoder(MessageWriter client, boolean hasOwnBuffer, FormatCodes formats, ZoneId timeZone) {
     this.client = client;
@@ -83,9 +87,24 @@ final class RowEncoder implements ParallelRowWriter.Encoder {
   }
 
   @Override
+  public void prepareRows(RowBatch batch, int firstRow, int rowCount) {
+    if (IntStream.range(0, batch.getColumnCount()).noneMatch(formats::isBinary)) {
+      texts = ColumnText.selectColumns(texts, batch, firstRow, rowCount, timeZone);
+    }
+  }
+
+  @Override
   public void encodeRow(RowBatch batch, int row) {
-    writer.beginMessage('D').putShort(batch.getColumnCount());
-    for (int index = 0; index < batch.getColumnCount(); index++) {
+    int columnCount = batch.getColumnCount();
+    writer.beginMessage('D').putShort(columnCount);
+    for (ColumnText text : texts) {
+      int length = text.locateRow(row);
+      writer.putInt(length);
+      if (length > 0) {
+        writer.putBytes(text.getData(), text.getStart(row), length);
+      }
+    }
+    for (int index = texts.length; index < columnCount; index++) {
       writeValue(batch.getColumn(index), row, formats.isBinary(index));
     }
     writer.endMessage();

@@ -19,10 +19,14 @@ public final class ParallelRowWriter {
           : 1;
 
   private static final int MIN_SLICE_ROWS = 500;
+  private static final int PREPARED_ROW_COUNT = 128;
   private static final int MAX_BUFFERED_BYTES = 1 << 19;
 
   /** Buffers encoded rows. One thread calls it at a time. */
   public interface Encoder {
+    /** Precedes the calls of {@link #encodeRow} for these rows, or for the first of them. */
+    default void prepareRows(RowBatch batch, int firstRow, int rowCount) {}
+
     void encodeRow(RowBatch batch, int row);
 
     int getBufferedBytes();
@@ -67,6 +71,9 @@ public final class ParallelRowWriter {
   private static int encodeRows(Encoder encoder, RowBatch batch, int startRow, int endRow) {
     int row = startRow;
     while (row < endRow && encoder.getBufferedBytes() < MAX_BUFFERED_BYTES) {
+      if ((row - startRow) % PREPARED_ROW_COUNT == 0) {
+        encoder.prepareRows(batch, row, Math.min(PREPARED_ROW_COUNT, endRow - row));
+      }
       encoder.encodeRow(batch, row++);
     }
     return row;

@@ -1,6 +1,5 @@
 package io.crossdock.master.session;
 
-import io.crossdock.sql.api.AnalysisCache;
 import com.google.common.collect.Sets;
 import io.crossdock.master.result.ClientHandle;
 import io.crossdock.master.result.CopyChannel;
@@ -22,6 +21,7 @@ import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.plan.Expression;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
+import io.crossdock.sql.api.AnalysisCache;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.CancellationCheck;
@@ -74,7 +74,8 @@ final class MasterSession implements Session {
   /** The open implicit or explicit transaction. */
   private final class OpenTransaction {
     final SqlTransaction changes = new SqlTransaction(services.context(), Instant.now(), user);
-    final StatementExecutor executor = new StatementExecutor(services, changes, copyChannel, analysisCache);
+    final StatementExecutor executor =
+        new StatementExecutor(services, changes, copyChannel, analysisCache);
     final List<Savepoint> savepoints = new ArrayList<>();
     final Cursors cursors = new Cursors();
     final SessionSettings settingsAfterRollback = settings;

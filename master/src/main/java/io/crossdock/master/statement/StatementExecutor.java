@@ -1,6 +1,5 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.sql.api.AnalysisCache;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -54,6 +53,7 @@ import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
+import io.crossdock.sql.api.AnalysisCache;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -95,7 +95,11 @@ public final class StatementExecutor {
   }
 
   /** {@code copyChannel} is null without a client that speaks the COPY protocol. */
-  public StatementExecutor(StatementServices services, SqlTransaction transaction, @Nullable CopyChannel copyChannel, AnalysisCache analysisCache) {
+  public StatementExecutor(
+      StatementServices services,
+      SqlTransaction transaction,
+      @Nullable CopyChannel copyChannel,
+      AnalysisCache analysisCache) {
     this.analysisCache = analysisCache;
     this.copyChannel = copyChannel;
     this.services = services;
@@ -310,8 +314,9 @@ public final class StatementExecutor {
                 parameters,
                 scope.withPlanEvaluator(
                     new PlanEvaluator(
-                        sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans)), analysisCache);
- DistributedPlan plan = query.distribute(query.logical().root(), scope);
+                        sql, WorkloadClass.INTERACTIVE, cancellation, copiedTables::addScans)),
+                analysisCache);
+    DistributedPlan plan = query.distribute(query.logical().root(), scope);
     if (LocalEvaluator.canEvaluate(plan.getRootStage().root())) {
       List<List<ScalarValue>> rows =
           LocalEvaluator.evaluateRows(plan.getRootStage().root(), plan.context());

@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.Column;
@@ -18,6 +17,7 @@ import io.crossdock.vector.memory.HeapGuard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /**
@@ -101,11 +101,22 @@ public record JobPlan(
 
   /** Applies {@code selector} if the plan has one scan, and no layout that needs whole files. */
   public JobPlan narrowOnlyScan(BiFunction<PlanNode.TableScan, List<Split>, List<Split>> selector) {
-    if (splitsByScanId.size() != 1 || plan.stages().stream().anyMatch(stage -> stage.ranges() != null || stage.copy() != null)) {
+    if (splitsByScanId.size() != 1
+        || plan.stages().stream()
+            .anyMatch(stage -> stage.ranges() != null || stage.copy() != null)) {
       return this;
     }
-    PlanNode.TableScan scan = plan.stages().stream().flatMap(stage -> stage.getScans().stream()).findFirst().orElseThrow();
-    return new JobPlan(plan, Map.of(scan.scanId(), selector.apply(scan, getSplits(scan.scanId()))), keyBoundsByScanId, sizeFactor, encodedPlanBytes);
+    PlanNode.TableScan scan =
+        plan.stages().stream()
+            .flatMap(stage -> stage.getScans().stream())
+            .findFirst()
+            .orElseThrow();
+    return new JobPlan(
+        plan,
+        Map.of(scan.scanId(), selector.apply(scan, getSplits(scan.scanId()))),
+        keyBoundsByScanId,
+        sizeFactor,
+        encodedPlanBytes);
   }
 
   public List<Split> getSplits(int scanId) {

@@ -1,15 +1,15 @@
 package io.crossdock.sql.api;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
-import java.util.Optional;
-import java.util.Map;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crossdock.sql.ParsedQuery;
-import io.crossdock.sql.RelationResolver;
-import io.crossdock.sql.validation.QueryAnalyzer;
-import io.crossdock.sql.Relation;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Relation;
+import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.validation.AnalyzedQuery;
+import io.crossdock.sql.validation.QueryAnalyzer;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * The resolved algebra of the short queries that one session repeats. It has no types and no
@@ -24,17 +24,27 @@ public final class AnalysisCache {
 
   /** A query that has run only once has an empty value, so ad-hoc queries retain nothing. */
   private final Cache<String, Optional<Entry>> entries =
-      Caffeine.newBuilder().maximumSize(MAX_ENTRY_COUNT).softValues().executor(Runnable::run).build();
+      Caffeine.newBuilder()
+          .maximumSize(MAX_ENTRY_COUNT)
+          .softValues()
+          .executor(Runnable::run)
+          .build();
 
   AnalyzedQuery analyzeQuery(String sql, QueryAnalyzer analyzer, RelationResolver resolver) {
     Optional<Entry> cached = entries.getIfPresent(sql);
     if (cached != null
         && cached.isPresent()
-        && cached.get().inputs().entrySet().stream().allMatch(input -> resolver.findRelation(input.getKey()).equals(Optional.of(input.getValue())))) {
+        && cached.get().inputs().entrySet().stream()
+            .allMatch(input ->
+                resolver.findRelation(input.getKey()).equals(Optional.of(input.getValue())))) {
       return cached.get().query();
     }
     AnalyzedQuery query = analyzer.analyzeQuery(new ParsedQuery(sql));
-    entries.put(sql, cached == null ? Optional.empty() : analyzer.findOnlyInputs().map(inputs -> new Entry(query, inputs)));
+    entries.put(
+        sql,
+        cached == null
+            ? Optional.empty()
+            : analyzer.findOnlyInputs().map(inputs -> new Entry(query, inputs)));
     return query;
   }
 }

@@ -1,7 +1,5 @@
 package io.crossdock.sql.api;
 
-import io.crossdock.sql.parser.QueryTemplate;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression.Literal;
@@ -14,7 +12,9 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.conversion.QueryConverter;
+import io.crossdock.sql.parser.QueryTemplate;
 import io.crossdock.sql.validation.QueryAnalyzer;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -70,19 +70,27 @@ public final class SqlPlanner {
   }
 
   /** Returns the same plan as without {@code cache}. */
-  public LogicalPlan planClientQuery(ParsedQuery query, List<Literal> parameters, AnalysisCache cache) {
+  public LogicalPlan planClientQuery(
+      ParsedQuery query, List<Literal> parameters, AnalysisCache cache) {
     if (query.sql().length() > AnalysisCache.MAX_SQL_LENGTH
         || !query.equals(new ParsedQuery(query.sql()))
         || !FeatureFlag.ANALYSIS_REUSE.isEnabled()) {
       return planClientQuery(query, parameters);
     }
-    QueryTemplate template = parameters.isEmpty() ? QueryTemplate.extractLiterals(query.sql()) : new QueryTemplate(query.sql(), parameters);
+    QueryTemplate template =
+        parameters.isEmpty()
+            ? QueryTemplate.extractLiterals(query.sql())
+            : new QueryTemplate(query.sql(), parameters);
     LogicalPlan plan =
         createPlan(
             template.sql(),
             template.values(),
-            (converter, analyzer) -> converter.convertClientQuery(cache.analyzeQuery(template.sql(), analyzer, resolver)));
-    return parameters.isEmpty() ? new LogicalPlan(plan.root(), plan.fields(), List.of(), plan.modifiers()) : plan;
+            (converter, analyzer) ->
+                converter.convertClientQuery(
+                    cache.analyzeQuery(template.sql(), analyzer, resolver)));
+    return parameters.isEmpty()
+        ? new LogicalPlan(plan.root(), plan.fields(), List.of(), plan.modifiers())
+        : plan;
   }
 
   /**

@@ -1,23 +1,34 @@
 package io.crossdock.sql.parser;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.primitives.Longs;
-import java.util.Set;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.sql.parser.SqlToken.Category;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.List;
-import io.crossdock.vector.ScalarValue;
-import io.crossdock.vector.DataType;
-import io.crossdock.sql.parser.SqlToken.Category;
-import io.crossdock.plan.Expression.Literal;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The text of a query without parameters, with a parameter in place of each integer or string that a
- * column is compared with in an outermost WHERE clause. No name resolution depends on such a literal.
+ * The text of a query without parameters, with a parameter in place of each integer or string that
+ * a column is compared with in an outermost WHERE clause. No name resolution depends on such a
+ * literal.
  */
 public record QueryTemplate(String sql, List<Literal> values) {
   private static final Set<String> COMPARISONS = Set.of("=", "<", ">", "<=", ">=");
   private static final Set<String> CLAUSE_ENDS =
-      Set.of("group", "having", "window", "order", "limit", "offset", "fetch", "union", "intersect", "except");
+      Set.of(
+          "group",
+          "having",
+          "window",
+          "order",
+          "limit",
+          "offset",
+          "fetch",
+          "union",
+          "intersect",
+          "except");
 
   public static QueryTemplate extractLiterals(String text) {
     StringBuilder sql = new StringBuilder();
@@ -26,21 +37,31 @@ public record QueryTemplate(String sql, List<Literal> values) {
     int depth = 0;
     boolean isInWhere = false;
     boolean isLabel = false;
-    for (SqlToken token = Lexer.tokenize(text); token.category != Category.END; token = token.getNext()) {
+    for (SqlToken token = Lexer.tokenize(text);
+        token.category != Category.END;
+        token = token.getNext()) {
       depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
       if (depth > 0) {
         continue;
       }
-      isInWhere = (token.matches("where") && !isLabel) || (isInWhere && !CLAUSE_ENDS.contains(token.getKeyword()));
+      isInWhere =
+          (token.matches("where") && !isLabel)
+              || (isInWhere && !CLAUSE_ENDS.contains(token.getKeyword()));
       isLabel = token.matches("as") || token.matches(".");
       SqlToken operand = token.getNext().getNext();
       Literal value =
-          isInWhere && token.isIdentifier() && COMPARISONS.contains(token.getNext().getKeyword()) && endsComparison(operand.getNext())
+          isInWhere
+                  && token.isIdentifier()
+                  && COMPARISONS.contains(token.getNext().getKeyword())
+                  && endsComparison(operand.getNext())
               ? convertLiteral(operand)
               : null;
       if (value != null) {
         values.add(value);
-        sql.append(text, copiedLength, operand.startOffset).append(" $").append(values.size()).append(' ');
+        sql.append(text, copiedLength, operand.startOffset)
+            .append(" $")
+            .append(values.size())
+            .append(' ');
         copiedLength = operand.endOffset;
       }
     }
@@ -48,7 +69,10 @@ public record QueryTemplate(String sql, List<Literal> values) {
   }
 
   private static boolean endsComparison(SqlToken token) {
-    return token.category == Category.END || token.matches("and") || token.matches("or") || CLAUSE_ENDS.contains(token.getKeyword());
+    return token.category == Category.END
+        || token.matches("and")
+        || token.matches("or")
+        || CLAUSE_ENDS.contains(token.getKeyword());
   }
 
   private static @Nullable Literal convertLiteral(SqlToken token) {
@@ -56,6 +80,9 @@ public record QueryTemplate(String sql, List<Literal> values) {
       return new Literal(DataType.UNKNOWN, ScalarValue.ofText(token.image));
     }
     Long integer = token.category == Category.NUMBER ? Longs.tryParse(token.image) : null;
-    return integer == null ? null : Literal.ofLong(integer == integer.intValue() ? DataType.INTEGER : DataType.BIGINT, integer);
+    return integer == null
+        ? null
+        : Literal.ofLong(
+            integer == integer.intValue() ? DataType.INTEGER : DataType.BIGINT, integer);
   }
 }

@@ -1,6 +1,5 @@
 package io.crossdock.sql.validation;
 
-import java.util.Optional;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.runtime.CalciteException;
@@ -68,7 +68,8 @@ public final class QueryAnalyzer {
   public Optional<Map<QualifiedName, Relation>> findOnlyInputs() {
     Map<QualifiedName, Relation> scans = new HashMap<>();
     relations.forEach((identifier, resolved) -> {
-      if (TableReference.parseIdentifier(identifier) instanceof TableReference.Named(QualifiedName name)
+      if (TableReference.parseIdentifier(identifier)
+              instanceof TableReference.Named(QualifiedName name)
           && resolved.relation() instanceof Relation.Scan) {
         scans.put(name, resolved.relation());
       }

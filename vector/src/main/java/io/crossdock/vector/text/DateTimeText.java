@@ -47,8 +47,8 @@ final class DateTimeText {
   /** Appends the absolute value of {@code micros} as hours, minutes and seconds. */
   static void appendTime(long micros, TextBuffer output) {
     output.appendMagnitude(micros / MICROS_PER_HOUR, 2);
-    output.appendByte(':').appendMagnitude(micros / MICROS_PER_MINUTE % 60, 2);
-    output.appendByte(':').appendMagnitude(micros / MICROS_PER_SECOND % 60, 2);
+    output.appendTwoDigits(':', (int) Math.abs(micros / MICROS_PER_MINUTE % 60));
+    output.appendTwoDigits(':', (int) Math.abs(micros / MICROS_PER_SECOND % 60));
     long fraction = micros % MICROS_PER_SECOND;
     if (fraction != 0) {
       int digitCount = 6;
@@ -64,8 +64,7 @@ final class DateTimeText {
     long date = Dates.toCivilDate(epochDay);
     long year = Dates.getYear(date);
     output.appendMagnitude(year <= 0 ? 1 - year : year, 4);
-    output.appendByte('-').appendMagnitude(Dates.getMonth(date), 2);
-    output.appendByte('-').appendMagnitude(Dates.getDay(date), 2);
+    output.appendTwoDigits('-', Dates.getMonth(date)).appendTwoDigits('-', Dates.getDay(date));
     return year;
   }
 

@@ -5,6 +5,9 @@ import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.memory.HeapGuard;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -12,6 +15,9 @@ import java.util.Arrays;
 public final class TextBuffer {
   /** The size limit of one computed value. */
   public static final int MAX_VALUE_BYTES = 64 << 20;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private byte[] data = new byte[64];
   private int size;
@@ -66,6 +72,12 @@ public final class TextBuffer {
     // Every long has a negative counterpart, but not a positive one.
     long rest = value > 0 ? -value : value;
     int digitCount = Math.max(countDigits(rest), minDigits);
+    if (digitCount <= Long.BYTES && data.length - size >= Long.BYTES) {
+      WORDS.set(
+          data, size, convertToDigits((int) -rest) >>> (Byte.SIZE * (Long.BYTES - digitCount)));
+      size += digitCount;
+      return this;
+    }
     reserveBytes(digitCount);
     byte[] digits = data;
     int end = size + digitCount;
@@ -81,6 +93,25 @@ public final class TextBuffer {
     }
     size += digitCount;
     return this;
+  }
+
+  /** Appends {@code separator} and the two digits of {@code value}, which is from 0 to 99. */
+  TextBuffer appendTwoDigits(char separator, int value) {
+    reserveBytes(3);
+    data[size] = (byte) separator;
+    data[size + 1] = (byte) ('0' + value / 10);
+    data[size + 2] = (byte) ('0' + value % 10);
+    size += 3;
+    return this;
+  }
+
+  /** Returns eight digits as a little-endian word. Each step halves the digits of all lanes. */
+  private static long convertToDigits(int value) {
+    long quads = (value / 10_000) | ((long) (value % 10_000) << 32);
+    long hundreds = ((quads * 10_486) >>> 20) & 0x7F_0000_007FL;
+    long pairs = hundreds | ((quads - 100 * hundreds) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+    return (tens | ((pairs - 10 * tens) << 8)) + '0' * Utf8.LOW_BITS;
   }
 
   private static int countDigits(long nonPositive) {
@@ -99,10 +130,14 @@ public final class TextBuffer {
 
   private void reserveBytes(int byteCount) {
     if (byteCount > data.length - size) {
-      checkValueSize((long) size + byteCount);
-      int capacity = Math.max(size + byteCount, Math.min(MAX_VALUE_BYTES, data.length * 2));
-      HeapGuard.checkAllocation(capacity);
-      data = Arrays.copyOf(data, capacity);
+      growData(byteCount);
     }
+  }
+
+  private void growData(int byteCount) {
+    checkValueSize((long) size + byteCount);
+    int capacity = Math.max(size + byteCount, Math.min(MAX_VALUE_BYTES, data.length * 2));
+    HeapGuard.checkAllocation(capacity);
+    data = Arrays.copyOf(data, capacity);
   }
 }

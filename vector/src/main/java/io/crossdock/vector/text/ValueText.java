@@ -51,7 +51,8 @@ public final class ValueText {
     DataType type = vector.getType();
     switch (type.kind()) {
       case UNKNOWN, BOOLEAN -> output.appendByte(base.getBoolean(index) ? 't' : 'f');
-      case SMALLINT, INTEGER, BIGINT -> output.appendLong(base.getLong(index));
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          appendLongText(type, base.getLong(index), zone, output);
       case REAL -> output.appendString(NumberText.formatFloatingPoint(base.getDouble(index), true));
       case DOUBLE -> NumberText.appendDouble(base.getDouble(index), output);
       case NUMERIC -> {
@@ -72,16 +73,24 @@ public final class ValueText {
         Int128Vector wide = (Int128Vector) base;
         output.appendString(new UUID(wide.getHighs()[index], wide.getLows()[index]).toString());
       }
-      case DATE -> DateTimeText.appendDate(base.getInt(index), output);
-      case TIME -> DateTimeText.appendTime(base.getLong(index), output);
-      case TIMESTAMP -> DateTimeText.appendTimestamp(base.getLong(index), null, output);
-      case TIMESTAMPTZ -> DateTimeText.appendTimestamp(base.getLong(index), zone, output);
       case INTERVAL -> {
         Int128Vector wide = (Int128Vector) base;
         IntervalText.appendInterval(wide.getHighs()[index], wide.getLows()[index], output);
       }
       case ARRAY, MAP -> NestedText.appendArray((ArrayVector) base, index, zone, output);
       case ROW -> NestedText.appendRow((RowVector) base, index, zone, output);
+    }
+  }
+
+  /** Appends a value of a type whose physical type is INT or LONG. */
+  static void appendLongText(DataType type, long value, ZoneId zone, TextBuffer output) {
+    switch (type.kind()) {
+      case NUMERIC -> NumberText.appendDecimal(value, type.scale(), output);
+      case DATE -> DateTimeText.appendDate(value, output);
+      case TIME -> DateTimeText.appendTime(value, output);
+      case TIMESTAMP -> DateTimeText.appendTimestamp(value, null, output);
+      case TIMESTAMPTZ -> DateTimeText.appendTimestamp(value, zone, output);
+      default -> output.appendLong(value);
     }
   }
 

@@ -28,6 +28,15 @@ class UsualSpellingTest {
     }
   }
 
+  @Test
+  void integersOfEveryLengthHaveTheirDigits() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int i = 0; i < 100_000; i++) {
+      long value = i < 10_000 ? i * 10_001L : random.nextLong() >> random.nextInt(64);
+      assertThat(new TextBuffer().appendLong(value)).hasToString(Long.toString(value));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

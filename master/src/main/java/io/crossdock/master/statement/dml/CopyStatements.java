@@ -64,8 +64,13 @@ public final class CopyStatements {
     }
 
     @Override
+    public void prepareRows(RowBatch batch, int firstRow, int rowCount) {
+      formatter.selectRows(batch, firstRow, rowCount);
+    }
+
+    @Override
     public void encodeRow(RowBatch batch, int row) {
-      formatter.appendRow(batch, row);
+      formatter.appendRow(row);
       lineEnds = Ints.ensureCapacity(lineEnds, lineCount + 1, lineCount);
       lineEnds[lineCount++] = getBufferedBytes();
     }

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import io.crossdock.sql.api.AnalysisCache;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.DistributedPlan;
@@ -15,6 +14,7 @@ import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
+import io.crossdock.sql.api.AnalysisCache;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
@@ -49,7 +49,9 @@ public record PlannedQuery(
   public static Optional<PlannedQuery> planStatement(
       Statement statement, List<Expression.Literal> parameters, StatementScope scope) {
     return switch (statement) {
-      case Statement.Query query -> Optional.of(runPlanner(scope, planner -> planner.planClientQuery(query.query(), parameters)));
+      case Statement.Query query ->
+          Optional.of(
+              runPlanner(scope, planner -> planner.planClientQuery(query.query(), parameters)));
       case Statement.CreateTableAs create ->
           Optional.of(planQuery(create.query(), parameters, scope));
       case Statement.Explain explain -> planStatement(explain.statement(), parameters, scope);
@@ -78,8 +80,12 @@ public record PlannedQuery(
   }
 
   public static PlannedQuery planClientQuery(
-      Statement.Query statement, List<Expression.Literal> parameters, StatementScope scope, AnalysisCache cache) {
- return runPlanner(scope, planner -> planner.planClientQuery(statement.query(), parameters, cache));
+      Statement.Query statement,
+      List<Expression.Literal> parameters,
+      StatementScope scope,
+      AnalysisCache cache) {
+    return runPlanner(
+        scope, planner -> planner.planClientQuery(statement.query(), parameters, cache));
   }
 
   private static PlannedQuery runPlanner(

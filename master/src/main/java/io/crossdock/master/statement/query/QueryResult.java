@@ -73,7 +73,10 @@ public final class QueryResult implements StatementResult {
       StatementScope scope,
       Cancellation cancellation) {
     StatementServices services = scope.services();
-    JobPlan jobPlan = scope.resolveSplits(plan).narrowOnlyScan(services.context().tableStore().getRowGroupSelector()::selectSplits);
+    JobPlan jobPlan =
+        scope
+            .resolveSplits(plan)
+            .narrowOnlyScan(services.context().tableStore().getRowGroupSelector()::selectSplits);
     TrackedJob tracked =
         services
             .jobs()
