@@ -11,7 +11,7 @@ public final class Quotients {
   public static final int MIN_SIGNIFICANT_DIGITS = 16;
 
   public static final int MAX_RESULT_SCALE = 1_000;
-  private static final int GROUP_DIGITS = 4;
+  static final int GROUP_DIGITS = 4;
   private static final int MAX_SHIFT = DataType.MAX_LONG_PRECISION;
 
   private Quotients() {}
@@ -28,7 +28,7 @@ public final class Quotients {
         Decimals.getScale(vector, row));
   }
 
-  private static int getWeight(int digitCount, int scale) {
+  static int getWeight(int digitCount, int scale) {
     return digitCount == 0 ? 0 : Math.floorDiv(digitCount - scale - 1, GROUP_DIGITS);
   }
 

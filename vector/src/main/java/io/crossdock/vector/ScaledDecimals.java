@@ -1,5 +1,6 @@
 package io.crossdock.vector;
 
+import java.util.Arrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
@@ -62,13 +63,62 @@ public final class ScaledDecimals {
 
   /** Appends a 128-bit unscaled value that has at most 38 integer digits at {@code scale}. */
   public static void appendUnscaled(BytesVector vector, long high, long low, int scale) {
-    boolean fitsLong = Decimals.fitsLong(high, low);
-    int position = appendScale(vector, scale, fitsLong ? Long.BYTES : 2 * Long.BYTES);
-    if (!fitsLong) {
-      LONGS.set(vector.getData(), position, high);
-      position += Long.BYTES;
+    int start = vector.allocateData(countValueBytes(high, low));
+    setUnscaled(vector, vector.addRow(), start, high, low, scale);
+  }
+
+  /** Quotients have either length at random, so a branch would be mispredicted. */
+  private static int countValueBytes(long high, long low) {
+    long excessBits = high ^ (low >> 63);
+    return LONG_VALUE_BYTES + (int) ((excessBits | -excessBits) >>> 63) * Long.BYTES;
+  }
+
+  /** Resets {@code vector} to rows of up to 128 bits, and returns the position for the first. */
+  static int allocateRows(BytesVector vector, int rowCount) {
+    vector.reset(rowCount);
+    return vector.allocateData((long) rowCount * INT128_VALUE_BYTES);
+  }
+
+  /** Stores {@code row} at the allocated position {@code start}, and returns the next position. */
+  static int setUnscaled(BytesVector vector, int row, int start, long high, long low, int scale) {
+    int length = countValueBytes(high, low);
+    byte[] data = vector.getData();
+    SHORTS.set(data, start, (short) scale);
+    LONGS.set(data, start + Short.BYTES, high);
+    LONGS.set(data, start + length - Long.BYTES, low);
+    vector.starts[row] = start;
+    vector.lengths[row] = length;
+    return start + length;
+  }
+
+  /** Returns false unless each row fits 64 bits. An empty row, which is NULL, is read as 0. */
+  static boolean tryReadLongs(BytesVector vector, int rowCount, long[] values, int[] scales) {
+    byte[] data = vector.getData();
+    if (data.length < LONG_VALUE_BYTES) {
+      return false;
     }
-    LONGS.set(vector.getData(), position, low);
+    for (int i = 0; i < rowCount; i++) {
+      int valueMask = -vector.lengths[i] >> 31;
+      if (vector.lengths[i] != (LONG_VALUE_BYTES & valueMask)) {
+        return false;
+      }
+      int start = vector.starts[i] & valueMask;
+      scales[i] = (short) SHORTS.get(data, start) & valueMask;
+      values[i] = (long) LONGS.get(data, start + Short.BYTES) & valueMask;
+    }
+    return true;
+  }
+
+  static void setLongs(BytesVector vector, int rowCount, long[] values, int[] scales) {
+    vector.reset(rowCount);
+    int start = vector.allocateData((long) rowCount * LONG_VALUE_BYTES);
+    byte[] data = vector.getData();
+    Arrays.fill(vector.lengths, 0, rowCount, LONG_VALUE_BYTES);
+    for (int i = 0; i < rowCount; i++, start += LONG_VALUE_BYTES) {
+      vector.starts[i] = start;
+      SHORTS.set(data, start, (short) scales[i]);
+      LONGS.set(data, start + Short.BYTES, values[i]);
+    }
   }
 
   /** Appends {@code value} without rounding, and without a limit on its integer digits. */

@@ -1,5 +1,9 @@
 package io.crossdock.execution.function.arithmetic;
 
+import io.crossdock.vector.NarrowQuotients;
+import java.util.function.BiPredicate;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.NarrowDecimals;
 import static io.crossdock.execution.function.cast.TypeCoercion.createNumericType;
 import static io.crossdock.execution.function.cast.TypeCoercion.getIntegerDigits;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
@@ -70,7 +74,7 @@ public final class DecimalArithmetic {
             DENSE);
     table
         .define("/", "Division, rounded to at least 16 significant digits.")
-        .add(BINARY, (_, _) -> DataType.NUMERIC, _ -> DecimalArithmetic::divide);
+        .add(BINARY, (_, _) -> DataType.NUMERIC, DecimalArithmetic::createQuotientKernel);
     table
         .define("%, mod", "Remainder, with the sign of the dividend.")
         .add(
@@ -143,8 +147,9 @@ public final class DecimalArithmetic {
                 operands ->
                     operands.get(0).add(sign < 0 ? operands.get(1).negate() : operands.get(1)))
             .createKernel(site);
-    if (site.resultType().isUnconstrainedNumeric()
-        || Math.max(leftShift, rightShift) > DataType.MAX_LONG_PRECISION) {
+    if (site.resultType().isUnconstrainedNumeric()) {
+ return preferNarrowBatches((left, right) -> left.tryAdd(right, sign), general);
+ } else if (Math.max(leftShift, rightShift) > DataType.MAX_LONG_PRECISION) {
       return general;
     }
     long leftFactor = Decimals.getPowerOfTen(leftShift);
@@ -200,7 +205,7 @@ public final class DecimalArithmetic {
                 operands -> operands.get(0).multiply(operands.get(1)))
             .createKernel(site);
     if (site.resultType().isUnconstrainedNumeric()) {
-      return general;
+ return preferNarrowBatches(NarrowDecimals::tryMultiply, general);
     }
     return (arguments, rowCount, result) -> {
       if (!fitLongs(arguments[0], rowCount) || !fitLongs(arguments[1], rowCount)) {
@@ -220,6 +225,34 @@ public final class DecimalArithmetic {
         for (int i = 0; i < rowCount; i++) {
           highs[i] = Math.multiplyHigh(left[i], right[i]);
         }
+      }
+    };
+  }
+
+  /** {@code operation} leaves its result in the left operand, or declines the batch. */
+  private static Kernel preferNarrowBatches(BiPredicate<NarrowDecimals, NarrowDecimals> operation, Kernel general) {
+    NarrowDecimals left = new NarrowDecimals();
+    NarrowDecimals right = new NarrowDecimals();
+    return (arguments, rowCount, result) -> {
+      if (left.tryRead(arguments[0], rowCount) && right.tryRead(arguments[1], rowCount) && operation.test(left, right)) {
+        left.writeTo((BytesVector) result);
+      } else {
+        general.apply(arguments, rowCount, result);
+      }
+    };
+  }
+
+  private static Kernel createQuotientKernel(CallSite site) {
+    if (site.getType(0).isUnconstrainedNumeric() || site.getType(1).isUnconstrainedNumeric()) {
+      return DecimalArithmetic::divide;
+    }
+    NarrowQuotients quotients = new NarrowQuotients();
+    return (arguments, rowCount, result) -> {
+      if (!(result instanceof BytesVector numbers
+          && fitLongs(arguments[0], rowCount)
+          && fitLongs(arguments[1], rowCount)
+          && quotients.tryDivide(getLows(arguments[0]), site.getType(0).scale(), getLows(arguments[1]), site.getType(1).scale(), rowCount, numbers))) {
+        divide(arguments, rowCount, result);
       }
     };
   }

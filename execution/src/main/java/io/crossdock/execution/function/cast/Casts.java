@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.cast;
 
+import io.crossdock.vector.NarrowDecimals;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.getLongs;
@@ -190,7 +191,16 @@ public final class Casts {
       };
     }
     if (to.isUnconstrainedNumeric()) {
-      return _ -> Casts::convertToUnconstrained;
+      return _ -> {
+        NarrowDecimals numbers = new NarrowDecimals();
+        return (arguments, rowCount, result) -> {
+          if (numbers.tryRead(arguments[0], rowCount)) {
+            numbers.writeTo((BytesVector) result);
+          } else {
+            convertToUnconstrained(arguments, rowCount, result);
+          }
+        };
+      };
     }
     return switch (to.kind()) {
       case DOUBLE -> _ -> Casts::convertToDouble;

@@ -33,8 +33,7 @@ public final class ByteSearch {
           zeros &= zeros - 1) {
         int candidate = position + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
         if (candidate <= lastCandidate
-            && Arrays.equals(
-                data, candidate, candidate + needleLength, needle, needleStart, needleEnd)) {
+            && (needleLength == 1 || Arrays.equals(data, candidate, candidate + needleLength, needle, needleStart, needleEnd))) {
           return candidate;
         } else if (needleLength >= LONG_NEEDLE_BYTES) {
           CancellationCheck.throwIfCancelled();
