@@ -313,7 +313,7 @@ final class RunExecution {
     for (Stage stage : plan.job().plan().stages()) {
       log.getLocalSnapshot()
           .get(DurableJob.LAYOUTS, DurableJob.buildLayoutKey(runId, stage.id()))
-          .ifPresent(layout -> layouts.put(stage.id(), layout));
+          .ifPresent(layout -> layouts.put(stage.id(), layout.expandTasks()));
     }
     DemandQueue.Permit requested =
         services.jobs().requestResources(plan.job(), workloadClass, job.userName());
@@ -353,7 +353,7 @@ final class RunExecution {
         () ->
             log.update(view -> {
               verifyOwnership(view);
-              view.put(DurableJob.LAYOUTS, DurableJob.buildLayoutKey(runId, stageId), layout);
+              view.put(DurableJob.LAYOUTS, DurableJob.buildLayoutKey(runId, stageId), layout.compressTasks());
             }),
         Thread::startVirtualThread);
   }
