@@ -86,7 +86,9 @@ class RepeatedLookupTest {
   void repeatedQuerySeesReplacedFunction() {
     try (Session session = cluster.openSession("master-1")) {
       for (String value : List.of("1", "2")) {
-        runSql(session, "CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE sql RETURN " + value);
+        runSql(
+            session,
+            "CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE sql RETURN " + value);
         assertRepeatedRows(session, "SELECT get_rate()", value);
       }
     }

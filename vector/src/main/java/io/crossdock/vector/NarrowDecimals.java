@@ -50,7 +50,10 @@ public final class NarrowDecimals {
       long left = values[i] * leftFactor;
       long right = other.values[i] * rightFactor;
       long sum = left + right;
-      excessBits |= findExcessBits(values[i], leftFactor) | findExcessBits(other.values[i], rightFactor) | (((left ^ sum) & (right ^ sum)) >> 63);
+      excessBits |=
+          findExcessBits(values[i], leftFactor)
+              | findExcessBits(other.values[i], rightFactor)
+              | (((left ^ sum) & (right ^ sum)) >> 63);
       values[i] = sum;
       scales[i] += leftShift;
     }
@@ -61,7 +64,9 @@ public final class NarrowDecimals {
     long excessBits = 0;
     for (int i = 0; i < count; i++) {
       scales[i] += other.scales[i];
-      excessBits |= findExcessBits(values[i], other.values[i]) | ((Quotients.MAX_RESULT_SCALE - scales[i]) >> 31);
+      excessBits |=
+          findExcessBits(values[i], other.values[i])
+              | ((Quotients.MAX_RESULT_SCALE - scales[i]) >> 31);
       values[i] *= other.values[i];
     }
     return excessBits == 0;

@@ -1,8 +1,8 @@
 package io.crossdock.vector;
 
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The quotients of {@link Quotients} for batches of small operands with fixed scales, without an
@@ -17,10 +17,14 @@ public final class NarrowQuotients {
   private static final int LOW_QUOTIENT_BITS = 20;
 
   private static final double MAX_UPPER_QUOTIENT = 0x1p50;
-  private static final long[] POWER_LOW_WORDS = LongStream.iterate(1, power -> power * 10).limit(64).toArray();
+  private static final long[] POWER_LOW_WORDS =
+      LongStream.iterate(1, power -> power * 10).limit(64).toArray();
   private static final double[] SCALED_POWERS =
-      IntStream.range(0, 64).mapToDouble(i -> Math.scalb(Math.pow(10, i), -LOW_QUOTIENT_BITS)).toArray();
-  private static final List<Magnitudes> MAGNITUDES_BY_SCALE = IntStream.rangeClosed(0, MAX_OPERAND_SCALE).mapToObj(Magnitudes::new).toList();
+      IntStream.range(0, 64)
+          .mapToDouble(i -> Math.scalb(Math.pow(10, i), -LOW_QUOTIENT_BITS))
+          .toArray();
+  private static final List<Magnitudes> MAGNITUDES_BY_SCALE =
+      IntStream.rangeClosed(0, MAX_OPERAND_SCALE).mapToObj(Magnitudes::new).toList();
 
   /** By digit count, the constants that give the weight and first group of a value of one scale. */
   private static final class Magnitudes {
@@ -42,18 +46,27 @@ public final class NarrowQuotients {
       }
     }
 
-    /** Returns the weight of {@code magnitude}, above {@link #GROUP_BITS} bits with its first group. */
+    /**
+     * Returns the weight of {@code magnitude}, above {@link #GROUP_BITS} bits with its first group.
+     */
     int computeKey(long magnitude) {
       int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >>> 12;
       int digitCount = estimate + 1 + (int) ((magnitude - POWER_LOW_WORDS[estimate]) >> 63);
-      return shiftedWeights[digitCount] + (int) (((double) magnitude + offsets[digitCount]) * factors[digitCount]);
+      return shiftedWeights[digitCount]
+          + (int) (((double) magnitude + offsets[digitCount]) * factors[digitCount]);
     }
   }
 
   private int[] scales = new int[0];
 
   /** Returns false, and leaves {@code result} empty, for a large operand or a divisor of zero. */
-  public boolean tryDivide(long[] dividends, int dividendScale, long[] divisors, int divisorScale, int count, BytesVector result) {
+  public boolean tryDivide(
+      long[] dividends,
+      int dividendScale,
+      long[] divisors,
+      int divisorScale,
+      int count,
+      BytesVector result) {
     long excessBits = 0;
     for (int i = 0; i < count; i++) {
       excessBits |= (Math.abs(dividends[i]) | (Math.abs(divisors[i]) - 1)) >>> MAX_OPERAND_BITS;
@@ -67,13 +80,19 @@ public final class NarrowQuotients {
     Magnitudes divisorMagnitudes = MAGNITUDES_BY_SCALE.get(divisorScale);
     for (int i = 0; i < count; i++) {
       // The subtraction borrows from the weight unless the dividend's first group is larger.
-      int weight = (dividendMagnitudes.computeKey(Math.abs(dividends[i])) - divisorMagnitudes.computeKey(Math.abs(divisors[i])) - 1) >> GROUP_BITS;
-      scales[i] = Math.max(Quotients.MIN_SIGNIFICANT_DIGITS - weight * Quotients.GROUP_DIGITS, minScale);
+      int weight =
+          (dividendMagnitudes.computeKey(Math.abs(dividends[i]))
+                  - divisorMagnitudes.computeKey(Math.abs(divisors[i]))
+                  - 1)
+              >> GROUP_BITS;
+      scales[i] =
+          Math.max(Quotients.MIN_SIGNIFICANT_DIGITS - weight * Quotients.GROUP_DIGITS, minScale);
     }
     return tryAppendQuotients(dividends, divisors, divisorScale - dividendScale, count, result);
   }
 
-  private boolean tryAppendQuotients(long[] dividends, long[] divisors, int scaleDifference, int count, BytesVector result) {
+  private boolean tryAppendQuotients(
+      long[] dividends, long[] divisors, int scaleDifference, int count, BytesVector result) {
     int position = ScaledDecimals.allocateRows(result, count);
     for (int i = 0; i < count; i++) {
       long numerator = Math.abs(dividends[i]);
@@ -92,10 +111,20 @@ public final class NarrowQuotients {
       // The correction is first the exact one or one less.
       long correction = (long) Math.floor((double) remainder * reciprocal - 0.25);
       correction += (denominator - 1 - (remainder - correction * denominator)) >>> 63;
-      long high = (upper >>> (Long.SIZE - LOW_QUOTIENT_BITS)) + (correction >> 63) + Decimals.computeCarry(low, correction);
+      long high =
+          (upper >>> (Long.SIZE - LOW_QUOTIENT_BITS))
+              + (correction >> 63)
+              + Decimals.computeCarry(low, correction);
       low += correction;
       long sign = (dividends[i] ^ divisors[i]) >> 63;
-      position = ScaledDecimals.setUnscaled(result, i, position, (high ^ sign) + ((sign & ~(low | -low)) >>> 63), (low ^ sign) - sign, scales[i]);
+      position =
+          ScaledDecimals.setUnscaled(
+              result,
+              i,
+              position,
+              (high ^ sign) + ((sign & ~(low | -low)) >>> 63),
+              (low ^ sign) - sign,
+              scales[i]);
     }
     return true;
   }

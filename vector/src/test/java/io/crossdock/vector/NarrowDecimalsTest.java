@@ -1,10 +1,11 @@
 package io.crossdock.vector;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
-import java.math.BigInteger;
+
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 class NarrowDecimalsTest {
   @Test
@@ -17,10 +18,16 @@ class NarrowDecimalsTest {
       NarrowDecimals left = new NarrowDecimals();
       NarrowDecimals right = new NarrowDecimals();
       int sign = i % 3 - 1;
-      if (left.tryRead(createVector(first), 2) && right.tryRead(createVector(second), 2) && (sign == 0 ? left.tryMultiply(right) : left.tryAdd(right, sign))) {
+      if (left.tryRead(createVector(first), 2)
+          && right.tryRead(createVector(second), 2)
+          && (sign == 0 ? left.tryMultiply(right) : left.tryAdd(right, sign))) {
         BytesVector result = new BytesVector(DataType.NUMERIC);
         left.writeTo(result);
-        assertThat(Decimals.toBigDecimal(result, 1)).isEqualTo(sign == 0 ? first.multiply(second) : first.add(second.multiply(BigDecimal.valueOf(sign))));
+        assertThat(Decimals.toBigDecimal(result, 1))
+            .isEqualTo(
+                sign == 0
+                    ? first.multiply(second)
+                    : first.add(second.multiply(BigDecimal.valueOf(sign))));
         acceptedCount++;
       }
     }
@@ -40,7 +47,10 @@ class NarrowDecimalsTest {
       int divisorScale = random.nextInt(14);
       if (quotients.tryDivide(dividends, dividendScale, divisors, divisorScale, 1, result)) {
         assertThat(Decimals.toBigDecimal(result, 0))
-            .isEqualTo(Quotients.divide(BigDecimal.valueOf(dividends[0], dividendScale), BigDecimal.valueOf(divisors[0], divisorScale)));
+            .isEqualTo(
+                Quotients.divide(
+                    BigDecimal.valueOf(dividends[0], dividendScale),
+                    BigDecimal.valueOf(divisors[0], divisorScale)));
         acceptedCount++;
       }
     }

@@ -353,7 +353,10 @@ final class RunExecution {
         () ->
             log.update(view -> {
               verifyOwnership(view);
-              view.put(DurableJob.LAYOUTS, DurableJob.buildLayoutKey(runId, stageId), layout.compressTasks());
+              view.put(
+                  DurableJob.LAYOUTS,
+                  DurableJob.buildLayoutKey(runId, stageId),
+                  layout.compressTasks());
             }),
         Thread::startVirtualThread);
   }

@@ -1,11 +1,12 @@
 package io.crossdock.metastore.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
+import io.crossdock.rpc.RecordCodec;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import io.crossdock.rpc.RecordCodec;
+import org.junit.jupiter.api.Test;
 
 class StageLayoutTest {
   @Test

@@ -1,6 +1,5 @@
 package io.crossdock.sql.validation;
 
-import java.util.function.Function;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.sql.FunctionDefinition;
 import io.crossdock.sql.QualifiedName;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -27,7 +27,8 @@ final class FunctionExpander {
 
   private final Function<QualifiedName, Optional<RelationResolver.ResolvedFunction>> functionFinder;
 
-  FunctionExpander(Function<QualifiedName, Optional<RelationResolver.ResolvedFunction>> functionFinder) {
+  FunctionExpander(
+      Function<QualifiedName, Optional<RelationResolver.ResolvedFunction>> functionFinder) {
     this.functionFinder = functionFinder;
   }
 

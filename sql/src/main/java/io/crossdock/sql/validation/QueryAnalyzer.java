@@ -97,7 +97,12 @@ public final class QueryAnalyzer {
       CatalogReader catalog =
           new CatalogReader(identifier -> resolveRelation(identifier).columnNames());
       QueryValidator validator =
-          new QueryValidator(catalog, this::resolveRelation, this::qualifyName, new FunctionExpander(this::findFunction), this::deriveType);
+          new QueryValidator(
+              catalog,
+              this::resolveRelation,
+              this::qualifyName,
+              new FunctionExpander(this::findFunction),
+              this::deriveType);
       SqlNode query = validator.validate(tree);
       RelNode root = validator.createConverter().convertToAlgebra(query);
       List<String> columnNames = RowTypes.getColumnNames(validator.getValidatedNodeType(query));

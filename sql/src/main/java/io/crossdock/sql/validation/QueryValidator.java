@@ -3,7 +3,6 @@ package io.crossdock.sql.validation;
 import com.google.common.collect.Sets;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
-import io.crossdock.sql.RelationResolver;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
@@ -74,13 +73,13 @@ final class QueryValidator extends SqlValidatorImpl {
       CatalogReader catalog,
       Function<String, ResolvedRelation> relationLoader,
       UnaryOperator<QualifiedName> nameQualifier,
- FunctionExpander functionExpander,
+      FunctionExpander functionExpander,
       Function<RelNode, DataType> typeDeriver) {
     super(SqlStdOperatorTable.instance(), catalog, RowTypes.TYPE_FACTORY, CONFIG);
     this.catalog = catalog;
     this.relationLoader = relationLoader;
     this.nameQualifier = nameQualifier;
- this.functionExpander = functionExpander;
+    this.functionExpander = functionExpander;
     this.typeDeriver = typeDeriver;
   }
 

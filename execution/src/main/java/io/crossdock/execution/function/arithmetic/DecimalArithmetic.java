@@ -1,9 +1,5 @@
 package io.crossdock.execution.function.arithmetic;
 
-import io.crossdock.vector.NarrowQuotients;
-import java.util.function.BiPredicate;
-import io.crossdock.vector.BytesVector;
-import io.crossdock.vector.NarrowDecimals;
 import static io.crossdock.execution.function.cast.TypeCoercion.createNumericType;
 import static io.crossdock.execution.function.cast.TypeCoercion.getIntegerDigits;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
@@ -24,17 +20,21 @@ import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.execution.function.numeric.DecimalKernel;
 import io.crossdock.execution.function.numeric.FixedPrecisionMath;
 import io.crossdock.plan.Expression;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.LongVector;
+import io.crossdock.vector.NarrowDecimals;
+import io.crossdock.vector.NarrowQuotients;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.Quotients;
 import io.crossdock.vector.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /**
  * NUMERIC operators. A result type has room for every result until it reaches 38 digits, so a
@@ -148,8 +148,8 @@ public final class DecimalArithmetic {
                     operands.get(0).add(sign < 0 ? operands.get(1).negate() : operands.get(1)))
             .createKernel(site);
     if (site.resultType().isUnconstrainedNumeric()) {
- return preferNarrowBatches((left, right) -> left.tryAdd(right, sign), general);
- } else if (Math.max(leftShift, rightShift) > DataType.MAX_LONG_PRECISION) {
+      return preferNarrowBatches((left, right) -> left.tryAdd(right, sign), general);
+    } else if (Math.max(leftShift, rightShift) > DataType.MAX_LONG_PRECISION) {
       return general;
     }
     long leftFactor = Decimals.getPowerOfTen(leftShift);
@@ -205,7 +205,7 @@ public final class DecimalArithmetic {
                 operands -> operands.get(0).multiply(operands.get(1)))
             .createKernel(site);
     if (site.resultType().isUnconstrainedNumeric()) {
- return preferNarrowBatches(NarrowDecimals::tryMultiply, general);
+      return preferNarrowBatches(NarrowDecimals::tryMultiply, general);
     }
     return (arguments, rowCount, result) -> {
       if (!fitLongs(arguments[0], rowCount) || !fitLongs(arguments[1], rowCount)) {
@@ -230,11 +230,14 @@ public final class DecimalArithmetic {
   }
 
   /** {@code operation} leaves its result in the left operand, or declines the batch. */
-  private static Kernel preferNarrowBatches(BiPredicate<NarrowDecimals, NarrowDecimals> operation, Kernel general) {
+  private static Kernel preferNarrowBatches(
+      BiPredicate<NarrowDecimals, NarrowDecimals> operation, Kernel general) {
     NarrowDecimals left = new NarrowDecimals();
     NarrowDecimals right = new NarrowDecimals();
     return (arguments, rowCount, result) -> {
-      if (left.tryRead(arguments[0], rowCount) && right.tryRead(arguments[1], rowCount) && operation.test(left, right)) {
+      if (left.tryRead(arguments[0], rowCount)
+          && right.tryRead(arguments[1], rowCount)
+          && operation.test(left, right)) {
         left.writeTo((BytesVector) result);
       } else {
         general.apply(arguments, rowCount, result);
@@ -251,7 +254,13 @@ public final class DecimalArithmetic {
       if (!(result instanceof BytesVector numbers
           && fitLongs(arguments[0], rowCount)
           && fitLongs(arguments[1], rowCount)
-          && quotients.tryDivide(getLows(arguments[0]), site.getType(0).scale(), getLows(arguments[1]), site.getType(1).scale(), rowCount, numbers))) {
+          && quotients.tryDivide(
+              getLows(arguments[0]),
+              site.getType(0).scale(),
+              getLows(arguments[1]),
+              site.getType(1).scale(),
+              rowCount,
+              numbers))) {
         divide(arguments, rowCount, result);
       }
     };

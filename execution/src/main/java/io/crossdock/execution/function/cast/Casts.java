@@ -1,6 +1,5 @@
 package io.crossdock.execution.function.cast;
 
-import io.crossdock.vector.NarrowDecimals;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.getLongs;
@@ -37,6 +36,7 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
+import io.crossdock.vector.NarrowDecimals;
 import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowVector;

@@ -33,7 +33,9 @@ public final class ByteSearch {
           zeros &= zeros - 1) {
         int candidate = position + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
         if (candidate <= lastCandidate
-            && (needleLength == 1 || Arrays.equals(data, candidate, candidate + needleLength, needle, needleStart, needleEnd))) {
+            && (needleLength == 1
+                || Arrays.equals(
+                    data, candidate, candidate + needleLength, needle, needleStart, needleEnd))) {
           return candidate;
         } else if (needleLength >= LONG_NEEDLE_BYTES) {
           CancellationCheck.throwIfCancelled();
