@@ -83,6 +83,10 @@ public final class AggregationTable {
     return table.getKeyColumn(keyIndex);
   }
 
+  boolean isIndexedDirectly() {
+    return table.isIndexedDirectly();
+  }
+
   boolean hasCheapLookups() {
     return table.isIndexedDirectly() || table.hasSeenRuns();
   }

@@ -106,6 +106,10 @@ final class NodeAggregator implements AutoCloseable {
     return table.hasCheapLookups();
   }
 
+  boolean isIndexedDirectly() {
+    return directTable != null || table.isIndexedDirectly();
+  }
+
   void addBatch(RowBatch batch) {
     if (step.readsStates()) {
       addRows(batch.selectColumns(stateBatchIndexes), true);

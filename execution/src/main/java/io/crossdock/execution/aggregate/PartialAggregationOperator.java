@@ -23,6 +23,11 @@ public final class PartialAggregationOperator implements Operator {
 
   private static final int BYPASS_ROWS_PER_SAMPLED_ROW = 16;
 
+  /** The table's counts at one time, and the fraction of repeats since the previous sample. */
+  private record Sample(int groupCount, long rowCount, double repeatFraction) {
+    static final Sample EMPTY = new Sample(0, 0, 0);
+  }
+
   private final PlanNode.Aggregate node;
   private final OperatorContext context;
   private final long maxTableBytes;
@@ -30,6 +35,7 @@ public final class PartialAggregationOperator implements Operator {
   private final NodeAggregator aggregator;
   private @Nullable RowBatch bypassedBatch;
   private int maxGroupCount = MAX_GROUP_COUNT;
+  private Sample lastSample = Sample.EMPTY;
   private long tableRowCount;
   private long remainingBypassRowCount;
   private long bypassedRowCount;
@@ -77,12 +83,32 @@ public final class PartialAggregationOperator implements Operator {
     // Among uniformly drawn keys, the fraction of repeats grows in proportion to the table's size.
     double requiredReduction =
         MIN_REDUCTION * (isFlushing ? 1 : (double) groupCount / maxGroupCount);
-    if ((isFlushing || groupCount >= SAMPLE_GROUP_COUNT)
-        && groupCount > (1 - requiredReduction) * (double) tableRowCount
+    boolean hasFewRepeats =
+        (isFlushing || groupCount >= SAMPLE_GROUP_COUNT)
+            && groupCount > (1 - requiredReduction) * (double) tableRowCount;
+    if ((hasFewRepeats || predictsFewRepeats(groupCount))
         && !node.groupKeys().isEmpty()) {
       remainingBypassRowCount = BYPASS_ROWS_PER_SAMPLED_ROW * tableRowCount;
       isFlushing = true;
     }
+  }
+
+  /**
+   * Among skewed keys, the fraction of repeats starts higher and grows more slowly. This measures it
+   * for each doubling of the table, and extrapolates its growth to a full table.
+   */
+  private boolean predictsFewRepeats(int groupCount) {
+    if (groupCount < Math.max(SAMPLE_GROUP_COUNT / 8, 2 * lastSample.groupCount())
+        || aggregator.isIndexedDirectly()) {
+      return false;
+    }
+    double repeatFraction =
+        1 - (double) (groupCount - lastSample.groupCount()) / (tableRowCount - lastSample.rowCount());
+    double growth = Math.clamp(repeatFraction / (lastSample.repeatFraction() + 1e-9), 1, 2);
+    lastSample = new Sample(groupCount, tableRowCount, repeatFraction);
+    double doublingCount = Math.log((double) maxGroupCount / groupCount) / Math.log(2);
+    return groupCount >= SAMPLE_GROUP_COUNT / 2
+        && repeatFraction * Math.pow(growth, doublingCount) < MIN_REDUCTION;
   }
 
   /** Makes the operator return all groups before it needs input again. */
@@ -105,6 +131,7 @@ public final class PartialAggregationOperator implements Operator {
       if (output == null) {
         isFlushing = false;
         tableRowCount = 0;
+        lastSample = Sample.EMPTY;
         if (isOverLimit) {
           isOverLimit = false;
           aggregator.releaseArrays();

@@ -31,7 +31,9 @@ public final class DistinctCodes {
 
   private final int[] sizes = new int[PARTITION_COUNT];
   private final long maxCapacity;
-  private long[] slots = EMPTY;
+  private int[] slots = new int[0];
+  private long[] deferredHashes = EMPTY;
+  private int keptCount;
   private long totalCapacity;
   private boolean isFull;
 
@@ -93,36 +95,59 @@ public final class DistinctCodes {
     }
   }
 
-  /** Returns the new size of the partition. */
+  /**
+   * Returns the new size of the partition. In each round the last hash of a slot wins it, and the
+   * other hashes of that slot are either its duplicates or deferred. That needs no branch, and no
+   * empty table.
+   */
   private int removeDuplicates(int partition) {
-    int size = sizes[partition];
-    int slotCount = Integer.highestOneBit(size | 1) * 4;
-    if (slots.length < slotCount) {
-      slots = new long[slotCount];
-    } else {
-      Arrays.fill(slots, 0, slotCount, 0);
+    long[] hashes = partitions[partition];
+    int end = sizes[partition];
+    if (deferredHashes.length < end) {
+      deferredHashes = new long[end + end / 4];
+      slots = new int[getSlotCount(deferredHashes.length)];
     }
-    sizes[partition] = keepFirstHashes(partitions[partition], size, slots, slotCount - 1);
-    return sizes[partition];
+    keptCount = 0;
+    for (long multiplier = MULTIPLIER; keptCount < end; multiplier *= MULTIPLIER) {
+      int shift = Long.numberOfLeadingZeros(getSlotCount(end - keptCount) - 1L);
+      claimSlots(hashes, keptCount, end, multiplier, shift, slots);
+      int deferredCount = keepWinners(hashes, end, multiplier, shift);
+      System.arraycopy(deferredHashes, 0, hashes, keptCount, deferredCount);
+      end = keptCount + deferredCount;
+    }
+    sizes[partition] = end;
+    return end;
   }
 
-  private static int keepFirstHashes(long[] hashes, int count, long[] slots, int mask) {
-    int shift = Long.SIZE - PARTITION_BITS - Integer.bitCount(mask);
-    int keptCount = 0;
-    for (int i = 0; i < count; i++) {
-      long hash = hashes[i];
-      int position = (int) (hash >>> shift) & mask;
-      long slot = slots[position];
-      // Whether a hash is new is unpredictable, so the only branch is on a collision.
-      while (((slot | -slot) & -(slot ^ hash)) < 0) {
-        position = (position + 1) & mask;
-        slot = slots[position];
-      }
-      slots[position] = hash;
-      hashes[keptCount] = hash;
-      keptCount += (int) (~(slot | -slot) >>> 63);
+  private static int getSlotCount(int hashCount) {
+    return Integer.highestOneBit(hashCount) * 4;
+  }
+
+  private static void claimSlots(
+      long[] hashes, int start, int end, long multiplier, int shift, int[] slots) {
+    for (int i = start; i < end; i++) {
+      slots[(int) ((hashes[i] * multiplier) >>> shift)] = i;
     }
-    return keptCount;
+  }
+
+  /** Advances {@link #keptCount}, and returns the number of deferred hashes. */
+  private int keepWinners(long[] hashes, int end, long multiplier, int shift) {
+    int[] winners = slots;
+    long[] deferred = deferredHashes;
+    int count = keptCount;
+    int deferredCount = 0;
+    for (int i = count; i < end; i++) {
+      long hash = hashes[i];
+      // A winner is never before i, so it has not been overwritten.
+      int winner = winners[(int) ((hash * multiplier) >>> shift)];
+      long difference = hashes[winner] ^ hash;
+      hashes[count] = hash;
+      count += (winner - i - 1) >>> 31;
+      deferred[deferredCount] = hash;
+      deferredCount += (int) ((difference | -difference) >>> 63);
+    }
+    keptCount = count;
+    return deferredCount;
   }
 
   /** Returns true if further words would soon exceed {@code maxBytes}. */
@@ -151,7 +176,8 @@ public final class DistinctCodes {
     }
     if (count == 0) {
       drainedPartition = 0;
-      slots = EMPTY;
+      slots = new int[0];
+      deferredHashes = EMPTY;
       isFull = false;
     }
     mixWords(codes, count, INVERSE_MULTIPLIER);
@@ -159,6 +185,6 @@ public final class DistinctCodes {
   }
 
   public long getRetainedBytes() {
-    return (totalCapacity + slots.length) * Long.BYTES;
+    return (totalCapacity + deferredHashes.length) * Long.BYTES + (long) slots.length * Integer.BYTES;
   }
 }

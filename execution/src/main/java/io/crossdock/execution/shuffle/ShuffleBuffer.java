@@ -27,6 +27,9 @@ final class ShuffleBuffer {
   /** Small blocks are encoded and read more slowly, and large buffers leave the CPU cache. */
   private static final int TARGET_BLOCK_ROWS = RowBatch.MAX_ROW_COUNT / 2;
 
+  /** Scattering fewer rows per group costs more in calls than a further copy of the rows. */
+  private static final int MIN_SCATTERED_ROWS_PER_GROUP = 24;
+
   /** The buffer grows to at most twice its limit to give each partition this much. */
   private static final int MIN_BLOCK_BYTES = 8 << 10;
 
@@ -48,6 +51,11 @@ final class ShuffleBuffer {
    * Each has the input's columns and, if it spans several partitions, the partition of each row.
    */
   private final @Nullable RowBuffer[] groups;
+
+  /** Small batches that wait to be scattered together, in the layout of the groups. */
+  private @Nullable RowBuffer stagedRows;
+
+  private final IntVector stagedPartitions = new IntVector(DataType.INTEGER);
 
   private final BitSet fullGroups = new BitSet();
   private long addedRowCount;
@@ -83,13 +91,38 @@ final class ShuffleBuffer {
     }
     addedRowCount += batch.rowCount();
     addedBytes += estimateBytes(batch);
-    long rowLimit = getGroupRowLimit();
     // The row limit assumes the mean size, which a few wide rows hardly change.
     boolean hasWideRows = batch.getMaxRowBytes() > RowBatch.MAX_NARROW_ROW_BYTES;
     IntVector partitions = partitioner.computePartitions(batch);
-    int[] rows =
-        sorter.sortRows(partitions.getValues(), batch.rowCount(), 0, groupShift, groups.length);
     RowBatch storedRows = convertToStoredRows(batch, partitions, hasWideRows);
+    int minRowCount = MIN_SCATTERED_ROWS_PER_GROUP * (groups.length - 1);
+    if (hasWideRows || batch.rowCount() >= minRowCount) {
+      scatterStagedRows();
+      scatterRows(storedRows, partitions, hasWideRows);
+      return;
+    }
+    if (stagedRows == null) {
+      stagedRows = createGroup(storedRows);
+    }
+    stagedRows.appendBatch(storedRows);
+    stagedPartitions.appendRange(partitions, 0, batch.rowCount());
+    if (stagedRows.getRowCount() >= Math.min(2L * minRowCount, getGroupRowLimit() * groups.length / 8)) {
+      scatterStagedRows();
+    }
+  }
+
+  private void scatterStagedRows() {
+    if (stagedRows != null && stagedRows.getRowCount() > 0) {
+      scatterRows(stagedRows.getBatch(), stagedPartitions, false);
+      stagedRows.clear();
+      stagedPartitions.clear();
+    }
+  }
+
+  private void scatterRows(RowBatch storedRows, IntVector partitions, boolean hasWideRows) {
+    long rowLimit = getGroupRowLimit();
+    int[] rows =
+        sorter.sortRows(partitions.getValues(), storedRows.rowCount(), 0, groupShift, groups.length);
     for (int index = 0; index < groups.length; index++) {
       int count = sorter.getRowCount(index);
       if (count == 0) {
@@ -125,6 +158,8 @@ final class ShuffleBuffer {
   }
 
   private void flattenColumn(int columnIndex, StringIds ids) {
+    scatterStagedRows();
+    stagedRows = null;
     stringIds[columnIndex] = null;
     for (int index = 0; index < groups.length; index++) {
       RowBuffer group = groups[index];
@@ -165,6 +200,7 @@ final class ShuffleBuffer {
   }
 
   void markAllGroupsFull() {
+    scatterStagedRows();
     fullGroups.set(0, groups.length);
   }
 

@@ -13,6 +13,9 @@ final class DeltaDecoder {
   private int miniblockCount;
   private int miniblockSize;
 
+  /** The number of adjacent miniblocks of equal bit width that are being unpacked in one call. */
+  private int runLength;
+
   void decodeInts(ByteSource input, int[] output, int count) {
     int value = (int) readHeader(input, count);
     if (count > 0) {
@@ -21,10 +24,10 @@ final class DeltaDecoder {
     for (int index = 1; index < count; ) {
       int minDelta = (int) input.readZigzag();
       int bitWidths = input.takeBytes(miniblockCount);
-      for (int miniblock = 0; miniblock < miniblockCount && index < count; miniblock++) {
+      for (int miniblock = 0; miniblock < miniblockCount && index < count; miniblock += runLength) {
         int bitWidth = getBitWidth(input, bitWidths + miniblock);
-        int length = Math.min(miniblockSize, count - index);
-        int offset = takeMiniblock(input, bitWidth, length);
+        int length = findRun(input, bitWidths, miniblock, count - index);
+        int offset = takeRun(input, bitWidth, length);
         if (bitWidth <= Integer.SIZE) {
           BitUnpacker.unpackInts(input.bytes, offset, bitWidth, minDelta, output, index, length);
         } else {
@@ -46,7 +49,7 @@ final class DeltaDecoder {
     if (count > 0) {
       output[0] = value;
     }
-    int deltaCapacity = Math.min(MAX_PENDING_DELTA_COUNT + miniblockSize, count);
+    int deltaCapacity = Math.min(MAX_PENDING_DELTA_COUNT + miniblockSize * miniblockCount, count);
     if (deltas.length < deltaCapacity) {
       deltas = new int[deltaCapacity];
     }
@@ -54,10 +57,10 @@ final class DeltaDecoder {
     for (int index = 1; index < count; ) {
       long minDelta = input.readZigzag();
       int bitWidths = input.takeBytes(miniblockCount);
-      for (int miniblock = 0; miniblock < miniblockCount && index < count; miniblock++) {
+      for (int miniblock = 0; miniblock < miniblockCount && index < count; miniblock += runLength) {
         int bitWidth = getBitWidth(input, bitWidths + miniblock);
-        int length = Math.min(miniblockSize, count - index);
-        int offset = takeMiniblock(input, bitWidth, length);
+        int length = findRun(input, bitWidths, miniblock, count - index);
+        int offset = takeRun(input, bitWidth, length);
         boolean isNarrow =
             bitWidth < Integer.SIZE
                 && minDelta >= -PrefixSums.MAX_NARROW_DELTA
@@ -115,10 +118,22 @@ final class DeltaDecoder {
     return bitWidth;
   }
 
-  /** Consumes a miniblock, whose padding may be missing at the end of the page. */
-  private int takeMiniblock(ByteSource input, int bitWidth, int valueCount) {
+  /** Sets {@link #runLength}, and returns the run's value count. */
+  private int findRun(ByteSource input, int bitWidths, int firstMiniblock, int maxValueCount) {
+    int start = bitWidths + firstMiniblock;
+    runLength = 1;
+    while (firstMiniblock + runLength < miniblockCount
+        && runLength * miniblockSize < maxValueCount
+        && input.bytes[start + runLength] == input.bytes[start]) {
+      runLength++;
+    }
+    return Math.min(runLength * miniblockSize, maxValueCount);
+  }
+
+  /** Consumes a run, whose padding may be missing at the end of the page. */
+  private int takeRun(ByteSource input, int bitWidth, int valueCount) {
     long usedBytes = Math.ceilDiv((long) valueCount * bitWidth, Byte.SIZE);
-    long paddedBytes = (long) miniblockSize / Byte.SIZE * bitWidth;
+    long paddedBytes = (long) runLength * miniblockSize / Byte.SIZE * bitWidth;
     return input.takeBytes(Math.max(usedBytes, Math.min(paddedBytes, input.available())));
   }
 }

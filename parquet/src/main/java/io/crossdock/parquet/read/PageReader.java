@@ -95,7 +95,7 @@ final class PageReader {
         startEntry = next.firstRow();
         continue;
       }
-      PageHeader header = readHeader();
+      PageHeader header = PageHeaders.readHeader(run);
       Page next = new Page(header, run.takeSource(header.compressed_page_size));
       if (header.type == PageType.DICTIONARY_PAGE && header.isSetDictionary_page_header()) {
         dictionaryPage = next;
@@ -108,14 +108,6 @@ final class PageReader {
       }
     }
     return false;
-  }
-
-  private PageHeader readHeader() {
-    try {
-      return Util.readPageHeader(run);
-    } catch (IOException failure) {
-      throw new ParquetFormatException("a page header cannot be parsed", failure);
-    }
   }
 
   private int getEntryCount(PageHeader header) {
