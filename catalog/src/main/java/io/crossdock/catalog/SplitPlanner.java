@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import java.util.SplittableRandom;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.DeletionVectorLocation;
@@ -98,5 +99,19 @@ final class SplitPlanner {
   private static List<Long> getSplitOffsets(DataFile file) {
     List<Long> offsets = file.splitOffsets();
     return offsets == null || offsets.isEmpty() ? List.of(0L) : offsets;
+  }
+
+  /** Returns one of each {@code interval} consecutive splits, or all if {@code interval} is 0. */
+  static List<Split> sampleSplits(List<Split> splits, int interval) {
+    if (interval == 0) {
+      return splits;
+    }
+    // A fixed step could match a period of the data, such as the time of day.
+    SplittableRandom random = new SplittableRandom(0);
+    List<Split> sample = new ArrayList<>();
+    for (int start = 0; start < splits.size(); start += interval) {
+      sample.add(splits.get(random.nextInt(start, Math.min(splits.size(), start + interval))));
+    }
+    return sample;
   }
 }

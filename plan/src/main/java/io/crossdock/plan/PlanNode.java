@@ -44,6 +44,7 @@ public sealed interface PlanNode {
     public boolean readsOnlyStoredColumns() {
       return source instanceof ScanSource.IcebergTable table
           && !table.readsRewrittenFiles()
+          && table.sampleInterval() == 0
           && columns.stream().noneMatch(column -> column.source().isMetadata());
     }
 

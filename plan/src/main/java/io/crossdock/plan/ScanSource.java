@@ -6,16 +6,24 @@ import java.util.Objects;
 
 /** What a scan reads. */
 public sealed interface ScanSource {
-  /** One snapshot of a table or materialized view. */
-  record IcebergTable(String name, String metadataLocation, boolean readsRewrittenFiles)
+  /**
+   * One snapshot of a table or materialized view.
+   *
+   * @param sampleInterval if positive, the source has only about one in this many splits
+   */
+  record IcebergTable(String name, String metadataLocation, boolean readsRewrittenFiles, int sampleInterval)
       implements ScanSource {
     public IcebergTable(String name, String metadataLocation) {
-      this(name, metadataLocation, false);
+      this(name, metadataLocation, false, 0);
     }
 
     /** Returns the source of a scan that needs only the files in which its plan changes rows. */
     public IcebergTable selectRewrittenFiles() {
-      return new IcebergTable(name, metadataLocation, true);
+      return new IcebergTable(name, metadataLocation, true, 0);
+    }
+
+    public IcebergTable selectSample(int interval) {
+      return new IcebergTable(name, metadataLocation, false, interval);
     }
   }
 

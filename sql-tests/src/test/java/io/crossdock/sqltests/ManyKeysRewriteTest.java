@@ -70,6 +70,34 @@ class ManyKeysRewriteTest {
   }
 
   @Test
+  void findsTheTopGroupsWhetherOrNotASamplePredictsThem() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      SqlCluster.useNewSchema(connection);
+      // The frequent values of "spread" are in all row groups, and those of "clustered" in one each.
+      Outcome.requireSuccess(
+          connection,
+          """
+          CREATE TABLE t AS
+          SELECT i, CASE WHEN i % 7 = 0 THEN nullif(1000 / (i % 1000 + 1), 2) ELSE i END AS spread,
+                 CASE WHEN i % 7 = 0 THEN -sqrt(i / 100)::integer ELSE i END AS clustered
+          FROM generate_series(1, 300000) AS t(i)
+          """);
+      for (String query :
+          List.of(
+              "SELECT spread, count(*), avg(i), min(i::text) FILTER (WHERE i > 99) FROM t",
+              "SELECT spread::text, count(*) FILTER (WHERE i % 3 = 0), sum(i * 0.5) FROM t",
+              "SELECT clustered, sum(CASE WHEN i % 2 = 0 THEN i % 100 - 20 ELSE 0 END) FROM t",
+              "SELECT spread, sum(nullif(i % 100000, 1)) FROM t WHERE i > 5",
+              "SELECT i, sum(CASE WHEN i > 299996 THEN 3 ELSE 0 END) FROM t")) {
+        Outcome.requireSuccess(connection, "RESET disabled_rewrites");
+        Outcome.requireSuccess(connection, "SET size_estimate_factor = 1000");
+        checkRewrite(
+            connection, query + " GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10", "top_n_aggregation", "sample of");
+      }
+    }
+  }
+
+  @Test
   void partitionsDenseKeysByPage() throws SQLException {
     try (Connection connection = CLUSTER.openConnection()) {
       SqlCluster.useNewSchema(connection);

@@ -59,10 +59,13 @@ final class AggregateSet {
   void addRows(int[] groupIds, RowBatch batch) {
     for (BoundCall call : calls) {
       RowBatch arguments = call.readArguments(batch);
-      if (call.filterIndex < 0) {
-        call.accumulator.addRows(groupIds, arguments.columns(), batch.rowCount());
+      ColumnVector filter = call.filterIndex < 0 ? null : batch.getColumn(call.filterIndex);
+      if (filter == null || filter instanceof ConstantVector) {
+        if (filter == null || (!filter.getBase().isNull(0) && filter.getBase().getBoolean(0))) {
+          call.accumulator.addRows(groupIds, arguments.columns(), batch.rowCount());
+        }
       } else {
-        int count = selectRows(batch.getColumn(call.filterIndex), groupIds, batch.rowCount());
+        int count = selectRows(filter, groupIds, batch.rowCount());
         call.accumulator.addRows(
             selectedGroupIds,
             call.selector.selectRows(arguments, selectedRows, count).columns(),

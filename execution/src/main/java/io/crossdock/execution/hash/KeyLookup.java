@@ -1,5 +1,6 @@
 package io.crossdock.execution.hash;
 
+import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
@@ -85,12 +86,17 @@ public final class KeyLookup {
     resetWords(packing.getWordCount(), rowCount);
     for (int i = 0; i < integerKeys.size(); i++) {
       ColumnVector column = integerKeys.get(i);
+      long[] codes = words.get(packing.getWordIndex(i)).getValues();
+      if (isConstantNull(column) && packing.hasOnlyNull(i)) {
+        Arrays.fill(codes, 0, packing.startsWord(i) ? rowCount : 0, 0);
+        continue;
+      }
       packing.packColumn(
           i,
           IntegerColumns.readValues(column, rowCount, hashes),
           IntegerColumns.readNulls(column, rowCount, nulls),
           rowCount,
-          words.get(packing.getWordIndex(i)).getValues());
+codes);
     }
   }
 
@@ -98,6 +104,10 @@ public final class KeyLookup {
   void packArrayCodes(KeyPacking packing, List<? extends ColumnVector> integerKeys, int rowCount) {
     for (int i = 0; i < integerKeys.size(); i++) {
       ColumnVector column = integerKeys.get(i);
+      if (isConstantNull(column) && packing.hasOnlyNull(i)) {
+        Arrays.fill(arrayCodes, 0, i == 0 ? rowCount : 0, 0);
+        continue;
+      }
       int[] digits = i == 0 ? arrayCodes : rows;
       if (!(column instanceof IntVector ints
           && packing.tryComputeDigits(i, ints.getValues(), rowCount, digits))) {
@@ -107,6 +117,10 @@ public final class KeyLookup {
       packing.appendDigits(
           i, digits, IntegerColumns.readNulls(column, rowCount, nulls), rowCount, arrayCodes);
     }
+  }
+
+  private static boolean isConstantNull(ColumnVector column) {
+    return column instanceof ConstantVector && column.getBase().isNull(0);
   }
 
   private void resetWords(int wordCount, int rowCount) {

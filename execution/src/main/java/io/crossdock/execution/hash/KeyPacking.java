@@ -100,7 +100,7 @@ final class KeyPacking {
     long minimum = minimums[column];
     long lastDigit = valueCounts[column] - 1;
     long radix = valueCounts[column] + 1;
-    boolean isFirst = column == 0 || wordIndexes[column - 1] != wordIndexes[column];
+    boolean isFirst = startsWord(column);
     if (nulls != null) {
       for (int i = 0; i < count; i++) {
         long code = isFirst ? 0 : codes[i];
@@ -119,6 +119,15 @@ final class KeyPacking {
         codes[i] = (codes[i] * radix + digit) | ((digit | (lastDigit - digit) | codes[i]) >> 63);
       }
     }
+  }
+
+  /** Returns true if the column's only digit is that of NULL, which leaves a code unchanged. */
+  boolean hasOnlyNull(int column) {
+    return valueCounts[column] == 0;
+  }
+
+  boolean startsWord(int column) {
+    return column == 0 || wordIndexes[column - 1] != wordIndexes[column];
   }
 
   /** Writes the digit of each value, or -1. Requires that the codes fit an {@code int}. */

@@ -1,5 +1,6 @@
 package io.crossdock.execution.hash;
 
+import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
@@ -74,7 +75,10 @@ public final class ValueInterner {
   public IntVector internValues(ColumnVector column, int rowCount, boolean addsValues) {
     ids.reset(rowCount);
     totalRowCount += rowCount;
-    if (!(column instanceof DictionaryVector vector)
+    if (column instanceof ConstantVector && rowCount > 0) {
+      resolveIds(column.getBase(), 1, addsValues);
+      Arrays.fill(ids.getValues(), 1, rowCount, ids.getInt(0));
+    } else if (!(column instanceof DictionaryVector vector)
         || !prepareCache(vector.getBase(), rowCount, addsValues)) {
       resolveIds(column, rowCount, addsValues);
     } else if (!gatherIds(vector.getIndexes(), rowCount)) {

@@ -81,17 +81,23 @@ final class JoinIndexer {
     sliceKeyIds = new int[Math.min(rowCount, RowBatch.MAX_ROW_COUNT)];
     valueScratch = new long[sliceKeyIds.length];
     summaries = new KeySummary[keyTypes.size()];
-    boolean filtersScans =
-        !JoinSemantics.keepsUnmatchedProbeRows(join.type())
+    boolean summarizesKeys =
+        (!JoinSemantics.keepsUnmatchedProbeRows(join.type()) || (testsOnlyMembership() && KeySummary.hasBitmap(keyRanges.getFirst(), rowCount)))
             && rowCount <= MAX_FILTERED_ROW_COUNT
             && JoinSemantics.probesScan(join);
-    for (int i = 0; filtersScans && i < summaries.length; i++) {
+    for (int i = 0; summarizesKeys && i < summaries.length; i++) {
       if (!join.keys().get(i).matchesNull()
           && !keyTypes.get(i).isNested()
           && keyTypes.get(i).getPhysicalType() != PhysicalType.BOOLEAN) {
         summaries[i] = new KeySummary(keyRanges.get(i), rowCount);
       }
     }
+  }
+
+  private boolean testsOnlyMembership() {
+    return (join.type() == JoinType.SEMI || join.type() == JoinType.MARK)
+        && keyIndexes.length == 1
+        && join.filter() == null;
   }
 
   /** Returns the bytes that indexing {@code rowCount} rows needs, besides a copy of the keys. */
@@ -234,7 +240,7 @@ final class JoinIndexer {
     List<RuntimeFilter> filters = new ArrayList<>();
     for (int i = 0; i < summaries.length; i++) {
       KeySummary summary = summaries[i];
-      if (summary != null) {
+      if (summary != null && !JoinSemantics.keepsUnmatchedProbeRows(join.type())) {
         filters.add(new RuntimeFilter(join.keys().get(i).left(), summary));
       }
     }
@@ -249,6 +255,7 @@ final class JoinIndexer {
         rangeIndex,
         hasNullKey,
         partialKeys,
+        testsOnlyMembership() && KeySummary.hasBitmap(keyRanges.getFirst(), rowCount) ? summaries[0] : null,
         List.copyOf(filters));
   }
 }

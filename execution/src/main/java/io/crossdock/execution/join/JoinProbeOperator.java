@@ -34,7 +34,7 @@ public final class JoinProbeOperator implements Operator {
   private final JoinTable table;
   private final KeyLookup lookup;
 
-  /** Replaces the lookup of a semi join. A bitmap takes a 32nd of the CPU cache of an index. */
+  /** Replaces the lookup. A bitmap takes a 32nd of the CPU cache of an index. */
   private final @Nullable KeySummary exactKeys;
 
   private final int[] keyIndexes;
@@ -70,16 +70,7 @@ public final class JoinProbeOperator implements Operator {
     type = join.type();
     lookup = table.keys.createLookup();
     keyIndexes = JoinSemantics.getProbeKeyIndexes(join);
-    exactKeys =
-        type == JoinType.SEMI
-                && earlierOutcomes == null
-                && !JoinSemantics.visitsPairs(join)
-                && keyIndexes.length == 1
-                && !table.getRuntimeFilters().isEmpty()
-                && table.getRuntimeFilters().getFirst().keys() instanceof KeySummary summary
-                && summary.isExact()
-            ? summary
-            : null;
+    exactKeys = earlierOutcomes == null && !table.hasNullKey ? table.exactKeys : null;
     cursor = new PairCursor(table);
     outputGatherer = new PairGatherer(join, table, join.outputs());
     Expression predicate = JoinSemantics.getPairCondition(join);
@@ -107,7 +98,7 @@ public final class JoinProbeOperator implements Operator {
     input = batch;
     int rowCount = batch.rowCount();
     List<? extends ColumnVector> keys = batch.selectColumns(keyIndexes).columns();
-    if (exactKeys != null) {
+    if (exactKeys != null && (type == JoinType.SEMI || !keys.getFirst().mayHaveNulls())) {
       foundRowCount = exactKeys.selectRows(keys.getFirst(), null, rowCount, cursor.probeRows);
       phase = Phase.FOUND_KEYS;
       return;
@@ -161,7 +152,7 @@ public final class JoinProbeOperator implements Operator {
       }
       case FOUND_KEYS -> {
         input = null;
-        yield gatherProbeRows(batch, foundRowCount);
+        yield type == JoinType.MARK ? markFoundRows(batch) : gatherProbeRows(batch, foundRowCount);
       }
       case PROBE_ROWS -> selectProbeRows(batch);
     };
@@ -170,6 +161,16 @@ public final class JoinProbeOperator implements Operator {
   @Override
   public boolean isFinished() {
     return isInputFinished && nextBuildRow == matchedBuildRows.length;
+  }
+
+  private RowBatch markFoundRows(RowBatch batch) {
+    marks.reset(batch.rowCount());
+    boolean[] values = marks.getValues();
+    Arrays.fill(values, 0, batch.rowCount(), false);
+    for (int i = 0; i < foundRowCount; i++) {
+      values[cursor.probeRows[i]] = true;
+    }
+    return outputGatherer.gatherPairs(batch, null, cursor.buildRows, batch.rowCount(), marks);
   }
 
   private @Nullable RowBatch matchPairs(RowBatch batch) {

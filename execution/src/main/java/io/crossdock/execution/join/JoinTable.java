@@ -32,6 +32,9 @@ public final class JoinTable {
   /** Null unless {@link JoinSemantics#testsNullKeyPairs}. */
   final @Nullable PartialKeyIndex partialKeys;
 
+  /** For a semi or mark join without a filter, the bitmap of its only key, if there is one. */
+  final @Nullable KeySummary exactKeys;
+
   private final List<RuntimeFilter> runtimeFilters;
 
   /**
@@ -48,7 +51,9 @@ public final class JoinTable {
       @Nullable RangeIndex rangeIndex,
       boolean hasNullKey,
       @Nullable PartialKeyIndex partialKeys,
+      @Nullable KeySummary exactKeys,
       List<RuntimeFilter> runtimeFilters) {
+    this.exactKeys = exactKeys;
     this.keys = keys;
     this.columns = columns;
     this.rowCount = rowCount;
@@ -77,6 +82,7 @@ public final class JoinTable {
     for (ColumnStore column : columns) {
       byteCount += column == null ? 0 : column.getRetainedBytes();
     }
+    byteCount += exactKeys != null && runtimeFilters.isEmpty() ? exactKeys.getRetainedBytes() : 0;
     for (RuntimeFilter filter : runtimeFilters) {
       byteCount += filter.keys().getRetainedBytes();
     }

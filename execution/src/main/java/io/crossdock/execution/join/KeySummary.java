@@ -60,13 +60,7 @@ public final class KeySummary implements ValueSet {
   /** {@code range} covers all values of an integer column, and is empty for other types. */
   KeySummary(ValueRange range, int rowCount) {
     this.range = range;
-    boolean isBitmap =
-        !range.isEmpty()
-            && range.getSize()
-                <= Math.clamp(
-                    (long) rowCount * BITMAP_LIMIT_BITS_PER_ROW,
-                    MIN_BITMAP_LIMIT_BITS,
-                    KeyBitmap.MAX_RANGE_SIZE);
+    boolean isBitmap = hasBitmap(range, rowCount);
     bitmap = isBitmap ? new KeyBitmap(range) : null;
     int bloomWordCount =
         Integer.highestOneBit((int) ((long) rowCount * BLOOM_BITS_PER_ROW / Long.SIZE) | 32) * 2;
@@ -157,9 +151,10 @@ public final class KeySummary implements ValueSet {
     return vector.mayHaveNulls() ? removeNulls(vector, selectedRows, selectedCount) : selectedCount;
   }
 
-  /** Returns true if {@link #selectRows} selects only the rows that match. */
-  boolean isExact() {
-    return bitmap != null;
+  /** Returns true if the summary of these values is exact. */
+  static boolean hasBitmap(ValueRange range, int rowCount) {
+    return !range.isEmpty()
+        && range.getSize() <= Math.clamp((long) rowCount * BITMAP_LIMIT_BITS_PER_ROW, MIN_BITMAP_LIMIT_BITS, KeyBitmap.MAX_RANGE_SIZE);
   }
 
   private static int removeNulls(ColumnVector vector, int[] rows, int count) {

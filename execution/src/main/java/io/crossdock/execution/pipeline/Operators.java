@@ -1,5 +1,6 @@
 package io.crossdock.execution.pipeline;
 
+import io.crossdock.execution.aggregate.BranchedAggregationOperator;
 import io.crossdock.execution.aggregate.AggregationHistory;
 import io.crossdock.execution.aggregate.DistinctOperator;
 import io.crossdock.execution.aggregate.HashAggregationOperator;
@@ -65,10 +66,14 @@ public final class Operators {
 
   static Operator createAggregation(
       PlanNode.Aggregate node, AggregationHistory history, OperatorContext context) {
-    Operator general =
-        node.step().outputsStates()
-            ? new PartialAggregationOperator(node, context)
-            : new HashAggregationOperator(node, history, context);
+    Operator general;
+    if (!node.step().outputsStates()) {
+      general = new HashAggregationOperator(node, history, context);
+    } else if (BranchedAggregationOperator.isSupported(node)) {
+      general = new BranchedAggregationOperator(node, context);
+    } else {
+      general = new PartialAggregationOperator(node, context);
+    }
     return DistinctOperator.isSupported(node)
         ? new DistinctOperator(node, general, context)
         : general;

@@ -57,6 +57,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A scan without buckets reads nothing: the third if the data is skewed, the second if it is
  * uniform. The result is exact in every case.
+ *
+ * <p>In a large table, a sample predicts the seeds, and the first scan also aggregates their
+ * groups. The second then has only the buckets that the sample has missed, usually none.
  */
 public final class TopNAggregationRewriter {
   private static final int MIN_BUCKET_COUNT = 1 << 15;
@@ -78,8 +81,16 @@ public final class TopNAggregationRewriter {
   /** The factor by which a seed's bound exceeds the least of the largest bounds. */
   private static final double SEED_MARGIN = 1.25;
 
-  /** The estimated part of the rows that the second or third scan aggregates. */
-  private static final double SELECTED_ROW_FRACTION = 0.05;
+  // The estimated partial groups of the seeds and of the remaining buckets, per input row.
+  private static final double SEED_ROW_FRACTION = 0.005;
+  private static final double REMAINING_ROW_FRACTION = 0.05;
+
+  private static final int SAMPLE_ROWS_PER_BUCKET = 128;
+
+  /** A larger sample and its stages cost about as much as they save. */
+  private static final int MIN_SAMPLE_INTERVAL = 16;
+
+  private static final int MAX_SAMPLE_INTERVAL = 64;
 
   private static final WindowCall.Frame WHOLE_PARTITION =
       new WindowCall.Frame(
@@ -91,12 +102,17 @@ public final class TopNAggregationRewriter {
   /** A planned stage and the columns of its plan. */
   private record StoredRows(SharedStage stage, List<Column> columns) {}
 
+  /** The buckets that earlier scans have aggregated, and their top groups if there was such a scan. */
+  private record Search(StoredRows bounds, List<StoredRows> seeds, @Nullable StoredRows topGroups) {}
+
   private final CardinalityEstimator estimator;
   private final IdAllocator idAllocator;
   private final StagePlanner stagePlanner;
+  private final boolean allowsSampling;
 
   public TopNAggregationRewriter(
-      CardinalityEstimator estimator, IdAllocator idAllocator, StagePlanner stagePlanner) {
+      CardinalityEstimator estimator, IdAllocator idAllocator, StagePlanner stagePlanner, boolean allowsSampling) {
+    this.allowsSampling = allowsSampling;
     this.estimator = estimator;
     this.idAllocator = idAllocator;
     this.stagePlanner = stagePlanner;
@@ -178,106 +194,121 @@ public final class TopNAggregationRewriter {
   }
 
   private PlanNode rewriteTopN(TopN topN) {
-    StoredRows bounds = storeRows(computeBounds(copyPlan(topN)));
-    StoredRows seeds = storeRows(selectSeeds(readRows(bounds), topN.count()));
-    StoredRows seedGroups = storeRows(aggregateBuckets(topN, readRows(seeds)));
-    PlanNode candidates = selectCandidates(topN, readRows(bounds), readRows(seedGroups));
-    PlanNode otherBuckets = joinOnBucket(JoinType.ANTI, candidates, readRows(seeds));
-    UnionAll union =
-        new UnionAll(
-            List.of(readRows(seedGroups), aggregateBuckets(topN, otherBuckets)),
-            topN.getOutputColumns());
-    return new TopN(union, topN.keys(), topN.count());
+    int sampleInterval = chooseSampleInterval(topN);
+    Search search;
+    if (sampleInterval < MIN_SAMPLE_INTERVAL) {
+      BucketBounds bounds = createBounds(copyPlan(topN));
+      search = new Search(storeBounds(topN, bounds, bounds.createAggregate()), List.of(), null);
+    } else {
+      search = aggregatePredictedSeeds(topN, predictSeeds(copyPlan(topN), sampleInterval));
+    }
+    PlanNode seedBounds = selectSeeds(readRows(search.bounds()), topN.count());
+    StoredRows seeds = storeRows(selectRemainingBuckets(topN, seedBounds, search));
+    search =
+        new Search(
+            search.bounds(),
+            Plans.concatenate(search.seeds(), List.of(seeds)),
+            storeRows(mergeGroups(copyPlan(topN), search, readRows(seeds), SEED_ROW_FRACTION)));
+    PlanNode otherBuckets = selectRemainingBuckets(topN, readRows(search.bounds()), search);
+    return mergeGroups(topN, search, otherBuckets, REMAINING_ROW_FRACTION);
   }
 
-  /** Outputs each bucket, its bound and, if a NULL sum ranks first, its count of NULL values. */
-  private PlanNode computeBounds(TopN topN) {
+  private int chooseSampleInterval(TopN topN) {
+    Aggregate aggregate = getAggregate(topN);
+    boolean isSupported =
+        allowsSampling
+            && topN.findNodes(TableScan.class).getFirst().readsOnlyStoredColumns()
+            && aggregate.calls().stream().allMatch(call -> Plans.isMergeable(call) && call.sortKeys().isEmpty());
+    double rowsPerBucket = estimator.getRowCount(aggregate.input()) / getBucketCount(topN);
+    return isSupported ? (int) Math.min(MAX_SAMPLE_INTERVAL, rowsPerBucket / SAMPLE_ROWS_PER_BUCKET) : 0;
+  }
+
+  private StoredRows predictSeeds(TopN topN, int sampleInterval) {
+    PlanNode bounds = sampleScan(createBounds(topN).createAggregate(), sampleInterval);
+    estimator.putEstimate(bounds, new Estimate(getBucketCount(topN), Map.of()));
+    return storeRows(Plans.selectColumns(selectSeeds(bounds, topN.count()), List.of(getBucket(bounds))));
+  }
+
+  private static PlanNode sampleScan(PlanNode node, int interval) {
+    return node instanceof TableScan scan && scan.source() instanceof ScanSource.IcebergTable table
+        ? new TableScan(scan.scanId(), table.selectSample(interval), scan.columns(), scan.filter(), scan.outputs(), false)
+        : node.mapInputs(input -> sampleScan(input, interval));
+  }
+
+  /** Computes the bounds of all buckets and the groups of {@code seeds} in one scan. */
+  private Search aggregatePredictedSeeds(TopN original, StoredRows seeds) {
+    TopN topN = copyPlan(original);
+    Aggregate aggregate = getAggregate(topN);
+    BucketBounds bounds = createBounds(topN);
+    Column isSeed = idAllocator.createColumn("is_seed", DataType.BOOLEAN);
+    PlanNode seedRows = readRows(seeds);
+    Join markedRows =
+        new Join(
+            JoinType.MARK,
+            bounds.rows,
+            seedRows,
+            List.of(new JoinKey(bounds.bucket, getBucket(seedRows), false)),
+            null,
+            isSeed,
+            Plans.concatenate(bounds.rows.getOutputColumns(), List.of(isSeed)),
+            true);
+    AggregateFusion fusion =
+        new AggregateFusion(
+            List.of(bounds.hasWeight == null ? Literal.ofBoolean(true) : bounds.hasWeight, isSeed), idAllocator);
+    List<Column> boundColumns = fusion.defineBranch(0, List.of(bounds.bucket), bounds.calls);
+    List<Column> groupColumns = fusion.defineBranch(1, aggregate.groupKeys(), aggregate.calls());
+    Aggregate fused = fusion.createAggregate(markedRows);
+    Estimate estimate = new Estimate(SEED_ROW_FRACTION * estimator.getRowCount(aggregate.input()), Map.of());
+    estimator.putEstimate(fused.input(), estimate);
+    estimator.putEstimate(fused, estimate);
+    SharedStage stage = stagePlanner.planSharedStage(fused);
+    Expression isGroup = new Expression.IsNull(boundColumns.getFirst());
+    return new Search(
+        storeBounds(topN, bounds, readBranch(stage, fused, new Expression.Not(isGroup), boundColumns)),
+        List.of(seeds),
+        storeRows(replaceInput(topN, readBranch(stage, fused, isGroup, groupColumns))));
+  }
+
+  /** Returns copies of {@code columns}, for the rows of {@code plan} that pass {@code condition}. */
+  private PlanNode readBranch(SharedStage stage, PlanNode plan, Expression condition, List<Column> columns) {
+    PlanNode read = stage.createRead(copyColumns(plan.getOutputColumns()));
+    Map<Column, Column> copies = Plans.zipColumns(plan.getOutputColumns(), read.getOutputColumns());
+    return Plans.selectColumns(
+        new Filter(read, Expressions.replaceColumns(condition, copies)),
+        columns.stream().map(column -> Objects.requireNonNull(copies.get(column))).toList());
+  }
+
+  private BucketBounds createBounds(TopN topN) {
     AggregateCall measure = Objects.requireNonNull(findMeasure(topN));
-    Column bucket = idAllocator.createColumn("bucket", DataType.INTEGER);
-    List<Assignment> additions = new ArrayList<>(List.of(new Assignment(bucket, hashKeys(topN))));
-    List<AggregateCall> calls = new ArrayList<>(List.of(measure));
-    if (measure.name().equals("sum")) {
-      Expression value = measure.arguments().getFirst();
-      Expression clamped =
-          FunctionRegistry.createCall("greatest", List.of(value, createZero(value.type())));
-      calls.set(0, createCall("sum", addColumn(additions, "weight", clamped), null));
-      if (mayRankNullFirst(topN, measure) && !isNeverNull(getAggregate(topN).input(), value)) {
-        Column isNull = addColumn(additions, "is_null", new Expression.IsNull(value));
-        calls.add(createCall("count", null, isNull));
-      }
-    }
-    PlanNode input = getAggregate(topN).input();
-    PlanNode weightedRows = removeZeroWeights(input, measure);
-    PlanNode rows = Plans.addColumns(weightedRows, additions);
-    Aggregate bounds =
-        new Aggregate(
-            weightedRows == input ? rows : addEmptyBuckets(rows, bucket, calls.getFirst(), topN),
-            List.of(bucket),
-            List.copyOf(calls),
-            AggregateStep.SINGLE);
-    PlanNode pruned = ColumnPruner.prunePlan(bounds);
-    int bucketCount = getBucketCount(topN);
-    estimator.putEstimate(pruned, new Estimate(bucketCount, Map.of()));
-    return pruned;
+    return new BucketBounds(
+        getAggregate(topN).input(), hashKeys(topN), measure, mayRankNullFirst(topN, measure), idAllocator);
   }
 
-  /** Moves the condition of a conditional count or sum into the scan, or returns {@code input}. */
-  private static PlanNode removeZeroWeights(PlanNode input, AggregateCall measure) {
-    if (!(input instanceof Project project && project.input() instanceof TableScan scan)) {
-      return input;
-    }
-    Map<Column, Expression> definitions = Plans.getDefinitions(project);
-    Expression condition = measure.filter() == null ? null : definitions.get(measure.filter());
-    if (measure.name().equals("sum")
-        && Expressions.replaceColumns(measure.arguments().getFirst(), definitions)
-            instanceof Expression.Case(List<Expression.When> branches, Literal otherwise)
-        && branches.size() == 1
-        && otherwise.value().equals(new ScalarValue.LongValue(0))) {
-      condition = branches.getFirst().condition();
-    }
-    if (condition == null || FunctionRegistry.canFail(condition)) {
-      return input;
-    }
-    Expression filter =
-        Expressions.combineConjuncts(
-            Plans.concatenate(
-                Expressions.splitConjuncts(scan.filter()), Expressions.splitConjuncts(condition)));
-    return project.mapInputs(_ ->
-        new TableScan(scan.scanId(), scan.source(), scan.columns(), filter, scan.outputs(), false));
+  private StoredRows storeBounds(TopN topN, BucketBounds bounds, PlanNode rows) {
+    PlanNode allBuckets = bounds.addEmptyBuckets(rows, getBucketCount(topN));
+    estimator.putEstimate(rows, new Estimate(getBucketCount(topN), Map.of()));
+    estimator.putEstimate(allBuckets, estimator.getEstimate(rows));
+    return storeRows(allBuckets);
   }
 
-  /**
-   * Adds a row of weight 0 for each bucket, because groups without any weight can be in the result.
-   */
-  private PlanNode addEmptyBuckets(PlanNode rows, Column bucket, AggregateCall bound, TopN topN) {
-    Column value = idAllocator.createColumn("value", DataType.BIGINT);
-    TableScan series =
-        TableScan.of(
-            idAllocator.createScanId(),
-            new ScanSource.Series(0, 1, getBucketCount(topN)),
-            List.of(new PlanNode.ScanColumn(value, TableColumn.of(value.name(), value.type()))));
-    List<Assignment> copies = new ArrayList<>();
-    List<Assignment> constants = new ArrayList<>();
-    for (Column column : rows.getOutputColumns()) {
-      Expression constant =
-          column.equals(bucket)
-              ? TypeCoercion.coerce(value, DataType.INTEGER)
-              : bound.name().equals("sum") && bound.arguments().contains(column)
-                  ? createZero(column.type())
-                  : new Literal(column.type(), ScalarValue.ofNull());
-      addColumn(copies, column.name(), column);
-      addColumn(constants, column.name(), constant);
+  /** Returns the buckets of {@code bounds} that have not been aggregated and can reach the top. */
+  private PlanNode selectRemainingBuckets(TopN topN, PlanNode bounds, Search search) {
+    PlanNode buckets =
+        search.topGroups() == null
+            ? Plans.selectColumns(bounds, List.of(getBucket(bounds)))
+            : selectCandidates(topN, bounds, readRows(search.topGroups()));
+    for (StoredRows seeds : search.seeds()) {
+      buckets = joinOnBucket(JoinType.ANTI, buckets, readRows(seeds));
     }
-    return new UnionAll(
-        List.of(new Project(rows, copies), new Project(series, constants)),
-        rows.getOutputColumns());
+    return buckets;
   }
 
-  private static boolean isNeverNull(PlanNode input, Expression value) {
-    return ExpressionProperties.isNeverNull(
-        input instanceof Project project
-            ? Expressions.replaceColumns(value, Plans.getDefinitions(project))
-            : value);
+  /** Returns the top groups among those so far and those of {@code buckets}. */
+  private PlanNode mergeGroups(TopN topN, Search search, PlanNode buckets, double rowFraction) {
+    PlanNode groups = aggregateBuckets(topN, buckets, rowFraction);
+    return search.topGroups() == null
+        ? groups
+        : replaceInput(topN, new UnionAll(List.of(readRows(search.topGroups()), groups), topN.getOutputColumns()));
   }
 
   /** Any choice of seeds gives the same result, so floating-point arithmetic does no harm. */
@@ -297,18 +328,16 @@ public final class TopNAggregationRewriter {
             TypeCoercion.coerce(bound, DataType.DOUBLE),
             FunctionRegistry.createCall(
                 "*", List.of(TypeCoercion.coerce(least, DataType.DOUBLE), margin)));
-    return Plans.selectColumns(
-        new Filter(new Window(largest, List.of(), List.of(), List.of(call)), standsOut),
-        List.of(getBucket(bounds)));
+    return Plans.selectColumns(new Filter(new Window(largest, List.of(), List.of(), List.of(call)), standsOut), bounds.getOutputColumns());
   }
 
   /** Keeps the buckets that can hold a group which precedes or ties with the last seed group. */
   private PlanNode selectCandidates(TopN topN, PlanNode bounds, PlanNode seedGroups) {
     int measureIndex = topN.getOutputColumns().indexOf(topN.keys().getFirst().column());
     Column measure = seedGroups.getOutputColumns().get(measureIndex);
-    AggregateCall threshold = createCall("min", measure, null);
+    AggregateCall threshold = BucketBounds.createCall(idAllocator, "min", measure, null);
     AggregateCall rankedCount =
-        createCall("count", topN.keys().getFirst().nullsFirst() ? null : measure, null);
+        BucketBounds.createCall(idAllocator, "count", topN.keys().getFirst().nullsFirst() ? null : measure, null);
     Aggregate summary =
         new Aggregate(seedGroups, List.of(), List.of(threshold, rankedCount), AggregateStep.SINGLE);
     List<Column> columns = bounds.getOutputColumns();
@@ -322,7 +351,7 @@ public final class TopNAggregationRewriter {
         new Comparison(ComparisonOperator.GREATER_OR_EQUAL, columns.get(1), threshold.output()));
     if (columns.size() > 2) {
       conditions.add(
-          new Comparison(ComparisonOperator.GREATER, columns.get(2), createZero(DataType.BIGINT)));
+          new Comparison(ComparisonOperator.GREATER, columns.get(2), BucketBounds.createZero(DataType.BIGINT)));
     }
     return new Join(
         JoinType.SEMI,
@@ -336,7 +365,7 @@ public final class TopNAggregationRewriter {
   }
 
   /** Returns a copy of {@code original} that reads only the rows of {@code buckets}. */
-  private PlanNode aggregateBuckets(TopN original, PlanNode buckets) {
+  private PlanNode aggregateBuckets(TopN original, PlanNode buckets, double rowFraction) {
     TopN topN = copyPlan(original);
     Aggregate aggregate = getAggregate(topN);
     Column bucket = idAllocator.createColumn("bucket", DataType.INTEGER);
@@ -351,7 +380,7 @@ public final class TopNAggregationRewriter {
             aggregate.input().getOutputColumns(),
             true);
     Estimate input = estimator.getEstimate(aggregate.input());
-    estimator.putEstimate(selected, input.withRowCount(SELECTED_ROW_FRACTION * input.rowCount()));
+    estimator.putEstimate(selected, input.withRowCount(rowFraction * input.rowCount()));
     return new TopN(aggregate.mapInputs(_ -> selected), topN.keys(), topN.count());
   }
 
@@ -370,28 +399,12 @@ public final class TopNAggregationRewriter {
         "hash_bucket", Plans.concatenate(bucketCount, getAggregate(topN).groupKeys()));
   }
 
-  private static Expression createZero(DataType type) {
-    return TypeCoercion.coerce(Literal.ofLong(DataType.SMALLINT, 0), type);
-  }
-
-  private Column addColumn(List<Assignment> additions, String name, Expression expression) {
-    Column column = idAllocator.createColumn(name, expression.type());
-    additions.add(new Assignment(column, expression));
-    return column;
-  }
-
-  private AggregateCall createCall(
-      String name, @Nullable Column argument, @Nullable Column filter) {
-    List<Expression> arguments = argument == null ? List.of() : List.of(argument);
-    DataType type =
-        AggregateRegistry.resolve(name, arguments.stream().map(Expression::type).toList())
-            .resultType();
-    return new AggregateCall(
-        idAllocator.createColumn(name, type), name, arguments, false, filter, List.of(), List.of());
-  }
-
   private TopN copyPlan(TopN topN) {
-    PlanNode input = new PlanCopier(idAllocator).copyPlan(topN.input());
+    return replaceInput(topN, new PlanCopier(idAllocator).copyPlan(topN.input()));
+  }
+
+  /** {@code input} has the columns of {@code topN}, or copies of them. */
+  private static TopN replaceInput(TopN topN, PlanNode input) {
     Map<Column, Column> copies =
         Plans.zipColumns(topN.getOutputColumns(), input.getOutputColumns());
     List<SortKey> keys =
@@ -405,18 +418,17 @@ public final class TopNAggregationRewriter {
     return new TopN(input, keys, topN.count());
   }
 
+  private List<Column> copyColumns(List<Column> columns) {
+    return columns.stream().map(column -> idAllocator.createColumn(column.name(), column.type())).toList();
+  }
+
   private StoredRows storeRows(PlanNode plan) {
     return new StoredRows(stagePlanner.planSharedStage(plan), plan.getOutputColumns());
   }
 
   /** Reads all rows in one task. They are few, and a parallel read would need a further stage. */
   private PlanNode readRows(StoredRows rows) {
-    PlanNode read =
-        rows.stage()
-            .createRead(
-                rows.columns().stream()
-                    .map(column -> idAllocator.createColumn(column.name(), column.type()))
-                    .toList());
+    PlanNode read = rows.stage().createRead(copyColumns(rows.columns()));
     PlanNode wholeRead =
         new PlanNode.ExchangeRead(
             ((PlanNode.ExchangeRead) read).stageId(), read.getOutputColumns(), true);

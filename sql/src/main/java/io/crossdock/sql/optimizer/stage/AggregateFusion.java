@@ -1,0 +1,100 @@
+package io.crossdock.sql.optimizer.stage;
+
+import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.function.cast.TypeCoercion;
+import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Comparison;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.JoinKey;
+import io.crossdock.plan.JoinType;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.PlanNode.Aggregate;
+import io.crossdock.plan.PlanNode.AggregateStep;
+import io.crossdock.plan.PlanNode.Assignment;
+import io.crossdock.plan.PlanNode.Filter;
+import io.crossdock.plan.PlanNode.Join;
+import io.crossdock.plan.PlanNode.Project;
+import io.crossdock.plan.PlanNode.TableScan;
+import io.crossdock.plan.PlanNode.TopN;
+import io.crossdock.plan.PlanNode.UnionAll;
+import io.crossdock.plan.PlanNode.Window;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SortKey;
+import io.crossdock.plan.WindowCall;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.decorrelation.PlanCopier;
+import io.crossdock.sql.optimizer.analysis.Determinism;
+import io.crossdock.sql.optimizer.analysis.ExpressionProperties;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.sql.optimizer.cost.Estimate;
+import io.crossdock.sql.optimizer.rule.ColumnPruner;
+import io.crossdock.sql.optimizer.stage.SubplanSharing.SharedStage;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import io.crossdock.plan.PlanNode.Expand;
+
+/**
+ * Computes several aggregations of one input in a single pass. Each has its own branch of an {@link
+ * Expand}, in which the keys of the others are NULL and their calls receive no row.
+ */
+final class AggregateFusion {
+  private final IdAllocator idAllocator;
+  private final List<Column> outputs = new ArrayList<>();
+  private final List<List<Expression>> projections = new ArrayList<>();
+  private final List<Column> keys = new ArrayList<>();
+  private final List<AggregateCall> calls = new ArrayList<>();
+
+  /** Branch {@code i} aggregates the rows for which {@code conditions.get(i)} is true. */
+  AggregateFusion(List<Expression> conditions, IdAllocator idAllocator) {
+    this.idAllocator = idAllocator;
+    outputs.add(idAllocator.createColumn("is_selected", DataType.BOOLEAN));
+    conditions.forEach(condition -> projections.add(new ArrayList<>(List.of(condition))));
+  }
+
+  /** Returns the output columns of the keys and then of the calls, which must be unordered. */
+  List<Column> defineBranch(int branch, List<Column> branchKeys, List<AggregateCall> branchCalls) {
+    List<Column> columns = new ArrayList<>();
+    branchKeys.forEach(key -> columns.add(addOutput(branch, key.name(), key)));
+    keys.addAll(columns);
+    for (AggregateCall call : branchCalls) {
+      List<Expression> arguments =
+          call.arguments().stream()
+              .map(value -> value instanceof Column column ? addOutput(branch, column.name(), column) : value)
+              .toList();
+      Column filter =
+          addOutput(branch, "is_input", call.filter() == null ? Literal.ofBoolean(true) : call.filter());
+      calls.add(
+          new AggregateCall(
+              call.output(), call.name(), arguments, call.isDistinct(), filter, List.of(), List.of()));
+      columns.add(call.output());
+    }
+    return columns;
+  }
+
+  private Column addOutput(int branch, String name, Expression value) {
+    for (int i = 0; i < projections.size(); i++) {
+      projections.get(i).add(i == branch ? value : new Literal(value.type(), ScalarValue.ofNull()));
+    }
+    outputs.add(idAllocator.createColumn(name, value.type()));
+    return outputs.getLast();
+  }
+
+  Aggregate createAggregate(PlanNode input) {
+    Expand expand =
+        new Expand(input, List.copyOf(outputs), projections.stream().map(List::copyOf).toList());
+    return new Aggregate(
+        new Filter(expand, outputs.getFirst()), List.copyOf(keys), List.copyOf(calls), AggregateStep.SINGLE);
+  }
+}
