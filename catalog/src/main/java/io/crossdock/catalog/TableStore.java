@@ -391,8 +391,10 @@ public final class TableStore implements ScanPlanner {
         if (scan.filter() != null) {
           adoptedFileVersions.verifyPartitions(table);
         }
-        yield SplitPlanner.sampleSplits(new SplitPlanner(table, scan)
-            .planSplits(files -> adoptedFileVersions.findVersions(table, files)), source.sampleInterval());
+        yield SplitPlanner.sampleSplits(
+            new SplitPlanner(table, scan)
+                .planSplits(files -> adoptedFileVersions.findVersions(table, files)),
+            source.sampleInterval());
       }
       case ScanSource.ParquetFiles files -> openParquetFiles(files.pattern()).planSplits(scan);
       default ->

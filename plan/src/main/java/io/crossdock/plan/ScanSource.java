@@ -11,7 +11,8 @@ public sealed interface ScanSource {
    *
    * @param sampleInterval if positive, the source has only about one in this many splits
    */
-  record IcebergTable(String name, String metadataLocation, boolean readsRewrittenFiles, int sampleInterval)
+  record IcebergTable(
+      String name, String metadataLocation, boolean readsRewrittenFiles, int sampleInterval)
       implements ScanSource {
     public IcebergTable(String name, String metadataLocation) {
       this(name, metadataLocation, false, 0);

@@ -73,7 +73,8 @@ class ManyKeysRewriteTest {
   void findsTheTopGroupsWhetherOrNotASamplePredictsThem() throws SQLException {
     try (Connection connection = CLUSTER.openConnection()) {
       SqlCluster.useNewSchema(connection);
-      // The frequent values of "spread" are in all row groups, and those of "clustered" in one each.
+      // The frequent values of "spread" are in all row groups, and those of "clustered" in one
+      // each.
       Outcome.requireSuccess(
           connection,
           """
@@ -92,7 +93,10 @@ class ManyKeysRewriteTest {
         Outcome.requireSuccess(connection, "RESET disabled_rewrites");
         Outcome.requireSuccess(connection, "SET size_estimate_factor = 1000");
         checkRewrite(
-            connection, query + " GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10", "top_n_aggregation", "sample of");
+            connection,
+            query + " GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
+            "top_n_aggregation",
+            "sample of");
       }
     }
   }

@@ -103,6 +103,33 @@ public final class BytesVector extends VariableWidthVector {
     return new String(data, starts[row], lengths[row], StandardCharsets.UTF_8);
   }
 
+  /** Returns 0 exactly if two rows that are not NULL have equal bytes. */
+  public long computeDifference(int row, BytesVector other, int otherRow) {
+    int length = lengths[row];
+    return length != other.lengths[otherRow]
+        ? 1
+        : compareRanges(data, starts[row], other.data, other.starts[otherRow], length);
+  }
+
+  /** Returns 0 if the ranges are equal. */
+  private static long compareRanges(
+      byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+    if (length < Long.BYTES) {
+      // The word of a short string is the string itself.
+      return VectorHasher.computeBytesWord(left, leftStart, length)
+          ^ VectorHasher.computeBytesWord(right, rightStart, length);
+    }
+    int lastOffset = length - Long.BYTES;
+    long difference =
+        (long) LONGS.get(left, leftStart + lastOffset)
+            ^ (long) LONGS.get(right, rightStart + lastOffset);
+    for (int offset = 0; offset < lastOffset; offset += Long.BYTES) {
+      difference |=
+          (long) LONGS.get(left, leftStart + offset) ^ (long) LONGS.get(right, rightStart + offset);
+    }
+    return difference;
+  }
+
   @Override
   void borrowBuffer(VariableWidthVector source) {
     borrowData(((BytesVector) source).data);

@@ -7,6 +7,7 @@ import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.memory.MemoryReservation;
@@ -40,6 +41,7 @@ final class ScanOperator implements SourceOperator {
   private final BlockScanner scanner;
   private final MemoryReservation reservation;
   private final RowBuffer smallBatches;
+  private final int minDirectRowCount;
   private boolean hasReturnedSmallBatches;
 
   /** A batch of the scanner that follows the rows of {@link #smallBatches}. */
@@ -93,6 +95,12 @@ final class ScanOperator implements SourceOperator {
             settings.maxReadAheadBytes());
     this.scanner = new BlockScanner(scan.columns(), outputIndexes, steps.size());
     this.smallBatches = new RowBuffer(scan.outputs().stream().map(Column::type).toList());
+    // Numbers are cheap to copy, and have no dictionary to lose.
+    this.minDirectRowCount =
+        scan.getOutputTypes().stream()
+                .anyMatch(type -> type.isNested() || type.getPhysicalType() == PhysicalType.BYTES)
+            ? SMALL_BATCH_ROW_COUNT
+            : JOINED_BATCH_ROW_COUNT;
     this.reservation = context.createReservation();
   }
 
@@ -145,7 +153,7 @@ final class ScanOperator implements SourceOperator {
       if (batch == null) {
         continue;
       }
-      if (batch.rowCount() >= SMALL_BATCH_ROW_COUNT
+      if (batch.rowCount() >= minDirectRowCount
           || batch.getMaxRowBytes() > RowBatch.MAX_BYTES / JOINED_BATCH_ROW_COUNT) {
         deferredBatch = smallBatches.getRowCount() == 0 ? null : batch;
         return deferredBatch == null ? batch : takeSmallBatches();

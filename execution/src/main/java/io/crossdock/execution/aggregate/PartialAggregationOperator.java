@@ -86,16 +86,15 @@ public final class PartialAggregationOperator implements Operator {
     boolean hasFewRepeats =
         (isFlushing || groupCount >= SAMPLE_GROUP_COUNT)
             && groupCount > (1 - requiredReduction) * (double) tableRowCount;
-    if ((hasFewRepeats || predictsFewRepeats(groupCount))
-        && !node.groupKeys().isEmpty()) {
+    if ((hasFewRepeats || predictsFewRepeats(groupCount)) && !node.groupKeys().isEmpty()) {
       remainingBypassRowCount = BYPASS_ROWS_PER_SAMPLED_ROW * tableRowCount;
       isFlushing = true;
     }
   }
 
   /**
-   * Among skewed keys, the fraction of repeats starts higher and grows more slowly. This measures it
-   * for each doubling of the table, and extrapolates its growth to a full table.
+   * Among skewed keys, the fraction of repeats starts higher and grows more slowly. This measures
+   * it for each doubling of the table, and extrapolates its growth to a full table.
    */
   private boolean predictsFewRepeats(int groupCount) {
     if (groupCount < Math.max(SAMPLE_GROUP_COUNT / 8, 2 * lastSample.groupCount())
@@ -103,7 +102,9 @@ public final class PartialAggregationOperator implements Operator {
       return false;
     }
     double repeatFraction =
-        1 - (double) (groupCount - lastSample.groupCount()) / (tableRowCount - lastSample.rowCount());
+        1
+            - (double) (groupCount - lastSample.groupCount())
+                / (tableRowCount - lastSample.rowCount());
     double growth = Math.clamp(repeatFraction / (lastSample.repeatFraction() + 1e-9), 1, 2);
     lastSample = new Sample(groupCount, tableRowCount, repeatFraction);
     double doublingCount = Math.log((double) maxGroupCount / groupCount) / Math.log(2);

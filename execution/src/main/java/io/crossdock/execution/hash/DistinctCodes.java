@@ -185,6 +185,7 @@ public final class DistinctCodes {
   }
 
   public long getRetainedBytes() {
-    return (totalCapacity + deferredHashes.length) * Long.BYTES + (long) slots.length * Integer.BYTES;
+    return (totalCapacity + deferredHashes.length) * Long.BYTES
+        + (long) slots.length * Integer.BYTES;
   }
 }

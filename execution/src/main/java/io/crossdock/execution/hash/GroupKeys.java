@@ -190,7 +190,11 @@ final class GroupKeys {
 
   /** Returns the bytes by which {@link #getBatch} would increase {@link #getRetainedBytes}. */
   long getPendingValueBytes() {
-    return Arrays.stream(pendingValueBytes).sum();
+    long total = 0;
+    for (long byteCount : pendingValueBytes) {
+      total += byteCount;
+    }
+    return total;
   }
 
   long getRetainedBytes() {

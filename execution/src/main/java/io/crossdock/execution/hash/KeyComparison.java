@@ -10,17 +10,10 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.ValueOrder;
-import io.crossdock.vector.VectorHasher;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a column of a batch with the stored keys of the rows' candidate groups. */
 public final class KeyComparison {
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
   private KeyComparison() {}
 
   /**
@@ -143,42 +136,9 @@ public final class KeyComparison {
         differences[row] |=
             values.isNull(index) || stored.isNull(groupId)
                 ? Boolean.compare(values.isNull(index), stored.isNull(groupId))
-                : compareStrings(values, index, stored, groupId);
+                : values.computeDifference(index, stored, groupId);
       }
     }
-  }
-
-  /** Returns 0 if two non-NULL rows have equal bytes. */
-  public static long compareStrings(
-      BytesVector left, int leftRow, BytesVector right, int rightRow) {
-    int length = left.getLengths()[leftRow];
-    return length != right.getLengths()[rightRow]
-        ? 1
-        : compareRanges(
-            left.getData(),
-            left.getStarts()[leftRow],
-            right.getData(),
-            right.getStarts()[rightRow],
-            length);
-  }
-
-  /** Returns 0 if the ranges are equal. */
-  private static long compareRanges(
-      byte[] left, int leftStart, byte[] right, int rightStart, int length) {
-    if (length < Long.BYTES) {
-      // The word of a short string is the string itself.
-      return VectorHasher.computeBytesWord(left, leftStart, length)
-          ^ VectorHasher.computeBytesWord(right, rightStart, length);
-    }
-    int lastOffset = length - Long.BYTES;
-    long difference =
-        (long) LONGS.get(left, leftStart + lastOffset)
-            ^ (long) LONGS.get(right, rightStart + lastOffset);
-    for (int offset = 0; offset < lastOffset; offset += Long.BYTES) {
-      difference |=
-          (long) LONGS.get(left, leftStart + offset) ^ (long) LONGS.get(right, rightStart + offset);
-    }
-    return difference;
   }
 
   private static void compareValues(

@@ -1,7 +1,7 @@
 package io.crossdock.execution.hash;
 
-import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
@@ -96,7 +96,7 @@ public final class KeyLookup {
           IntegerColumns.readValues(column, rowCount, hashes),
           IntegerColumns.readNulls(column, rowCount, nulls),
           rowCount,
-codes);
+          codes);
     }
   }
 

@@ -1,13 +1,14 @@
 package io.crossdock.execution.hash;
 
-import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class ValueInterner {
   /** A dictionary gets a cache once it has served one row for this many entries. */
   private static final int ENTRIES_PER_ROW = 128;
+
+  private static final int SMALL_BYTES_PER_ROW = 2;
 
   // The cache holds the id plus ID_BIAS, so that 0 means unknown and 1 absent.
   private static final int ID_BIAS = 2;
@@ -45,7 +48,7 @@ public final class ValueInterner {
     missingEntries = FlatVector.create(type);
   }
 
-  /** Returns the distinct values, indexed by id. */
+  /** Returns the distinct values by id. They can include unused entries of dictionaries. */
   public FlatVector getValues() {
     return table.getKeyColumn(0);
   }
@@ -81,11 +84,22 @@ public final class ValueInterner {
     } else if (!(column instanceof DictionaryVector vector)
         || !prepareCache(vector.getBase(), rowCount, addsValues)) {
       resolveIds(column, rowCount, addsValues);
+    } else if (dictionaryRowCount == rowCount && isSmall(vector.getBase(), rowCount)) {
+      int[] entries = IntStream.range(0, vector.getBase().getSize()).toArray();
+      cacheEntries(vector.getBase(), entries, entries.length, addsValues);
+      gatherIds(vector.getIndexes(), rowCount);
     } else if (!gatherIds(vector.getIndexes(), rowCount)) {
-      cacheEntries(vector, rowCount, addsValues);
+      cacheEntries(vector.getBase(), vector.getIndexes(), rowCount, addsValues);
       gatherIds(vector.getIndexes(), rowCount);
     }
     return ids;
+  }
+
+  /** Returns true if looking up all entries costs less than finding those that the rows use. */
+  private static boolean isSmall(FlatVector entries, int rowCount) {
+    return entries.getType().hasByteOrder()
+        && entries.getSize() <= rowCount
+        && entries.getSize() * entries.getMaxEntryBytes() <= (long) SMALL_BYTES_PER_ROW * rowCount;
   }
 
   /** Returns false if {@code entries} is too large to cache so far. */
@@ -122,11 +136,10 @@ public final class ValueInterner {
     return unknownSign >= 0;
   }
 
-  private void cacheEntries(DictionaryVector vector, int rowCount, boolean addsValues) {
+  private void cacheEntries(FlatVector entries, int[] indexes, int rowCount, boolean addsValues) {
     if (missingIndexes.length < rowCount) {
       missingIndexes = new int[rowCount];
     }
-    int[] indexes = vector.getIndexes();
     int missingCount = 0;
     for (int row = 0; row < rowCount; row++) {
       if (cachedIds[indexes[row]] == 0) {
@@ -135,7 +148,7 @@ public final class ValueInterner {
       }
     }
     missingEntries.clear();
-    missingEntries.appendRows(vector.getBase(), missingIndexes, 0, missingCount);
+    missingEntries.appendRows(entries, missingIndexes, 0, missingCount);
     resolveIds(missingEntries, missingCount, addsValues);
     for (int i = 0; i < missingCount; i++) {
       cachedIds[missingIndexes[i]] = ids.getInt(i) + ID_BIAS;

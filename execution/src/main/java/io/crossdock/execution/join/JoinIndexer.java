@@ -82,7 +82,8 @@ final class JoinIndexer {
     valueScratch = new long[sliceKeyIds.length];
     summaries = new KeySummary[keyTypes.size()];
     boolean summarizesKeys =
-        (!JoinSemantics.keepsUnmatchedProbeRows(join.type()) || (testsOnlyMembership() && KeySummary.hasBitmap(keyRanges.getFirst(), rowCount)))
+        (!JoinSemantics.keepsUnmatchedProbeRows(join.type())
+                || (testsOnlyMembership() && KeySummary.hasBitmap(keyRanges.getFirst(), rowCount)))
             && rowCount <= MAX_FILTERED_ROW_COUNT
             && JoinSemantics.probesScan(join);
     for (int i = 0; summarizesKeys && i < summaries.length; i++) {
@@ -255,7 +256,9 @@ final class JoinIndexer {
         rangeIndex,
         hasNullKey,
         partialKeys,
-        testsOnlyMembership() && KeySummary.hasBitmap(keyRanges.getFirst(), rowCount) ? summaries[0] : null,
+        testsOnlyMembership() && KeySummary.hasBitmap(keyRanges.getFirst(), rowCount)
+            ? summaries[0]
+            : null,
         List.copyOf(filters));
   }
 }

@@ -154,7 +154,11 @@ public final class KeySummary implements ValueSet {
   /** Returns true if the summary of these values is exact. */
   static boolean hasBitmap(ValueRange range, int rowCount) {
     return !range.isEmpty()
-        && range.getSize() <= Math.clamp((long) rowCount * BITMAP_LIMIT_BITS_PER_ROW, MIN_BITMAP_LIMIT_BITS, KeyBitmap.MAX_RANGE_SIZE);
+        && range.getSize()
+            <= Math.clamp(
+                (long) rowCount * BITMAP_LIMIT_BITS_PER_ROW,
+                MIN_BITMAP_LIMIT_BITS,
+                KeyBitmap.MAX_RANGE_SIZE);
   }
 
   private static int removeNulls(ColumnVector vector, int[] rows, int count) {

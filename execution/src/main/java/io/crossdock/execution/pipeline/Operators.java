@@ -1,7 +1,7 @@
 package io.crossdock.execution.pipeline;
 
-import io.crossdock.execution.aggregate.BranchedAggregationOperator;
 import io.crossdock.execution.aggregate.AggregationHistory;
+import io.crossdock.execution.aggregate.BranchedAggregationOperator;
 import io.crossdock.execution.aggregate.DistinctOperator;
 import io.crossdock.execution.aggregate.HashAggregationOperator;
 import io.crossdock.execution.aggregate.PartialAggregationOperator;

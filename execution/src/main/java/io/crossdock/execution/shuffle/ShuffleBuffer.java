@@ -106,7 +106,8 @@ final class ShuffleBuffer {
     }
     stagedRows.appendBatch(storedRows);
     stagedPartitions.appendRange(partitions, 0, batch.rowCount());
-    if (stagedRows.getRowCount() >= Math.min(2L * minRowCount, getGroupRowLimit() * groups.length / 8)) {
+    if (stagedRows.getRowCount()
+        >= Math.min(2L * minRowCount, getGroupRowLimit() * groups.length / 8)) {
       scatterStagedRows();
     }
   }
@@ -122,7 +123,8 @@ final class ShuffleBuffer {
   private void scatterRows(RowBatch storedRows, IntVector partitions, boolean hasWideRows) {
     long rowLimit = getGroupRowLimit();
     int[] rows =
-        sorter.sortRows(partitions.getValues(), storedRows.rowCount(), 0, groupShift, groups.length);
+        sorter.sortRows(
+            partitions.getValues(), storedRows.rowCount(), 0, groupShift, groups.length);
     for (int index = 0; index < groups.length; index++) {
       int count = sorter.getRowCount(index);
       if (count == 0) {

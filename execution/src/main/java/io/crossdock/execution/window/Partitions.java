@@ -1,6 +1,5 @@
 package io.crossdock.execution.window;
 
-import io.crossdock.execution.hash.KeyComparison;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DoubleVector;
@@ -67,7 +66,7 @@ final class Partitions {
           && bytes.getType().hasByteOrder()
           && !column.mayHaveNulls()) {
         for (int i = Math.max(from, 1); i < to; i++) {
-          changes[i] |= KeyComparison.compareStrings(bytes, i, bytes, i - 1) != 0;
+          changes[i] |= bytes.computeDifference(i, bytes, i - 1) != 0;
         }
       } else {
         for (int i = Math.max(from, 1); i < to; i++) {

@@ -9,7 +9,9 @@ import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
-/** Parses page headers. Thrift's parser takes a tenth of the time of scanning a page of integers. */
+/**
+ * Parses page headers. Thrift's parser takes a tenth of the time of scanning a page of integers.
+ */
 final class PageHeaders {
   // In the compact protocol, the byte that starts the field with the next id, or ends a struct.
   private static final byte INT = 0x15;
@@ -52,7 +54,8 @@ final class PageHeaders {
             && values[8] == Encoding.RLE.getValue()
         ? new PageHeader(PageType.DATA_PAGE, values[1], values[2])
             .setCrc(values[3])
-            .setData_page_header(new DataPageHeader(values[5], encoding, Encoding.RLE, Encoding.RLE))
+            .setData_page_header(
+                new DataPageHeader(values[5], encoding, Encoding.RLE, Encoding.RLE))
         : null;
   }
 }

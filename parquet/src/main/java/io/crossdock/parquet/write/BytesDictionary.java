@@ -1,88 +1,76 @@
 package io.crossdock.parquet.write;
 
-import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.VectorHasher;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 
-/** Assigns consecutive indexes to distinct byte strings, by open addressing. */
+/**
+ * Assigns consecutive indexes to distinct byte strings, by open addressing. The other columns evict
+ * it from the CPU cache between batches, so short loops load it first, and their misses overlap.
+ */
 final class BytesDictionary {
-  private static final int SLOTS_PER_VALUE = 2;
-
-  /** Values of up to this length are hashed and compared as two words. */
-  private static final int INLINE_BYTES = 2 * Long.BYTES;
-
-  private static final long[] WORD_MASKS =
-      LongStream.rangeClosed(0, Long.BYTES)
-          .map(byteCount -> byteCount == 0 ? 0 : -1L >>> (Long.SIZE - byteCount * Byte.SIZE))
-          .toArray();
+  private static final int MIN_SLOTS_PER_VALUE = 2;
+  private static final long TAG_MASK = -1L << Integer.SIZE;
 
   private final BytesVector values = new BytesVector(DataType.BYTEA);
-  private int[] hashes = new int[64];
 
-  /** The index of a value plus one; 0 marks an empty slot. */
-  private int[] slots = new int[hashes.length * SLOTS_PER_VALUE];
+  /** The high half of a value's hash, and its index plus one; 0 marks an empty slot. */
+  private long[] slots = new long[64];
 
-  int addValue(byte[] data, int start, int length) {
-    long first = readWord(data, start, length);
-    long second = readWord(data, start + Long.BYTES, length - Long.BYTES);
-    long rest = length > INLINE_BYTES ? VectorHasher.computeBytesWord(data, start, length) : length;
-    int hash = (int) VectorHasher.combineHash(VectorHasher.hashLong(first + rest), second);
-    int mask = slots.length - 1;
-    int slot = hash & mask;
-    for (int index; (index = slots[slot] - 1) >= 0; slot = (slot + 1) & mask) {
-      if (hashes[index] == hash && values.getLengths()[index] == length) {
-        byte[] stored = values.getData();
-        int storedStart = values.getStarts()[index];
-        boolean isEqual =
-            length > INLINE_BYTES
-                ? Arrays.equals(
-                    data, start, start + length, stored, storedStart, storedStart + length)
-                : first == readWord(stored, storedStart, length)
-                    && second == readWord(stored, storedStart + Long.BYTES, length - Long.BYTES);
-        if (isEqual) {
-          return index;
+  /** Writes the index of each row of {@code input}. {@code tags} is scratch space for as many. */
+  void addValues(BytesVector input, long[] tags, int[] indexes, int offset) {
+    int count = input.getSize();
+    ensureCapacity(values.getSize() + count);
+    byte[] data = input.getData();
+    int[] starts = input.getStarts();
+    int[] lengths = input.getLengths();
+    for (int row = 0; row < count; row++) {
+      tags[row] =
+          VectorHasher.hashLong(VectorHasher.computeBytesWord(data, starts[row], lengths[row]))
+              & TAG_MASK;
+    }
+    for (int row = 0; row < count; row++) {
+      indexes[offset + row] = (int) slots[getHomeSlot(tags[row])] - 1;
+    }
+    if (values.getSize() > 0) {
+      values.prefetchValues(indexes, offset, count);
+    }
+    for (int row = 0; row < count; row++) {
+      indexes[offset + row] = addValue(input, row, tags[row]);
+    }
+  }
+
+  private int getHomeSlot(long tag) {
+    return (int) (tag >>> Integer.SIZE) & (slots.length - 1);
+  }
+
+  private int addValue(BytesVector input, int row, long tag) {
+    int slot = getHomeSlot(tag);
+    for (long entry; (entry = slots[slot]) != 0; slot = (slot + 1) & (slots.length - 1)) {
+      if ((entry & TAG_MASK) == tag && input.computeDifference(row, values, (int) entry - 1) == 0) {
+        return (int) entry - 1;
+      }
+    }
+    values.appendBytes(input.getData(), input.getStarts()[row], input.getLengths()[row]);
+    slots[slot] = tag | values.getSize();
+    return values.getSize() - 1;
+  }
+
+  private void ensureCapacity(int valueCount) {
+    if (valueCount * MIN_SLOTS_PER_VALUE <= slots.length) {
+      return;
+    }
+    long[] oldSlots = slots;
+    slots = new long[2 * Integer.highestOneBit(valueCount * MIN_SLOTS_PER_VALUE - 1)];
+    for (long entry : oldSlots) {
+      if (entry != 0) {
+        int slot = getHomeSlot(entry);
+        while (slots[slot] != 0) {
+          slot = (slot + 1) & (slots.length - 1);
         }
+        slots[slot] = entry;
       }
-    }
-    int index = values.getSize();
-    values.appendBytes(data, start, length);
-    hashes[index] = hash;
-    slots[slot] = index + 1;
-    if (values.getSize() == hashes.length) {
-      grow();
-    }
-    return index;
-  }
-
-  /**
-   * Returns the first {@code length} bytes, at most 8, without a branch on the unpredictable
-   * length.
-   */
-  private static long readWord(byte[] data, int start, int length) {
-    int byteCount = Math.max(0, Math.min(length, Long.BYTES));
-    if (start <= data.length - Long.BYTES) {
-      return LittleEndian.getLong(data, start) & WORD_MASKS[byteCount];
-    }
-    long word = 0;
-    for (int i = 0; i < byteCount; i++) {
-      word |= (data[start + i] & 0xFFL) << (i * Byte.SIZE);
-    }
-    return word;
-  }
-
-  private void grow() {
-    hashes = Arrays.copyOf(hashes, 2 * hashes.length);
-    slots = new int[hashes.length * SLOTS_PER_VALUE];
-    int mask = slots.length - 1;
-    for (int index = 0; index < values.getSize(); index++) {
-      int slot = hashes[index] & mask;
-      while (slots[slot] != 0) {
-        slot = (slot + 1) & mask;
-      }
-      slots[slot] = index + 1;
     }
   }
 
@@ -96,6 +84,6 @@ final class BytesDictionary {
   }
 
   long getRetainedBytes() {
-    return values.getRetainedBytes() + ((long) hashes.length + slots.length) * Integer.BYTES;
+    return values.getRetainedBytes() + (long) slots.length * Long.BYTES;
   }
 }

@@ -20,7 +20,9 @@ final class BytesEncoder implements ValueEncoder {
   private static final int MAX_BLOOM_MEAN_LENGTH = 64;
 
   /** A larger input dictionary is not worth translating entry by entry. */
-  private static final int MAX_TRANSLATED_DICTIONARY_SIZE = 1 << 14;
+  private static final int MAX_TRANSLATED_DICTIONARY_SIZE = 1 << 17;
+
+  private static final int UNKNOWN = -1;
 
   private final PageBuffers buffers;
   private final ValueSketches sketches;
@@ -37,6 +39,7 @@ final class BytesEncoder implements ValueEncoder {
   /** For each entry of {@link #inputDictionary}, its index in the chunk's dictionary, or -1. */
   private int[] translatedIndexes = new int[0];
 
+  private int[] missingEntries = new int[0];
   private @Nullable FlatVector inputDictionary;
 
   BytesEncoder(LeafColumn leaf, PageBuffers buffers, ValueSketches sketches) {
@@ -60,10 +63,7 @@ final class BytesEncoder implements ValueEncoder {
         // The values may be scattered over a join's build side. The cache misses of a copy overlap,
         // and those of the dictionary's branching probes do not.
         copyValues(values, rows, offset, count);
-        for (int i = 0; i < count; i++) {
-          pendingIndexes[pendingIndexCount + i] = addToDictionary(pendingValues, i);
-        }
-        pendingValues.clear();
+        movePendingValuesToDictionary();
       }
       pendingIndexCount += count;
     } else {
@@ -79,8 +79,14 @@ final class BytesEncoder implements ValueEncoder {
     }
   }
 
-  private int addToDictionary(BytesVector values, int row) {
-    return dictionary.addValue(values.getData(), values.getStarts()[row], values.getLengths()[row]);
+  /** Writes their indexes after the pending indexes. */
+  private void movePendingValuesToDictionary() {
+    dictionary.addValues(
+        pendingValues,
+        buffers.getLongs(pendingValues.getSize()),
+        pendingIndexes,
+        pendingIndexCount);
+    pendingValues.clear();
   }
 
   private void translateIndexes(BytesVector entries, int[] rows, int offset, int count) {
@@ -89,16 +95,27 @@ final class BytesEncoder implements ValueEncoder {
       if (translatedIndexes.length < entries.getSize()) {
         translatedIndexes = new int[entries.getSize()];
       }
-      Arrays.fill(translatedIndexes, 0, entries.getSize(), -1);
+      Arrays.fill(translatedIndexes, 0, entries.getSize(), UNKNOWN);
     }
     int[] translated = translatedIndexes;
-    int[] output = pendingIndexes;
+    if (missingEntries.length < count) {
+      missingEntries = new int[count];
+    }
+    int missingCount = 0;
     for (int i = 0; i < count; i++) {
       int entry = rows[offset + i];
-      if (translated[entry] < 0) {
-        translated[entry] = addToDictionary(entries, entry);
-      }
-      output[pendingIndexCount + i] = translated[entry];
+      missingEntries[missingCount] = entry;
+      missingCount += translated[entry] >>> 31;
+      translated[entry] &= Integer.MAX_VALUE;
+    }
+    int[] output = pendingIndexes;
+    copyValues(entries, missingEntries, 0, missingCount);
+    movePendingValuesToDictionary();
+    for (int i = 0; i < missingCount; i++) {
+      translated[missingEntries[i]] = output[pendingIndexCount + i];
+    }
+    for (int i = 0; i < count; i++) {
+      output[pendingIndexCount + i] = translated[rows[offset + i]];
     }
   }
 
@@ -161,11 +178,12 @@ final class BytesEncoder implements ValueEncoder {
       Encoding encoding, BytesVector values, int @Nullable [] rows, int count) {
     int minRow = rows == null ? 0 : rows[0];
     int maxRow = minRow;
-    long minPrefix = readPrefix(values, minRow);
+    int commonBytes = countCommonBytes(values, rows, count);
+    long minPrefix = readPrefix(values, minRow, commonBytes);
     long maxPrefix = minPrefix;
     for (int i = 1; i < count; i++) {
       int row = rows == null ? i : rows[i];
-      long prefix = readPrefix(values, row);
+      long prefix = readPrefix(values, row, commonBytes);
       if (prefix <= minPrefix && ValueOrder.compareBytes(values, row, values, minRow) < 0) {
         minRow = row;
         minPrefix = prefix;
@@ -178,10 +196,28 @@ final class BytesEncoder implements ValueEncoder {
         encoding, ScalarValue.readRow(values, minRow), ScalarValue.readRow(values, maxRow), 0);
   }
 
-  /** Returns the first 8 bytes as a signed number of the same order. An owned buffer is padded. */
-  private static long readPrefix(BytesVector values, int row) {
-    int length = values.getLengths()[row];
-    long word = Long.reverseBytes(LittleEndian.getLong(values.getData(), values.getStarts()[row]));
+  /** Returns the length of a prefix that the values share, in whole words. */
+  private static int countCommonBytes(BytesVector values, int @Nullable [] rows, int count) {
+    int firstRow = rows == null ? 0 : rows[0];
+    for (int offset = 0; ; offset += Long.BYTES) {
+      for (int i = 0; i < count; i++) {
+        int row = rows == null ? i : rows[i];
+        if (values.getLengths()[row] < offset + Long.BYTES
+            || readPrefix(values, row, offset) != readPrefix(values, firstRow, offset)) {
+          return offset;
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns 8 bytes from {@code offset} as a signed number of the same order. An owned buffer is
+   * padded.
+   */
+  private static long readPrefix(BytesVector values, int row, int offset) {
+    int length = values.getLengths()[row] - offset;
+    long word =
+        Long.reverseBytes(LittleEndian.getLong(values.getData(), values.getStarts()[row] + offset));
     return (length >= Long.BYTES ? word : word & ~(-1L >>> (length * Byte.SIZE))) ^ Long.MIN_VALUE;
   }
 

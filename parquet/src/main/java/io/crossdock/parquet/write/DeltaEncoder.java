@@ -10,6 +10,7 @@ final class DeltaEncoder {
   private static final int BLOCK_SIZE = MINIBLOCK_COUNT * MINIBLOCK_SIZE;
 
   private final long[] deltas = new long[BLOCK_SIZE];
+  private final long[] previousValues = new long[BLOCK_SIZE];
 
   /** Encodes the values. The deltas of an INT32 column wrap at 32 bits. */
   void encodeValues(long[] values, int count, boolean isInt32, ByteSink sink) {
@@ -26,8 +27,12 @@ final class DeltaEncoder {
   private void encodeBlock(long[] values, int start, int length, int wrapShift, ByteSink sink) {
     long[] block = deltas;
     long minDelta = Long.MAX_VALUE;
+    // The JIT vectorizes a loop only if its arrays of one type have the same index.
+    long[] previous = previousValues;
+    System.arraycopy(values, start, block, 0, length);
+    System.arraycopy(values, start - 1, previous, 0, length);
     for (int i = 0; i < length; i++) {
-      block[i] = (values[start + i] - values[start + i - 1]) << wrapShift >> wrapShift;
+      block[i] = (block[i] - previous[i]) << wrapShift >> wrapShift;
     }
     for (int i = 0; i < length; i++) {
       minDelta = Math.min(minDelta, block[i]);

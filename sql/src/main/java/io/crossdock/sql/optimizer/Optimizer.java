@@ -77,7 +77,9 @@ public final class Optimizer {
     result = rewritePlan(result, estimator, stagePlanner);
     if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
       result =
-          new TopNAggregationRewriter(estimator, idAllocator, stagePlanner, settings.isEnabled(Rewrite.TOP_N_SAMPLING)).rewritePlan(result);
+          new TopNAggregationRewriter(
+                  estimator, idAllocator, stagePlanner, settings.isEnabled(Rewrite.TOP_N_SAMPLING))
+              .rewritePlan(result);
     }
     return stagePlanner.planStages(result, context);
   }

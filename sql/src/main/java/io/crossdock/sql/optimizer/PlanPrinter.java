@@ -170,7 +170,10 @@ public final class PlanPrinter {
 
   public static String formatSource(ScanSource source) {
     return switch (source) {
-      case ScanSource.IcebergTable table -> table.sampleInterval() == 0 ? table.name() : "%s (sample of 1/%d)".formatted(table.name(), table.sampleInterval());
+      case ScanSource.IcebergTable table ->
+          table.sampleInterval() == 0
+              ? table.name()
+              : "%s (sample of 1/%d)".formatted(table.name(), table.sampleInterval());
       case ScanSource.ParquetFiles files -> "read_parquet('" + files.pattern() + "')";
       case ScanSource.TextFiles files ->
           "%s files '%s'".formatted(files.format().kind(), files.pattern());

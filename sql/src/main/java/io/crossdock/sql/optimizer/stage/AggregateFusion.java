@@ -1,49 +1,19 @@
 package io.crossdock.sql.optimizer.stage;
 
-import io.crossdock.execution.aggregate.AggregateRegistry;
-import io.crossdock.execution.function.FunctionRegistry;
-import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
-import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
-import io.crossdock.plan.Expression.Comparison;
 import io.crossdock.plan.Expression.Literal;
-import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
-import io.crossdock.plan.JoinKey;
-import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Aggregate;
 import io.crossdock.plan.PlanNode.AggregateStep;
-import io.crossdock.plan.PlanNode.Assignment;
+import io.crossdock.plan.PlanNode.Expand;
 import io.crossdock.plan.PlanNode.Filter;
-import io.crossdock.plan.PlanNode.Join;
-import io.crossdock.plan.PlanNode.Project;
-import io.crossdock.plan.PlanNode.TableScan;
-import io.crossdock.plan.PlanNode.TopN;
-import io.crossdock.plan.PlanNode.UnionAll;
-import io.crossdock.plan.PlanNode.Window;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.SortKey;
-import io.crossdock.plan.WindowCall;
-import io.crossdock.plan.table.TableColumn;
-import io.crossdock.sql.decorrelation.PlanCopier;
-import io.crossdock.sql.optimizer.analysis.Determinism;
-import io.crossdock.sql.optimizer.analysis.ExpressionProperties;
-import io.crossdock.sql.optimizer.analysis.Plans;
-import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
-import io.crossdock.sql.optimizer.cost.Estimate;
-import io.crossdock.sql.optimizer.rule.ColumnPruner;
-import io.crossdock.sql.optimizer.stage.SubplanSharing.SharedStage;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.PlanNode.Expand;
 
 /**
  * Computes several aggregations of one input in a single pass. Each has its own branch of an {@link
@@ -71,13 +41,21 @@ final class AggregateFusion {
     for (AggregateCall call : branchCalls) {
       List<Expression> arguments =
           call.arguments().stream()
-              .map(value -> value instanceof Column column ? addOutput(branch, column.name(), column) : value)
+              .map(value ->
+                  value instanceof Column column ? addOutput(branch, column.name(), column) : value)
               .toList();
       Column filter =
-          addOutput(branch, "is_input", call.filter() == null ? Literal.ofBoolean(true) : call.filter());
+          addOutput(
+              branch, "is_input", call.filter() == null ? Literal.ofBoolean(true) : call.filter());
       calls.add(
           new AggregateCall(
-              call.output(), call.name(), arguments, call.isDistinct(), filter, List.of(), List.of()));
+              call.output(),
+              call.name(),
+              arguments,
+              call.isDistinct(),
+              filter,
+              List.of(),
+              List.of()));
       columns.add(call.output());
     }
     return columns;
@@ -95,6 +73,9 @@ final class AggregateFusion {
     Expand expand =
         new Expand(input, List.copyOf(outputs), projections.stream().map(List::copyOf).toList());
     return new Aggregate(
-        new Filter(expand, outputs.getFirst()), List.copyOf(keys), List.copyOf(calls), AggregateStep.SINGLE);
+        new Filter(expand, outputs.getFirst()),
+        List.copyOf(keys),
+        List.copyOf(calls),
+        AggregateStep.SINGLE);
   }
 }

@@ -5,43 +5,27 @@ import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
-import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
-import io.crossdock.plan.Expression.Comparison;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
-import io.crossdock.plan.JoinKey;
-import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Aggregate;
 import io.crossdock.plan.PlanNode.AggregateStep;
 import io.crossdock.plan.PlanNode.Assignment;
-import io.crossdock.plan.PlanNode.Filter;
-import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode.Project;
 import io.crossdock.plan.PlanNode.TableScan;
-import io.crossdock.plan.PlanNode.TopN;
 import io.crossdock.plan.PlanNode.UnionAll;
-import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.SortKey;
-import io.crossdock.plan.WindowCall;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.sql.decorrelation.PlanCopier;
-import io.crossdock.sql.optimizer.analysis.Determinism;
 import io.crossdock.sql.optimizer.analysis.ExpressionProperties;
 import io.crossdock.sql.optimizer.analysis.Plans;
-import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
-import io.crossdock.sql.optimizer.cost.Estimate;
 import io.crossdock.sql.optimizer.rule.ColumnPruner;
-import io.crossdock.sql.optimizer.stage.SubplanSharing.SharedStage;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +66,8 @@ final class BucketBounds {
     } else {
       Column count = idAllocator.createColumn("count", DataType.BIGINT);
       calls.add(
-          new AggregateCall(count, "count", measure.arguments(), false, measure.filter(), List.of(), List.of()));
+          new AggregateCall(
+              count, "count", measure.arguments(), false, measure.filter(), List.of(), List.of()));
     }
     Expression condition = findCondition(input, measure);
     if (condition != null && input instanceof Project project) {
@@ -116,11 +101,13 @@ final class BucketBounds {
   /** Returns the aggregation by itself. Its scan skips the rows without weight. */
   PlanNode createAggregate() {
     return ColumnPruner.prunePlan(
-        new Aggregate(pushCondition(rows), List.of(bucket), List.copyOf(calls), AggregateStep.SINGLE));
+        new Aggregate(
+            pushCondition(rows), List.of(bucket), List.copyOf(calls), AggregateStep.SINGLE));
   }
 
   private PlanNode pushCondition(PlanNode node) {
-    if (hasWeight == null || !(node instanceof Project project && project.input() instanceof TableScan scan)) {
+    if (hasWeight == null
+        || !(node instanceof Project project && project.input() instanceof TableScan scan)) {
       return Plans.mapChangedInputs(node, this::pushCondition);
     }
     Expression filter =
@@ -132,7 +119,9 @@ final class BucketBounds {
         new TableScan(scan.scanId(), scan.source(), scan.columns(), filter, scan.outputs(), false));
   }
 
-  /** Adds the buckets that {@link #hasWeight} has removed, because their groups can be in a result. */
+  /**
+   * Adds the buckets that {@link #hasWeight} has removed, because their groups can be in a result.
+   */
   PlanNode addEmptyBuckets(PlanNode bounds, int bucketCount) {
     if (hasWeight == null) {
       return bounds;
@@ -149,13 +138,18 @@ final class BucketBounds {
       constants.add(
           new Assignment(
               idAllocator.createColumn(column.name(), column.type()),
-              columns.isEmpty() ? TypeCoercion.coerce(value, DataType.INTEGER) : createZero(column.type())));
+              columns.isEmpty()
+                  ? TypeCoercion.coerce(value, DataType.INTEGER)
+                  : createZero(column.type())));
       columns.add(idAllocator.createColumn(column.name(), column.type()));
     }
     return new Aggregate(
         new UnionAll(List.of(bounds, new Project(series, constants)), columns),
         List.of(columns.getFirst()),
-        columns.stream().skip(1).map(column -> createCall(idAllocator, "max", column, null)).toList(),
+        columns.stream()
+            .skip(1)
+            .map(column -> createCall(idAllocator, "max", column, null))
+            .toList(),
         AggregateStep.SINGLE);
   }
 
@@ -176,8 +170,8 @@ final class BucketBounds {
     return column;
   }
 
-  static AggregateCall createCall(IdAllocator idAllocator, 
-      String name, @Nullable Column argument, @Nullable Column filter) {
+  static AggregateCall createCall(
+      IdAllocator idAllocator, String name, @Nullable Column argument, @Nullable Column filter) {
     List<Expression> arguments = argument == null ? List.of() : List.of(argument);
     DataType type =
         AggregateRegistry.resolve(name, arguments.stream().map(Expression::type).toList())

@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer.stage;
 
-import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.AggregateCall;
@@ -27,14 +26,11 @@ import io.crossdock.plan.PlanNode.Window;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
-import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.sql.optimizer.analysis.Determinism;
-import io.crossdock.sql.optimizer.analysis.ExpressionProperties;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.Estimate;
-import io.crossdock.sql.optimizer.rule.ColumnPruner;
 import io.crossdock.sql.optimizer.stage.SubplanSharing.SharedStage;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
@@ -102,8 +98,11 @@ public final class TopNAggregationRewriter {
   /** A planned stage and the columns of its plan. */
   private record StoredRows(SharedStage stage, List<Column> columns) {}
 
-  /** The buckets that earlier scans have aggregated, and their top groups if there was such a scan. */
-  private record Search(StoredRows bounds, List<StoredRows> seeds, @Nullable StoredRows topGroups) {}
+  /**
+   * The buckets that earlier scans have aggregated, and their top groups if there was such a scan.
+   */
+  private record Search(
+      StoredRows bounds, List<StoredRows> seeds, @Nullable StoredRows topGroups) {}
 
   private final CardinalityEstimator estimator;
   private final IdAllocator idAllocator;
@@ -111,7 +110,10 @@ public final class TopNAggregationRewriter {
   private final boolean allowsSampling;
 
   public TopNAggregationRewriter(
-      CardinalityEstimator estimator, IdAllocator idAllocator, StagePlanner stagePlanner, boolean allowsSampling) {
+      CardinalityEstimator estimator,
+      IdAllocator idAllocator,
+      StagePlanner stagePlanner,
+      boolean allowsSampling) {
     this.allowsSampling = allowsSampling;
     this.estimator = estimator;
     this.idAllocator = idAllocator;
@@ -218,20 +220,30 @@ public final class TopNAggregationRewriter {
     boolean isSupported =
         allowsSampling
             && topN.findNodes(TableScan.class).getFirst().readsOnlyStoredColumns()
-            && aggregate.calls().stream().allMatch(call -> Plans.isMergeable(call) && call.sortKeys().isEmpty());
+            && aggregate.calls().stream()
+                .allMatch(call -> Plans.isMergeable(call) && call.sortKeys().isEmpty());
     double rowsPerBucket = estimator.getRowCount(aggregate.input()) / getBucketCount(topN);
-    return isSupported ? (int) Math.min(MAX_SAMPLE_INTERVAL, rowsPerBucket / SAMPLE_ROWS_PER_BUCKET) : 0;
+    return isSupported
+        ? (int) Math.min(MAX_SAMPLE_INTERVAL, rowsPerBucket / SAMPLE_ROWS_PER_BUCKET)
+        : 0;
   }
 
   private StoredRows predictSeeds(TopN topN, int sampleInterval) {
     PlanNode bounds = sampleScan(createBounds(topN).createAggregate(), sampleInterval);
     estimator.putEstimate(bounds, new Estimate(getBucketCount(topN), Map.of()));
-    return storeRows(Plans.selectColumns(selectSeeds(bounds, topN.count()), List.of(getBucket(bounds))));
+    return storeRows(
+        Plans.selectColumns(selectSeeds(bounds, topN.count()), List.of(getBucket(bounds))));
   }
 
   private static PlanNode sampleScan(PlanNode node, int interval) {
     return node instanceof TableScan scan && scan.source() instanceof ScanSource.IcebergTable table
-        ? new TableScan(scan.scanId(), table.selectSample(interval), scan.columns(), scan.filter(), scan.outputs(), false)
+        ? new TableScan(
+            scan.scanId(),
+            table.selectSample(interval),
+            scan.columns(),
+            scan.filter(),
+            scan.outputs(),
+            false)
         : node.mapInputs(input -> sampleScan(input, interval));
   }
 
@@ -254,23 +266,29 @@ public final class TopNAggregationRewriter {
             true);
     AggregateFusion fusion =
         new AggregateFusion(
-            List.of(bounds.hasWeight == null ? Literal.ofBoolean(true) : bounds.hasWeight, isSeed), idAllocator);
+            List.of(bounds.hasWeight == null ? Literal.ofBoolean(true) : bounds.hasWeight, isSeed),
+            idAllocator);
     List<Column> boundColumns = fusion.defineBranch(0, List.of(bounds.bucket), bounds.calls);
     List<Column> groupColumns = fusion.defineBranch(1, aggregate.groupKeys(), aggregate.calls());
     Aggregate fused = fusion.createAggregate(markedRows);
-    Estimate estimate = new Estimate(SEED_ROW_FRACTION * estimator.getRowCount(aggregate.input()), Map.of());
+    Estimate estimate =
+        new Estimate(SEED_ROW_FRACTION * estimator.getRowCount(aggregate.input()), Map.of());
     estimator.putEstimate(fused.input(), estimate);
     estimator.putEstimate(fused, estimate);
     SharedStage stage = stagePlanner.planSharedStage(fused);
     Expression isGroup = new Expression.IsNull(boundColumns.getFirst());
     return new Search(
-        storeBounds(topN, bounds, readBranch(stage, fused, new Expression.Not(isGroup), boundColumns)),
+        storeBounds(
+            topN, bounds, readBranch(stage, fused, new Expression.Not(isGroup), boundColumns)),
         List.of(seeds),
         storeRows(replaceInput(topN, readBranch(stage, fused, isGroup, groupColumns))));
   }
 
-  /** Returns copies of {@code columns}, for the rows of {@code plan} that pass {@code condition}. */
-  private PlanNode readBranch(SharedStage stage, PlanNode plan, Expression condition, List<Column> columns) {
+  /**
+   * Returns copies of {@code columns}, for the rows of {@code plan} that pass {@code condition}.
+   */
+  private PlanNode readBranch(
+      SharedStage stage, PlanNode plan, Expression condition, List<Column> columns) {
     PlanNode read = stage.createRead(copyColumns(plan.getOutputColumns()));
     Map<Column, Column> copies = Plans.zipColumns(plan.getOutputColumns(), read.getOutputColumns());
     return Plans.selectColumns(
@@ -281,7 +299,11 @@ public final class TopNAggregationRewriter {
   private BucketBounds createBounds(TopN topN) {
     AggregateCall measure = Objects.requireNonNull(findMeasure(topN));
     return new BucketBounds(
-        getAggregate(topN).input(), hashKeys(topN), measure, mayRankNullFirst(topN, measure), idAllocator);
+        getAggregate(topN).input(),
+        hashKeys(topN),
+        measure,
+        mayRankNullFirst(topN, measure),
+        idAllocator);
   }
 
   private StoredRows storeBounds(TopN topN, BucketBounds bounds, PlanNode rows) {
@@ -308,7 +330,9 @@ public final class TopNAggregationRewriter {
     PlanNode groups = aggregateBuckets(topN, buckets, rowFraction);
     return search.topGroups() == null
         ? groups
-        : replaceInput(topN, new UnionAll(List.of(readRows(search.topGroups()), groups), topN.getOutputColumns()));
+        : replaceInput(
+            topN,
+            new UnionAll(List.of(readRows(search.topGroups()), groups), topN.getOutputColumns()));
   }
 
   /** Any choice of seeds gives the same result, so floating-point arithmetic does no harm. */
@@ -328,7 +352,9 @@ public final class TopNAggregationRewriter {
             TypeCoercion.coerce(bound, DataType.DOUBLE),
             FunctionRegistry.createCall(
                 "*", List.of(TypeCoercion.coerce(least, DataType.DOUBLE), margin)));
-    return Plans.selectColumns(new Filter(new Window(largest, List.of(), List.of(), List.of(call)), standsOut), bounds.getOutputColumns());
+    return Plans.selectColumns(
+        new Filter(new Window(largest, List.of(), List.of(), List.of(call)), standsOut),
+        bounds.getOutputColumns());
   }
 
   /** Keeps the buckets that can hold a group which precedes or ties with the last seed group. */
@@ -337,7 +363,8 @@ public final class TopNAggregationRewriter {
     Column measure = seedGroups.getOutputColumns().get(measureIndex);
     AggregateCall threshold = BucketBounds.createCall(idAllocator, "min", measure, null);
     AggregateCall rankedCount =
-        BucketBounds.createCall(idAllocator, "count", topN.keys().getFirst().nullsFirst() ? null : measure, null);
+        BucketBounds.createCall(
+            idAllocator, "count", topN.keys().getFirst().nullsFirst() ? null : measure, null);
     Aggregate summary =
         new Aggregate(seedGroups, List.of(), List.of(threshold, rankedCount), AggregateStep.SINGLE);
     List<Column> columns = bounds.getOutputColumns();
@@ -351,7 +378,10 @@ public final class TopNAggregationRewriter {
         new Comparison(ComparisonOperator.GREATER_OR_EQUAL, columns.get(1), threshold.output()));
     if (columns.size() > 2) {
       conditions.add(
-          new Comparison(ComparisonOperator.GREATER, columns.get(2), BucketBounds.createZero(DataType.BIGINT)));
+          new Comparison(
+              ComparisonOperator.GREATER,
+              columns.get(2),
+              BucketBounds.createZero(DataType.BIGINT)));
     }
     return new Join(
         JoinType.SEMI,
@@ -419,7 +449,9 @@ public final class TopNAggregationRewriter {
   }
 
   private List<Column> copyColumns(List<Column> columns) {
-    return columns.stream().map(column -> idAllocator.createColumn(column.name(), column.type())).toList();
+    return columns.stream()
+        .map(column -> idAllocator.createColumn(column.name(), column.type()))
+        .toList();
   }
 
   private StoredRows storeRows(PlanNode plan) {
