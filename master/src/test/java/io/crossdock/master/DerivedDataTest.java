@@ -204,6 +204,22 @@ final class DerivedDataTest {
   }
 
   @Test
+  void theCopyOfASkewedKeyIsNotRead() {
+    runSql(
+        reference,
+        "CREATE TABLE visits AS SELECT CASE i % 2 WHEN 0 THEN 7 ELSE i * 7919 % 70001 END::text AS id, i FROM generate_series(1, 60000) t(i)");
+    String query =
+        "SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY id ORDER BY i) AS r FROM visits) t";
+    compareResults(query);
+    compareResults(query);
+    waitUntil(() -> listEntryFiles().size() >= 12);
+    // The builder starts this copy only when it knows the buckets of the smaller table.
+    compareUntilUsed(JOIN, BUCKET_COUNTER);
+    assertThat(runSql(derived, "EXPLAIN " + query))
+        .noneMatch(line -> line.contains("bucketed copy"));
+  }
+
+  @Test
   void aFrequentFilterReadsACopyInItsOrder() {
     AtomicInteger queryCount = new AtomicInteger();
     waitUntil(() ->

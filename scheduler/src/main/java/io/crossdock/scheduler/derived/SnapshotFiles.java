@@ -31,8 +31,8 @@ final class SnapshotFiles {
    */
   private static final double MAX_IMBALANCE = 2;
 
-  /** A bucket may exceed that limit by this many rows, which take about a millisecond. */
-  private static final long TOLERATED_ROW_COUNT = 65_536;
+  /** A bucket may exceed that limit by one page of keys, which is never divided. */
+  private static final long TOLERATED_ROW_COUNT = 4096;
 
   /** In the order in which the files were added. */
   final Map<FileId, Long> rowCountsByFile = new LinkedHashMap<>();
