@@ -7,6 +7,8 @@ import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.protocol.WorkerMessage.LiveJobs;
 import io.crossdock.protocol.WorkerMessage.Register;
+import io.crossdock.protocol.derived.CopyReport;
+import io.crossdock.protocol.derived.EntryReport;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NettyTransport;
@@ -52,6 +54,8 @@ final class FakeMaster implements AutoCloseable {
             default -> getReports(message.getClass()).add(message);
           }
         });
+    transport.registerHandler(EntryReport.class, (_, _) -> {});
+    transport.registerHandler(CopyReport.class, (_, _) -> {});
     transport.startAccepting();
   }
 
