@@ -31,6 +31,14 @@ A difference above 64 MB starts a new epoch, where it runs beside the checkpoint
 With a table of 5 million rows united with 1 million events, on 3 workers of one core, the view equalled its query 1.4 to 2.8 s after each of five
 changes or the restart that followed it. Two updated every row; one was followed by a killed worker and one by a killed master. Each ran once.
 
-## A mistake found on the way
+## Mistakes found on the way
 
 A `WITH` query over any source was refused when it was read twice, because two batch scans can end at different offsets. In a stream they cannot, so it is now inlined.
+
+The 40 default seeds of the random views passed with upserts and tables, but 5 of the next 500 failed. Each cause now has a fixed seed, and 400 further seeds passed.
+
+| Cause | Fix |
+| --- | --- |
+| A subtracting aggregation kept the least form of its key, such as -0, after that row was retracted | Such keys use the recomputation, which stores the input |
+| A large key's scan assumed flat vectors | It accepts any vector |
+| Decorrelation took a filter on an upsert source's barrier for a deferred one, and copied the outer rows | A projection follows the barrier |
