@@ -86,3 +86,33 @@ its page index only if it would read 2 MB or more. These thresholds are reasoned
   by text bounds would have lost rows. The random filter test exposed the difference.
 - A mismatch with PyIceberg looked like a bug in our definition levels. PyIceberg 0.11.1 itself turns a NULL list of
   structs into an empty list; DuckDB reads such files as we do.
+
+## Scan and encoding times at `20858241`
+
+Nanoseconds per row of one thread, on an otherwise idle 32-core AMD EPYC virtual machine with the files in the page
+cache. The data is the 10 million `shipment_events` of scale 1, as DuckDB writes them with zstd (the *source*). Each run
+takes the best of 7 alternating rounds; the table has the median of 3 runs, and the worst in parentheses.
+
+```sh
+bin/crossdock bench sql --preset demo --scale 1 --workloads freight --statements q02   # generates the data
+scripts/benchmark-tables.sh "$HOME/.cache/crossdock/data/freight-scale-1.0-seed-1/shipment_events/*.parquet"
+```
+
+| Column | DuckDB 2.0, source | Scan, source | Scan, own file | Scan, cached | Encode | File bytes per row | Cached bytes per row |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `event_id` (consecutive) | 12.4 (18.2) | 13.0 (18.4) | 2.1 (3.1) | 0.8 (1.3) | 8.2 (11.5) | 0.01 | 2.1 |
+| `shipment_id` (`BIGINT`) | 14.1 (14.5) | 13.2 (14.5) | 1.9 (2.1) | 0.7 (0.7) | 10.0 (10.2) | 2.1 | 2.0 |
+| `event_time` (sorted) | 17.6 (19.0) | 15.0 (16.7) | 1.7 (2.7) | 0.7 (0.9) | 10.0 (10.8) | 2.8 | 4.0 |
+| `event_type` (few strings) | 2.9 (3.1) | 1.7 (2.0) | 1.4 (2.1) | 0.4 (0.5) | 24.6 (24.8) | 0.35 | 1.0 |
+| `hub_id` (2,000 values) | 4.3 (4.3) | 3.2 (3.3) | 1.6 (2.4) | 0.4 (0.6) | 8.3 (8.6) | 1.5 | 2.0 |
+| `customer_id` (1 million values) | 5.2 (6.9) | 4.2 (5.3) | 1.7 (2.2) | 0.4 (0.7) | 9.0 (12.0) | 2.7 | 3.0 |
+| `charge` (`NUMERIC(12, 2)`) | 5.9 (6.4) | 4.9 (4.9) | 1.6 (1.6) | 0.5 (0.6) | 9.5 (9.7) | 2.0 | 2.0 |
+| `temperature_c` (92% NULL) | 3.6 (3.9) | 3.8 (5.8) | 3.0 (3.3) | 1.3 (2.0) | 4.2 (4.5) | 0.22 | 7.2 |
+| `tracking_code` (12 characters) | 35.8 (37.3) | 16.4 (17.2) | 10.9 (11.2) | 0.7 (0.8) | 47.3 (48.4) | 6.7 | 14.0 |
+| `note` (text, 97.5% NULL) | 4.6 (4.7) | 3.7 (4.0) | 4.5 (4.8) | 4.5 (4.8) | 9.7 (10.3) | 0.26 | 2.4 |
+
+DuckDB runs `SELECT last(column)`. Our scans only produce the vectors, and read the file on a second thread. These figures are from `20858241`. Integers now scan about 10% faster from files, and cached numbers take about as many bytes as in the file; [the journal](column-cache.md) has that comparison.
+
+The same script times the commits of a view, each with 20 new files, 10 removed files and 10 deletion vectors, in a local
+directory with fsync. Between 2,000 and 6,000 live files, the median of each 100 commits is 12 to 40 ms, and the slowest
+commit takes 200 ms. Loading the new version takes 4 to 12 ms, and an expiry 10 to 77 ms (medians).

@@ -1,5 +1,7 @@
 # Joins and aggregations without a shuffle in each execution
 
+[Bucketed copies](derived-data.md) have replaced this cache, and keep its way of falling back to a shuffle.
+
 ## Problem
 
 On 8 workers of 4 cores on separate machines, with freight scale 10, `EXPLAIN ANALYZE` showed that the heavy queries sent the same

@@ -43,7 +43,7 @@ Three scenarios ran again at `e7754244`, and held every check:
 ### Reruns beyond the lost outputs
 
 In the first complete run of `worker-loss`, 5 outputs were lost and 9 finished tasks ran again. The master's log shows two queries that missed a
-[cached hash partition](../docs/optimizer.md#cached-join-inputs) after the kill. `CachedStageInputs.handleMiss` then restarts the tasks that scan the table.
+[cached hash partition](partition-cache.md) after the kill. `CachedStageInputs.handleMiss` then restarts the tasks that scan the table.
 They count in `recomputed_task_count`, but the partition does not count in `lost_output_count`. That is the likely cause, but the jobs' own counters were not
 saved. The second run had no such miss and no excess, so it does not clear the first. The code and the check are unchanged, and the check can fail again.
 

@@ -76,7 +76,7 @@ public final class WorkerCommand implements Callable<Integer> {
       paramLabel = "SIZE",
       converter = ByteSizeConverter.class,
       description =
-          "Limit of the local copies of S3 table files (default: a quarter of the free space, at most 64 times the pool).")
+          "Limit of the local copies of S3 table files, and half the limit of derived data (default: a quarter of the free space, at most 64 times the pool).")
   private @Nullable Long diskCacheBytes;
 
   @Option(
