@@ -261,12 +261,16 @@ final class DerivedDataTest {
         bytes[i] ^= 1;
       }
       Files.write(file, bytes, StandardOpenOption.WRITE);
+      if (damagedFiles.indexOf(file) % 2 == 0) {
+        Files.write(file, new byte[0]);
+      }
     }
     waitUntil(() -> {
       compareResults(JOIN);
       compareResults(LOOKUP);
       return !damagedFiles.stream().allMatch(Files::exists);
     });
+    compareUntilUsed(JOIN, BUCKET_COUNTER);
     compareUntilUsed(LOOKUP, INDEX_COUNTER);
   }
 

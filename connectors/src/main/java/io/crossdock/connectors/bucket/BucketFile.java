@@ -121,8 +121,13 @@ public final class BucketFile {
 
   /** Returns false if the chunk is damaged. */
   boolean readChunk(Chunk chunk, byte[] destination) {
-    MemorySegment.copy(
-        bytes, ValueLayout.JAVA_BYTE, chunk.offset(), destination, 0, chunk.length());
+    try {
+      MemorySegment.copy(
+          bytes, ValueLayout.JAVA_BYTE, chunk.offset(), destination, 0, chunk.length());
+    } catch (InternalError _) {
+      // The JVM reports a truncated file or a failed disk read in this way.
+      return false;
+    }
     CRC32C checksum = new CRC32C();
     checksum.update(destination, 0, chunk.length());
     return (int) checksum.getValue() == chunk.checksum();

@@ -135,7 +135,8 @@ public final class BucketScanner {
       }
       List<MemorySegment> missingRanges = new ArrayList<>();
       partitions.forEach(partition -> planPartition(partition, missingRanges));
-      load = missingRanges.isEmpty() ? null : loadRanges(missingRanges);
+      // A page that cannot be loaded fails again when it is read, which discards the file.
+      load = missingRanges.isEmpty() ? null : loadRanges(missingRanges).exceptionally(_ -> null);
     }
 
     private CompletableFuture<?> loadRanges(List<MemorySegment> ranges) {

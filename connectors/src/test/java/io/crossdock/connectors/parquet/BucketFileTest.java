@@ -24,6 +24,7 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ScalarValue;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -136,6 +137,17 @@ final class BucketFileTest implements BucketStore {
     }
     assertThatThrownBy(() -> writeBucket(columns, null, createBatches(columns, rows), 1 << 20))
         .hasMessageContaining("exceed 1048576 bytes");
+  }
+
+  @Test
+  void aTruncatedFileIsDamaged() throws IOException {
+    RandomTable table = RandomTable.create(new Random(1), List.of(DataType.BIGINT), 1000);
+    BucketFile file = writeBucket(table.columns(), null, table.batches(), Long.MAX_VALUE);
+    assertThat(file.hasValidChecksums()).isTrue();
+    Files.write(directory.resolve("bucket-0"), new byte[0]);
+    assertThat(file.hasValidChecksums()).isFalse();
+    assertThatThrownBy(() -> scanBucket(file, createScan(table.columns())))
+        .isInstanceOf(IllegalStateException.class);
   }
 
   private static PlanNode.TableScan createScan(List<TableColumn> columns) {

@@ -11,15 +11,18 @@ import io.crossdock.plan.Stage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places the tasks of a stage on the holders of its inputs' buckets. Reports only predict what a
@@ -30,6 +33,7 @@ final class CopyInputs {
   private static final int MAX_MISSED_PART_COUNT = 2;
 
   private final StageRun consumer;
+  private final JobWorkers jobWorkers;
   private final Map<StageRun, CopyOutput> outputs = new LinkedHashMap<>();
   private final int partitionsPerBucket;
 
@@ -43,7 +47,13 @@ final class CopyInputs {
   private final Map<Integer, List<WorkerSlots>> holdersByBucket = new HashMap<>();
 
   /** Requires an input with a {@link BucketedCopy}. */
-  CopyInputs(StageRun consumer, JobPlan plan, List<WorkerSlots> workers, CopyInventory inventory) {
+  CopyInputs(
+      StageRun consumer,
+      JobPlan plan,
+      List<WorkerSlots> workers,
+      JobWorkers jobWorkers,
+      CopyInventory inventory) {
+    this.jobWorkers = jobWorkers;
     this.consumer = consumer;
     for (StageRun input : consumer.inputs) {
       if (input.stage.copy() != null) {
@@ -166,11 +176,7 @@ final class CopyInputs {
    * Moves the pending tasks of owners that are lost or get no tasks to their next holders, and
    * shuffles what those lack. Returns whether any task has moved.
    */
-  boolean moveOrphanedTasks(JobWorkers workers) {
-    Predicate<WorkerSlots> isEligible =
-        worker ->
-            worker.isEligibleForLayout()
-                && workers.findWorker(worker.getWorker().address()) == worker;
+  boolean moveOrphanedTasks() {
     List<Integer> movedBuckets = new ArrayList<>();
     for (Task task : consumer.tasks) {
       int firstBucket = task.input.startPartition() / partitionsPerBucket;
@@ -178,14 +184,13 @@ final class CopyInputs {
       if (task.committed == null
           && task.attempts.isEmpty()
           && owner != null
-          && !isEligible.test(owner)) {
+          && !isEligible(owner)) {
         WorkerSlots next =
             holdersByBucket.getOrDefault(firstBucket, List.of()).stream()
-                .filter(isEligible)
+                .filter(this::isEligible)
                 .findFirst()
                 .orElse(null);
-        task.preferredWorker = next == null ? null : next.getWorker().name();
-        listBuckets(task).forEach(bucket -> ownersByBucket.compute(bucket, (_, _) -> next));
+        setOwner(task, next);
         movedBuckets.addAll(listBuckets(task));
       }
     }
@@ -194,6 +199,73 @@ final class CopyInputs {
       shuffleMissingBuckets(movedBuckets);
     }
     return !movedBuckets.isEmpty();
+  }
+
+  /**
+   * Moves a pending task to each idle worker that has all its buckets, so that a slow, cold or
+   * suspected owner delays the stage less. Returns whether any task has moved.
+   */
+  boolean moveTasksToIdleHolders() {
+    if (!consumer.hasRunnableTasks()) {
+      return false;
+    }
+    Set<WorkerSlots> targets = new HashSet<>();
+    for (Task task : consumer.tasks.reversed()) {
+      if (task.committed != null || !task.attempts.isEmpty()) {
+        continue;
+      }
+      listOtherHolders(task)
+          .filter(worker ->
+              consumer.countDriversOn(worker) == 0
+                  && consumer.getPendingTasks().countPreferred(worker.getWorker().name()) == 0
+                  && !targets.contains(worker))
+          .findFirst()
+          .ifPresent(worker -> {
+            targets.add(worker);
+            setOwner(task, worker);
+          });
+    }
+    if (!targets.isEmpty()) {
+      consumer.rebuildPendingTasks();
+    }
+    return !targets.isEmpty();
+  }
+
+  /**
+   * Returns false if a speculative attempt on {@code worker} would cause a scan that another
+   * avoids.
+   */
+  boolean allowsSpeculation(Task task, WorkerSlots worker) {
+    List<WorkerSlots> holders = listOtherHolders(task).toList();
+    return holders.isEmpty() || holders.contains(worker);
+  }
+
+  /** Returns the available workers, besides its owner, that have every bucket file that it has. */
+  private Stream<WorkerSlots> listOtherHolders(Task task) {
+    List<Integer> taskBuckets = listBuckets(task);
+    return holdersByBucket.getOrDefault(taskBuckets.getFirst(), List.of()).stream()
+        .filter(worker ->
+            worker != ownersByBucket.get(taskBuckets.getFirst())
+                && worker.isAvailable()
+                && isEligible(worker))
+        .filter(worker ->
+            outputs.values().stream()
+                .flatMap(output -> output.parts.stream())
+                .allMatch(part ->
+                    taskBuckets.stream()
+                        .allMatch(bucket ->
+                            !isHeldByOwner(part, bucket)
+                                || part.held.getBuckets(worker.getWorker()).containsKey(bucket))));
+  }
+
+  private boolean isEligible(WorkerSlots worker) {
+    return worker.isEligibleForLayout()
+        && jobWorkers.findWorker(worker.getWorker().address()) == worker;
+  }
+
+  private void setOwner(Task task, @Nullable WorkerSlots owner) {
+    task.preferredWorker = owner == null ? null : owner.getWorker().name();
+    listBuckets(task).forEach(bucket -> ownersByBucket.compute(bucket, (_, _) -> owner));
   }
 
   private void shuffleMissingBuckets(List<Integer> candidates) {

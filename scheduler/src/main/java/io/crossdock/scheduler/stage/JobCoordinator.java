@@ -357,7 +357,8 @@ final class JobCoordinator {
     result.handleTick();
     dispatcher.handleTick();
     for (StageRun stage : stages) {
-      if (stage.copyInputs != null && stage.copyInputs.moveOrphanedTasks(workers)) {
+      if (stage.copyInputs != null
+          && (stage.copyInputs.moveOrphanedTasks() || stage.copyInputs.moveTasksToIdleHolders())) {
         dispatcher.requestDispatch();
       }
     }
@@ -499,7 +500,8 @@ final class JobCoordinator {
         && stage.copyOutput == null
         && (spec.durability() == null || spec.durability().savedLayouts().isEmpty())) {
       StageRun consumer = requireNonNull(Iterables.getOnlyElement(stage.consumers));
-      consumer.copyInputs = new CopyInputs(consumer, spec.plan(), available, copyInventory);
+      consumer.copyInputs =
+          new CopyInputs(consumer, spec.plan(), available, workers, copyInventory);
     }
     StageLayout layout =
         isOutputEmpty

@@ -24,7 +24,6 @@ import io.crossdock.storage.FeatureFlag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -207,8 +206,11 @@ final class StageRun {
     }
     stalledTasks.removeIf(
         task -> task.attempts.size() != 1 || !task.attempts.getFirst().needsSpeculation());
-    Iterator<Task> iterator = stalledTasks.iterator();
-    Task task = iterator.hasNext() ? iterator.next() : null;
+    Task task =
+        stalledTasks.stream()
+            .filter(stalled -> copyInputs == null || copyInputs.allowsSpeculation(stalled, worker))
+            .findFirst()
+            .orElse(null);
     stalledTasks.remove(task);
     return task;
   }
@@ -481,7 +483,7 @@ final class StageRun {
     if (copyInputs == null) {
       pending.expireQueue(worker.getWorker().name());
     } else {
-      copyInputs.moveOrphanedTasks(workers);
+      copyInputs.moveOrphanedTasks();
     }
   }
 

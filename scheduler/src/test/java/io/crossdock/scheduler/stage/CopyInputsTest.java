@@ -125,6 +125,17 @@ final class CopyInputsTest {
   }
 
   @Test
+  void anIdleWorkerTakesOnlyAPendingTaskWhoseReplicaItHas() {
+    reportPartitions(workers.get(0), 3, 4, 5);
+    reportPartitions(workers.get(1), 0);
+    reportBuckets(workers.get(2), Set.of(5), 1, 2, 5);
+    submitJob(BASE_FILE);
+    takeTasks(1).subList(2, 5).forEach(this::finishTask);
+    scheduler.handleTick();
+    assertThat(takeOnlyTask(1).worker()).isSameAs(workers.get(2));
+  }
+
+  @Test
   void oneScanSuppliesAllBucketsOfAWorkerThatIsLostDuringTheStage() {
     submitJob(BASE_FILE);
     takeTasks(1).subList(0, 4).forEach(this::finishTask);
