@@ -1,6 +1,5 @@
 package io.crossdock.storage;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -145,6 +144,12 @@ public final class PageCacheFile implements AutoCloseable {
    * cached or cannot be read; a blocking read then reports the cause.
    */
   public boolean tryRead(long position, byte[] destination, int offset, int length) {
+    boolean isComplete = tryCopyToArray(position, destination, offset, length);
+    DirectoryBlobStore.READ_BYTES.add(isComplete ? length : 0);
+    return isComplete;
+  }
+
+  private boolean tryCopyToArray(long position, byte[] destination, int offset, int length) {
     for (int done = 0; done < length; ) {
       int count = Math.min(length - done, DATA_BYTES);
       if (!tryReadToAddress(position + done, buffer.address() + DATA_OFFSET, count)) {
@@ -153,14 +158,19 @@ public final class PageCacheFile implements AutoCloseable {
       MemorySegment.copy(buffer, JAVA_BYTE, DATA_OFFSET, destination, offset + done, count);
       done += count;
     }
-    DirectoryBlobStore.READ_BYTES.add(length);
     return true;
   }
 
-  /** Like {@link #tryRead}, for the remaining bytes of the direct buffer {@code destination}. */
+  /** Like {@link #tryRead}, for the remaining bytes of {@code destination}. */
   public boolean tryFillBuffer(long position, ByteBuffer destination) {
-    checkArgument(destination.isDirect(), "destination is not a direct buffer");
     try {
+      if (destination.hasArray()) {
+        return tryCopyToArray(
+            position,
+            destination.array(),
+            destination.arrayOffset() + destination.position(),
+            destination.remaining());
+      }
       return tryReadToAddress(
           position, MemorySegment.ofBuffer(destination).address(), destination.remaining());
     } finally {

@@ -2,6 +2,7 @@ package io.crossdock.connectors.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -18,6 +19,7 @@ import io.crossdock.storage.CachePlacement;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.storage.LocalFiles;
+import io.crossdock.storage.PageCacheFile;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -240,6 +242,20 @@ class ClusterCacheTest {
         .join();
     scanFile(nodes, small, IoClass.QUERY);
     assertThat(storeRequestCount).hasValue(1);
+  }
+
+  @Test
+  void readsCachedPagesOnTheCallingThread() throws IOException {
+    Node node = startNode("worker");
+    byte[] bytes = new byte[300_000];
+    assertThat(node.cache().tryReadInline(blob, 1234, bytes, 0, bytes.length)).isFalse();
+    queryOnAllNodes();
+    Path probe = Files.write(directory.resolve("probe"), bytes);
+    PageCacheFile.probeDirectory(probe, 0);
+    assumeTrue(PageCacheFile.isSupported(probe), "the file system has no non-blocking reads");
+
+    assertThat(node.cache().tryReadInline(blob, 1234, bytes, 0, bytes.length)).isTrue();
+    assertThat(bytes).isEqualTo(Arrays.copyOfRange(contents, 1234, 1234 + bytes.length));
   }
 
   @Test
