@@ -474,7 +474,13 @@ class ClientsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sqlalchemy2_client.py", "asyncpg_client.py", "session_client.py"})
+  @ValueSource(
+      strings = {
+        "sqlalchemy2_client.py",
+        "asyncpg_client.py",
+        "session_client.py",
+        "adbc_client.py"
+      })
   void servesCurrentPythonClients(String scriptName) {
     CommandResult result =
         cluster.runClient(

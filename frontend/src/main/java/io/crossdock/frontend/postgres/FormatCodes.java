@@ -7,6 +7,8 @@ import io.crossdock.vector.SqlState;
 record FormatCodes(boolean[] binaryFlags) {
   static final FormatCodes ALL_TEXT = new FormatCodes(new boolean[0]);
 
+  static final FormatCodes ALL_BINARY = new FormatCodes(new boolean[] {true});
+
   static FormatCodes readFrom(Message message) {
     boolean[] binaryFlags = new boolean[message.readUnsignedShort()];
     for (int index = 0; index < binaryFlags.length; index++) {

@@ -82,7 +82,7 @@ final class Portal implements AutoCloseable {
       resultFormats.checkValueCount(columns.size(), "result columns");
       ParallelRowWriter rowWriter =
           new ParallelRowWriter(
-              slice -> new RowEncoder(writer, slice > 0, resultFormats, timeZone));
+              slice -> new RowEncoder(writer, slice > 0, 'D', resultFormats, timeZone));
       while (advanceBatch(rows)) {
         if (maxRowCount > 0 && rowCount == maxRowCount) {
           isSuspended = true;

@@ -26,7 +26,10 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes RowDescription and DataRow messages, with each column in text or binary format. */
+/**
+ * Writes RowDescription and DataRow or CopyData messages, with each column in text or binary
+ * format.
+ */
 final class RowEncoder implements ParallelRowWriter.Encoder {
   /** The first byte of a jsonb value in binary format. Its text follows. */
   static final int JSONB_FORMAT_VERSION = 1;
@@ -35,6 +38,7 @@ final class RowEncoder implements ParallelRowWriter.Encoder {
 
   private final MessageWriter client;
   private final MessageWriter writer;
+  private final char messageType;
   private final FormatCodes formats;
   private final ZoneId timeZone;
   private final TextBuffer textBuffer = new TextBuffer();
@@ -42,7 +46,13 @@ final class RowEncoder implements ParallelRowWriter.Encoder {
   /** Empty if a column has the binary format. */
   private ColumnText[] texts = new ColumnText[0];
 
-  RowEncoder(MessageWriter client, boolean hasOwnBuffer, FormatCodes formats, ZoneId timeZone) {
+  RowEncoder(
+      MessageWriter client,
+      boolean hasOwnBuffer,
+      char messageType,
+      FormatCodes formats,
+      ZoneId timeZone) {
+    this.messageType = messageType;
     this.client = client;
     writer = hasOwnBuffer ? new MessageWriter(OutputStream.nullOutputStream()) : client;
     this.formats = formats;
@@ -95,8 +105,14 @@ final class RowEncoder implements ParallelRowWriter.Encoder {
 
   @Override
   public void encodeRow(RowBatch batch, int row) {
+    writer.beginMessage(messageType);
+    finishRow(batch, row);
+  }
+
+  /** Appends the row to the open message, and ends that. */
+  void finishRow(RowBatch batch, int row) {
     int columnCount = batch.getColumnCount();
-    writer.beginMessage('D').putShort(columnCount);
+    writer.putShort(columnCount);
     for (ColumnText text : texts) {
       int length = text.locateRow(row);
       writer.putInt(length);

@@ -21,6 +21,7 @@ import io.crossdock.master.statement.ddl.SecretStatements;
 import io.crossdock.master.statement.ddl.TableReplacement;
 import io.crossdock.master.statement.ddl.ViewDependencies;
 import io.crossdock.master.statement.dml.CopiedTables;
+import io.crossdock.master.statement.dml.CopyExport;
 import io.crossdock.master.statement.dml.CopyStatements;
 import io.crossdock.master.statement.dml.FileRewrite;
 import io.crossdock.master.statement.dml.InsertBuffer;
@@ -184,7 +185,7 @@ public final class StatementExecutor {
       case Statement.CopyTo copy ->
           MaterializedResult.ofCommand(
               "COPY "
-                  + CopyStatements.exportRows(
+                  + CopyExport.exportRows(
                       copy,
                       () ->
                           executeQuery(
