@@ -28,6 +28,9 @@ public final class RecentQueries {
   /** A longer query is replayed on a part of its splits, which compiles the same code. */
   private static final long MAX_SAMPLE_MILLIS_PER_CORE = 200;
 
+  /** In the time of a warm worker. A cold one takes about three times as long, without other tasks. */
+  private static final long MAX_REPLAY_MILLIS_PER_CORE = 7000;
+
   private static final int LONG_QUERY_ROUND_COUNT = 3;
 
   /** A plan to replay on {@code splitFraction} of a worker's splits. */
@@ -90,10 +93,17 @@ public final class RecentQueries {
         rounds.computeIfAbsent(round, _ -> new ArrayList<>()).add(query);
       }
     }
-    return rounds.values().stream()
-        .flatMap(round -> round.stream().sorted(Comparator.comparingLong(Query::cpuMillis)))
-        .map(query -> new Sample(query.plan(), Math.min(1, maxCpuMillis / query.cpuMillis())))
-        .toList();
+    List<Sample> samples = new ArrayList<>();
+    double remainingMillis = (double) (MAX_REPLAY_MILLIS_PER_CORE * coreCount);
+    for (List<Query> round : rounds.values()) {
+      round.sort(Comparator.comparingLong(Query::cpuMillis));
+      for (int i = 0; i < round.size() && remainingMillis > 0; i++) {
+        double cpuMillis = (double) round.get(i).cpuMillis();
+        samples.add(new Sample(round.get(i).plan(), Math.min(1, maxCpuMillis / cpuMillis)));
+        remainingMillis -= Math.min(cpuMillis, maxCpuMillis);
+      }
+    }
+    return samples;
   }
 
   /** Returns a value that is equal for plans that differ only in their expressions. */
