@@ -302,8 +302,7 @@ final class BlockFetcher {
           moveToNextSource(cursor, "the checksum of a block does not match");
           return;
         }
-        readyBlocks.add(block);
-        readyBytes += block.length();
+        addReadyBlock(block);
         fetchedBytes += block.length();
         cursor.frameCount++;
       }
@@ -313,6 +312,11 @@ final class BlockFetcher {
         moveToNextSource(cursor, header.error());
       }
     }
+  }
+
+  synchronized void addReadyBlock(Block block) {
+    readyBlocks.add(block);
+    readyBytes += block.length();
   }
 
   private void moveToNextSource(Cursor cursor, String error) {

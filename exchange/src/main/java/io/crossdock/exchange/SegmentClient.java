@@ -78,6 +78,11 @@ public final class SegmentClient {
     return new SegmentReader(new BlockFetcher(feed, this::listSources, options), types);
   }
 
+  /** Returns a group of partitions that are expected to fit in {@code options.prefetchBytes()}. */
+  public PartitionGroup openGroup(SegmentFeed feed, ReadOptions options) {
+    return new PartitionGroup(() -> new BlockFetcher(feed, this::listSources, options), options);
+  }
+
   /** Fails the pending reads from a lost worker, and makes new reads skip it for a while. */
   public void markUnavailable(NodeAddress worker) {
     unavailableUntilNanos.put(worker, System.nanoTime() + UNAVAILABLE_PERIOD.toNanos());

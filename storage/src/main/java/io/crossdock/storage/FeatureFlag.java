@@ -111,6 +111,8 @@ public enum FeatureFlag {
   WORKER_TASKS,
   /** The other workers divide a query's tasks that a lost worker leaves. */
   TASK_DIVISION,
+  /** A task fetches its partitions in groups, and one group ahead. */
+  SHUFFLE_READ_AHEAD,
   /** A consumer starts while its producers run. */
   STAGE_OVERLAP,
   /** A reader waits for the replacement of a lost segment, and does not restart. */

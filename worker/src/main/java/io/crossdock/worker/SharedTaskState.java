@@ -42,13 +42,12 @@ final class SharedTaskState implements AutoCloseable {
       int maxDriverCount) {
     this.worker = worker;
     this.stage = stage;
-    inputs =
-        new ShuffleInputs(
-            worker.segmentStore().getClient(), stage.getCommits(), assignment, context);
-    message = inputs.getDeployment();
+    StageCommits commits = stage.getCommits();
+    message = commits.getDeployment();
     this.assignment = assignment;
     this.context = context;
     morsels = new TaskMorsels(stage.root, message, assignment, maxDriverCount);
+    inputs = new ShuffleInputs(worker.segmentStore().getClient(), commits, assignment, morsels, context);
     drivers = morsels.createDriverGroup();
     merger = new OutputMerger(stage.root, drivers, context);
     writeResultsByDriver =

@@ -1,5 +1,16 @@
 package io.crossdock.worker;
 
+import io.crossdock.storage.FeatureFlag;
+import io.crossdock.exchange.PartitionGroup;
+import io.crossdock.vector.RowBatch;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.List;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.exchange.ReadOptions;
 import io.crossdock.exchange.SegmentClient;
 import io.crossdock.exchange.SegmentReader;
@@ -24,23 +35,23 @@ final class ShuffleInputs implements AutoCloseable {
   private final SegmentClient client;
   private final StageCommits commits;
   private final TaskAssignment assignment;
+  private final TaskMorsels morsels;
   private final TaskContext context;
   private final int prefetchBytes;
 
   /** By input stage id, the readers whose blocks the drivers divide. */
   private final Map<Integer, SegmentReader> sharedReaders = new HashMap<>();
 
+  private final Map<Integer, ShuffleReadAhead> readAheadsByStageId = new ConcurrentHashMap<>();
+
   ShuffleInputs(
-      SegmentClient client, StageCommits commits, TaskAssignment assignment, TaskContext context) {
+      SegmentClient client, StageCommits commits, TaskAssignment assignment, TaskMorsels morsels, TaskContext context) {
+ this.morsels = morsels;
     this.client = client;
     this.commits = commits;
     this.assignment = assignment;
     this.context = context;
     prefetchBytes = (int) context.getBufferBytes(MAX_PREFETCH_BYTES);
-  }
-
-  StartStage getDeployment() {
-    return commits.getDeployment();
   }
 
   /**
@@ -51,7 +62,10 @@ final class ShuffleInputs implements AutoCloseable {
     ProducerRange producers =
         read.isReplicated() ? null : assignment.producerRanges().get(read.stageId());
     if (producers == null) {
-      return openRead(read, partitions, ProducerRange.ALL);
+      int morselIndex = Collections.binarySearch(morsels.getPartitions(), partitions, Comparator.comparingInt(PartitionRange::first).thenComparingInt(PartitionRange::end));
+      // A worker with smaller buffers has no memory for further ones.
+      boolean readsAhead = FeatureFlag.SHUFFLE_READ_AHEAD.isEnabled() && prefetchBytes == MAX_PREFETCH_BYTES && !read.isReplicated() && morselIndex >= 0 && morsels.getPartitions().size() > morsels.getDriverCount();
+      return readsAhead ? openMorsel(read, morselIndex) : openAlone(read, partitions);
     }
     synchronized (this) {
       SegmentReader shared =
@@ -61,25 +75,47 @@ final class ShuffleInputs implements AutoCloseable {
     }
   }
 
-  /** Reads only the outputs of {@code producers}. */
-  private SourceOperator openRead(
-      ExchangeRead read, PartitionRange partitions, ProducerRange producers) {
-    return createOperator(read, openReader(read, partitions, producers));
+  private SourceOperator openAlone(ExchangeRead read, PartitionRange partitions) {
+    return createOperator(read, openReader(read, partitions, ProducerRange.ALL));
+  }
+
+  private SourceOperator openMorsel(ExchangeRead read, int morselIndex) {
+    ShuffleReadAhead readAhead = readAheadsByStageId.computeIfAbsent(read.stageId(), _ -> createReadAhead(read));
+    PartitionRange partitions = morsels.getPartitions().get(morselIndex);
+    PartitionGroup group = readAhead.requestMorsel(morselIndex);
+    if (group == null) {
+      return openAlone(read, partitions);
+    }
+    return new GroupSource(group, () -> {
+      SegmentReader reader = readAhead.takeMorsel(morselIndex, read.getOutputTypes());
+      return reader == null ? openAlone(read, partitions) : new ShuffleReadOperator(reader, read.getOutputTypes(), (int) reader.estimateBufferBytes(), context.createReservation());
+    });
+  }
+
+  private ShuffleReadAhead createReadAhead(ExchangeRead read) {
+    List<PartitionRange> ranges = morsels.getPartitions();
+    return new ShuffleReadAhead(ranges, morsels.getDriverCount(),
+        assignment.inputBytes() == 0 ? prefetchBytes : assignment.inputBytes() / ranges.size(), prefetchBytes,
+        range -> client.openGroup(commits.openFeed(assignment.attempt(), read.stageId(), ProducerRange.ALL), createOptions(read, range, 2 * prefetchBytes)),
+        context.createReservation());
   }
 
   private SegmentReader openReader(
       ExchangeRead read, PartitionRange partitions, ProducerRange producers) {
+    return client.openReader(
+        commits.openFeed(assignment.attempt(), read.stageId(), producers),
+        read.getOutputTypes(), createOptions(read, partitions, prefetchBytes));
+  }
+
+  private ReadOptions createOptions(ExchangeRead read, PartitionRange partitions, int maxBytes) {
     ReadOptions options =
         new ReadOptions(
             read.isReplicated() ? 0 : partitions.first(),
             read.isReplicated() ? Integer.MAX_VALUE : partitions.end(),
             context.getIoClass(),
             false,
-            prefetchBytes);
-    return client.openReader(
-        commits.openFeed(assignment.attempt(), read.stageId(), producers),
-        read.getOutputTypes(),
-        getDeployment().hasSmallInputs() ? options.withLane(Lane.SHORT_QUERY) : options);
+            maxBytes);
+    return commits.getDeployment().hasSmallInputs() ? options.withLane(Lane.SHORT_QUERY) : options;
   }
 
   private SourceOperator createOperator(ExchangeRead read, SegmentReader reader) {
@@ -90,5 +126,44 @@ final class ShuffleInputs implements AutoCloseable {
   @Override
   public synchronized void close() {
     sharedReaders.values().forEach(SegmentReader::close);
+    readAheadsByStageId.values().forEach(ShuffleReadAhead::close);
+  }
+
+  /** Waits while a group is being fetched, and then opens the source of its rows. */
+  private static final class GroupSource implements SourceOperator {
+    private final PartitionGroup group;
+    private final Supplier<SourceOperator> sourceOpener;
+    private @Nullable SourceOperator source;
+
+    GroupSource(PartitionGroup group, Supplier<SourceOperator> sourceOpener) {
+      this.group = group;
+      this.sourceOpener = sourceOpener;
+    }
+
+    @Override
+    public @Nullable RowBatch pollOutput() {
+      if (source != null) {
+        return source.pollOutput();
+      }
+      if (group.updateState() != PartitionGroup.State.FETCHING) {
+        source = sourceOpener.get();
+      }
+      return null;
+    }
+
+    @Override
+    public boolean isFinished() {
+      return source != null && source.isFinished();
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> getBlockingFuture() {
+      return source == null ? group.getBlockingFuture() : source.getBlockingFuture();
+    }
+
+    @Override
+    public void close() {
+      Resources.closeAll(source);
+    }
   }
 }

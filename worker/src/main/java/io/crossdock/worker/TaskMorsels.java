@@ -32,6 +32,7 @@ final class TaskMorsels {
   private final int driverCount;
   private final boolean allowsStealing;
   private final Map<Integer, MorselQueue<ScanMorsel>> queuesByScanId = new HashMap<>();
+  private final List<PartitionRange> partitions;
   private final MorselQueue<PartitionRange> partitionQueue;
   private final @Nullable PlanNode partitionRoot;
 
@@ -48,7 +49,7 @@ final class TaskMorsels {
       }
     }
     // A morsel must fit one core's memory, also if fewer drivers run than were assigned.
-    List<PartitionRange> partitions =
+    partitions =
         dividePartitions(message, assignment, Math.max(maxDriverCount, assignment.driverCount()));
     int morselCount =
         Math.max(partitions.size(), morselsByScanId.values().stream().mapToInt(List::size).sum());
@@ -110,6 +111,11 @@ final class TaskMorsels {
 
   int getDriverCount() {
     return driverCount;
+  }
+
+  /** Returns the morsels of partitions, in ascending order. */
+  List<PartitionRange> getPartitions() {
+    return partitions;
   }
 
   DriverGroup createDriverGroup() {
