@@ -42,6 +42,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Hedged attempts for short queries](hedged-attempts.md)
 - [Budgets for recovery](recovery-budgets.md)
 - [CPU scheduler](cpu-scheduler.md)
+- [CPU time outside the operators](runtime-overhead.md)
 - [The fixed cost of a query is mostly cold code](query-fixed-cost.md)
 - [The latency of queries under load](query-tail.md)
 - [Overload](overload.md)

@@ -1,18 +1,18 @@
 package io.crossdock.exchange;
 
-import java.util.function.Supplier;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches adjacent partitions into memory together, for readers that take them separately. It
- * returns no block before it has all, so a reader can start over if the group is too large, fails or
- * is closed. Thread-safe, and never blocks.
+ * returns no block before it has all, so a reader can start over if the group is too large, fails
+ * or is closed. Thread-safe, and never blocks.
  */
 public final class PartitionGroup implements AutoCloseable {
   public enum State {
@@ -33,7 +33,9 @@ public final class PartitionGroup implements AutoCloseable {
     this.options = options;
   }
 
-  /** Starts the requests, collects the blocks that have arrived, and returns the resulting state. */
+  /**
+   * Starts the requests, collects the blocks that have arrived, and returns the resulting state.
+   */
   public synchronized State updateState() {
     if (state != State.FETCHING) {
       return state;
@@ -71,7 +73,8 @@ public final class PartitionGroup implements AutoCloseable {
    * Removes the partitions from {@code firstPartition} to before {@code endPartition}, which no
    * earlier call has taken. Returns null unless the group is complete.
    */
-  public synchronized @Nullable SegmentReader takePartitions(int firstPartition, int endPartition, List<DataType> types) {
+  public synchronized @Nullable SegmentReader takePartitions(
+      int firstPartition, int endPartition, List<DataType> types) {
     if (state != State.COMPLETE) {
       return null;
     }
@@ -87,7 +90,7 @@ public final class PartitionGroup implements AutoCloseable {
     state = State.CLOSED;
     blocksByPartition.clear();
     if (fetcher != null) {
-fetcher.close();
-}
+      fetcher.close();
+    }
   }
 }

@@ -47,7 +47,8 @@ final class SharedTaskState implements AutoCloseable {
     this.assignment = assignment;
     this.context = context;
     morsels = new TaskMorsels(stage.root, message, assignment, maxDriverCount);
-    inputs = new ShuffleInputs(worker.segmentStore().getClient(), commits, assignment, morsels, context);
+    inputs =
+        new ShuffleInputs(worker.segmentStore().getClient(), commits, assignment, morsels, context);
     drivers = morsels.createDriverGroup();
     merger = new OutputMerger(stage.root, drivers, context);
     writeResultsByDriver =

@@ -1,29 +1,28 @@
 package io.crossdock.worker;
 
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.exchange.PartitionGroup;
-import io.crossdock.vector.RowBatch;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.List;
-import io.crossdock.execution.operator.Resources;
 import io.crossdock.exchange.ReadOptions;
 import io.crossdock.exchange.SegmentClient;
 import io.crossdock.exchange.SegmentReader;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.shuffle.ShuffleReadOperator;
 import io.crossdock.plan.PlanNode.ExchangeRead;
-import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.rpc.Lane;
+import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.worker.context.TaskContext;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens the exchange reads of one attempt. A read is blocked while it waits for a producer's
@@ -45,8 +44,12 @@ final class ShuffleInputs implements AutoCloseable {
   private final Map<Integer, ShuffleReadAhead> readAheadsByStageId = new ConcurrentHashMap<>();
 
   ShuffleInputs(
-      SegmentClient client, StageCommits commits, TaskAssignment assignment, TaskMorsels morsels, TaskContext context) {
- this.morsels = morsels;
+      SegmentClient client,
+      StageCommits commits,
+      TaskAssignment assignment,
+      TaskMorsels morsels,
+      TaskContext context) {
+    this.morsels = morsels;
     this.client = client;
     this.commits = commits;
     this.assignment = assignment;
@@ -62,9 +65,18 @@ final class ShuffleInputs implements AutoCloseable {
     ProducerRange producers =
         read.isReplicated() ? null : assignment.producerRanges().get(read.stageId());
     if (producers == null) {
-      int morselIndex = Collections.binarySearch(morsels.getPartitions(), partitions, Comparator.comparingInt(PartitionRange::first).thenComparingInt(PartitionRange::end));
+      int morselIndex =
+          Collections.binarySearch(
+              morsels.getPartitions(),
+              partitions,
+              Comparator.comparingInt(PartitionRange::first).thenComparingInt(PartitionRange::end));
       // A worker with smaller buffers has no memory for further ones.
-      boolean readsAhead = FeatureFlag.SHUFFLE_READ_AHEAD.isEnabled() && prefetchBytes == MAX_PREFETCH_BYTES && !read.isReplicated() && morselIndex >= 0 && morsels.getPartitions().size() > morsels.getDriverCount();
+      boolean readsAhead =
+          FeatureFlag.SHUFFLE_READ_AHEAD.isEnabled()
+              && prefetchBytes == MAX_PREFETCH_BYTES
+              && !read.isReplicated()
+              && morselIndex >= 0
+              && morsels.getPartitions().size() > morsels.getDriverCount();
       return readsAhead ? openMorsel(read, morselIndex) : openAlone(read, partitions);
     }
     synchronized (this) {
@@ -80,23 +92,38 @@ final class ShuffleInputs implements AutoCloseable {
   }
 
   private SourceOperator openMorsel(ExchangeRead read, int morselIndex) {
-    ShuffleReadAhead readAhead = readAheadsByStageId.computeIfAbsent(read.stageId(), _ -> createReadAhead(read));
+    ShuffleReadAhead readAhead =
+        readAheadsByStageId.computeIfAbsent(read.stageId(), _ -> createReadAhead(read));
     PartitionRange partitions = morsels.getPartitions().get(morselIndex);
     PartitionGroup group = readAhead.requestMorsel(morselIndex);
     if (group == null) {
       return openAlone(read, partitions);
     }
-    return new GroupSource(group, () -> {
-      SegmentReader reader = readAhead.takeMorsel(morselIndex, read.getOutputTypes());
-      return reader == null ? openAlone(read, partitions) : new ShuffleReadOperator(reader, read.getOutputTypes(), (int) reader.estimateBufferBytes(), context.createReservation());
-    });
+    return new GroupSource(
+        group,
+        () -> {
+          SegmentReader reader = readAhead.takeMorsel(morselIndex, read.getOutputTypes());
+          return reader == null
+              ? openAlone(read, partitions)
+              : new ShuffleReadOperator(
+                  reader,
+                  read.getOutputTypes(),
+                  (int) reader.estimateBufferBytes(),
+                  context.createReservation());
+        });
   }
 
   private ShuffleReadAhead createReadAhead(ExchangeRead read) {
     List<PartitionRange> ranges = morsels.getPartitions();
-    return new ShuffleReadAhead(ranges, morsels.getDriverCount(),
-        assignment.inputBytes() == 0 ? prefetchBytes : assignment.inputBytes() / ranges.size(), prefetchBytes,
-        range -> client.openGroup(commits.openFeed(assignment.attempt(), read.stageId(), ProducerRange.ALL), createOptions(read, range, 2 * prefetchBytes)),
+    return new ShuffleReadAhead(
+        ranges,
+        morsels.getDriverCount(),
+        assignment.inputBytes() == 0 ? prefetchBytes : assignment.inputBytes() / ranges.size(),
+        prefetchBytes,
+        range ->
+            client.openGroup(
+                commits.openFeed(assignment.attempt(), read.stageId(), ProducerRange.ALL),
+                createOptions(read, range, 2 * prefetchBytes)),
         context.createReservation());
   }
 
@@ -104,7 +131,8 @@ final class ShuffleInputs implements AutoCloseable {
       ExchangeRead read, PartitionRange partitions, ProducerRange producers) {
     return client.openReader(
         commits.openFeed(assignment.attempt(), read.stageId(), producers),
-        read.getOutputTypes(), createOptions(read, partitions, prefetchBytes));
+        read.getOutputTypes(),
+        createOptions(read, partitions, prefetchBytes));
   }
 
   private ReadOptions createOptions(ExchangeRead read, PartitionRange partitions, int maxBytes) {

@@ -1,49 +1,15 @@
 package io.crossdock.worker;
 
-import java.util.Objects;
-import java.util.stream.Stream;
-import io.crossdock.connectors.bucket.BucketFile;
-import io.crossdock.connectors.bucket.BucketScanner;
-import io.crossdock.connectors.bucket.BucketStore;
-import io.crossdock.connectors.bucket.BucketWriter;
-import io.crossdock.exchange.ReadOptions;
-import io.crossdock.exchange.SegmentClient;
-import io.crossdock.exchange.SegmentId;
-import io.crossdock.exchange.SegmentLostException;
-import io.crossdock.exchange.SegmentReader;
-import io.crossdock.execution.operator.Pipeline;
-import io.crossdock.execution.operator.Resources;
-import io.crossdock.execution.operator.SequentialSource;
-import io.crossdock.execution.operator.SourceOperator;
-import io.crossdock.execution.shuffle.PartitionFilter;
-import io.crossdock.execution.shuffle.RowPartitioner;
-import io.crossdock.execution.shuffle.ShuffleReadOperator;
-import io.crossdock.plan.BucketedCopy;
-import io.crossdock.plan.PlanNode.ExchangeRead;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.Stage;
-import io.crossdock.plan.table.CopyPart;
-import io.crossdock.protocol.MasterMessage.StartStage;
-import io.crossdock.protocol.TaskAssignment.ProducerRange;
-import io.crossdock.protocol.TaskAssignment;
-import io.crossdock.protocol.derived.CopyExchange;
-import io.crossdock.rpc.Lane;
-import io.crossdock.storage.Counter;
-import io.crossdock.worker.context.TaskContext;
-import io.crossdock.worker.context.WorkerConfig;
-import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.exchange.PartitionGroup;
-import io.crossdock.vector.memory.MemoryReservation;
+import io.crossdock.exchange.SegmentReader;
 import io.crossdock.vector.DataType;
-import java.util.BitSet;
+import io.crossdock.vector.memory.MemoryReservation;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,8 +38,13 @@ final class ShuffleReadAhead implements AutoCloseable {
    * @param morselBytes an estimate, which the size of each fetched group replaces
    * @param groupOpener returns a group that can hold twice {@code targetGroupBytes}
    */
-  ShuffleReadAhead(List<PartitionRange> morsels, int driverCount, long morselBytes, long targetGroupBytes,
-      Function<PartitionRange, PartitionGroup> groupOpener, MemoryReservation reservation) {
+  ShuffleReadAhead(
+      List<PartitionRange> morsels,
+      int driverCount,
+      long morselBytes,
+      long targetGroupBytes,
+      Function<PartitionRange, PartitionGroup> groupOpener,
+      MemoryReservation reservation) {
     this.morsels = morsels;
     this.maxGroupCount = MAX_GROUPS_PER_DRIVER * driverCount;
     this.morselBytes = morselBytes;
@@ -94,7 +65,9 @@ final class ShuffleReadAhead implements AutoCloseable {
       fetchCount = fetches.size();
     }
     // Local blocks are read at once, and the pool calls other consumers, so no lock is held.
-    Stream.of(fetch, nextFetch).filter(Objects::nonNull).forEach(started -> started.group().updateState());
+    Stream.of(fetch, nextFetch)
+        .filter(Objects::nonNull)
+        .forEach(started -> started.group().updateState());
     reservation.forceResize(fetchCount * targetGroupBytes);
     return fetch == null ? null : fetch.group();
   }
@@ -107,7 +80,10 @@ final class ShuffleReadAhead implements AutoCloseable {
     }
     takenMorsels.set(morselIndex);
     long meanBytes = fetch.group().getFetchedBytes() / (fetch.endMorsel() - fetch.firstMorsel());
-    morselBytes = fetch.group().updateState() == PartitionGroup.State.COMPLETE ? meanBytes : Math.max(morselBytes, meanBytes);
+    morselBytes =
+        fetch.group().updateState() == PartitionGroup.State.COMPLETE
+            ? meanBytes
+            : Math.max(morselBytes, meanBytes);
     PartitionRange range = morsels.get(morselIndex);
     SegmentReader reader = fetch.group().takePartitions(range.first(), range.end(), types);
     if (takenMorsels.nextClearBit(fetch.firstMorsel()) >= fetch.endMorsel()) {
@@ -129,7 +105,9 @@ final class ShuffleReadAhead implements AutoCloseable {
     // A single morsel of up to 1.5 times the target still fits.
     long morselCount = (targetGroupBytes + morselBytes / 3) / Math.max(1, morselBytes);
     int endMorsel = firstMorsel;
-    while (endMorsel < morsels.size() && endMorsel - firstMorsel < morselCount && !requestedMorsels.get(endMorsel)) {
+    while (endMorsel < morsels.size()
+        && endMorsel - firstMorsel < morselCount
+        && !requestedMorsels.get(endMorsel)) {
       requestedMorsels.set(endMorsel++);
     }
     if (endMorsel == firstMorsel) {
@@ -138,9 +116,10 @@ final class ShuffleReadAhead implements AutoCloseable {
     if (fetches.size() == maxGroupCount) {
       removeFetch(fetches.getFirst());
     }
-    PartitionRange range = new PartitionRange(morsels.get(firstMorsel).first(), morsels.get(endMorsel - 1).end());
+    PartitionRange range =
+        new PartitionRange(morsels.get(firstMorsel).first(), morsels.get(endMorsel - 1).end());
     fetches.add(new Fetch(firstMorsel, endMorsel, groupOpener.apply(range)));
- return fetches.getLast();
+    return fetches.getLast();
   }
 
   private void removeFetch(Fetch fetch) {

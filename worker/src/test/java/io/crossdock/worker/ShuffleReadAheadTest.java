@@ -54,9 +54,16 @@ class ShuffleReadAheadTest {
 
   @BeforeEach
   void writeSegment(@TempDir Path directory) throws IOException {
-    transport = NettyTransport.bind(new TransportConfig(new NodeAddress("127.0.0.1", 0), "secret", 1));
-    store = new SegmentStore(directory, 1 << 30, pool, ioScheduler, BlobStores.create(null), transport);
-    SegmentWriter writer = store.createWriter(new SegmentId("job", "output"), TYPES, PARTITION_COUNT, SegmentOptions.forShuffle(IoClass.QUERY, Replication.NONE, 0));
+    transport =
+        NettyTransport.bind(new TransportConfig(new NodeAddress("127.0.0.1", 0), "secret", 1));
+    store =
+        new SegmentStore(directory, 1 << 30, pool, ioScheduler, BlobStores.create(null), transport);
+    SegmentWriter writer =
+        store.createWriter(
+            new SegmentId("job", "output"),
+            TYPES,
+            PARTITION_COUNT,
+            SegmentOptions.forShuffle(IoClass.QUERY, Replication.NONE, 0));
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       LongVector values = new LongVector(DataType.BIGINT);
       new Random(partition).longs(ROW_COUNT).forEach(values::appendLong);
@@ -65,13 +72,23 @@ class ShuffleReadAheadTest {
       }
     }
     List<SegmentRef> segments = List.of(writer.seal().completion().join());
-    readAhead = new ShuffleReadAhead(
-        IntStream.range(0, PARTITION_COUNT).mapToObj(i -> new PartitionRange(i, i + 1)).toList(), 1, 32_000, 32_000,
-        range -> {
-          fetchedRanges.add(range);
-          return store.getClient().openGroup(SegmentFeed.of(segments), new ReadOptions(range.first(), range.end(), IoClass.QUERY, false, 64_000));
-        },
-        pool.createReservation(MemoryClass.INTERACTIVE));
+    readAhead =
+        new ShuffleReadAhead(
+            IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(i -> new PartitionRange(i, i + 1))
+                .toList(),
+            1,
+            32_000,
+            32_000,
+            range -> {
+              fetchedRanges.add(range);
+              return store
+                  .getClient()
+                  .openGroup(
+                      SegmentFeed.of(segments),
+                      new ReadOptions(range.first(), range.end(), IoClass.QUERY, false, 64_000));
+            },
+            pool.createReservation(MemoryClass.INTERACTIVE));
   }
 
   @AfterEach
@@ -110,7 +127,8 @@ class ShuffleReadAheadTest {
   void declinesASecondReadAndTheMorselsOfAnOversizedGroup() {
     assertThat(IntStream.range(0, 29)).allMatch(this::tryReadMorsel);
     assertThat(tryReadMorsel(28)).isFalse();
-    assertThat(IntStream.range(29, PARTITION_COUNT).filter(index -> !tryReadMorsel(index))).containsExactly(30, 31, 32, HOT_PARTITION);
+    assertThat(IntStream.range(29, PARTITION_COUNT).filter(index -> !tryReadMorsel(index)))
+        .containsExactly(30, 31, 32, HOT_PARTITION);
   }
 
   @Test

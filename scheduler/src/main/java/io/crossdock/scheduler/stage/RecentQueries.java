@@ -28,7 +28,9 @@ public final class RecentQueries {
   /** A longer query is replayed on a part of its splits, which compiles the same code. */
   private static final long MAX_SAMPLE_MILLIS_PER_CORE = 200;
 
-  /** In the time of a warm worker. A cold one takes about three times as long, without other tasks. */
+  /**
+   * In the time of a warm worker. A cold one takes about three times as long, without other tasks.
+   */
   private static final long MAX_REPLAY_MILLIS_PER_CORE = 7000;
 
   private static final int LONG_QUERY_ROUND_COUNT = 3;
