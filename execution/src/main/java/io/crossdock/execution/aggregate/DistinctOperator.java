@@ -10,6 +10,7 @@ import io.crossdock.execution.operator.Resources;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.RowSelector;
 import java.util.Objects;
 import java.util.Set;
@@ -22,11 +23,15 @@ import org.jspecify.annotations.Nullable;
  * all keys of a final step that exceeds its memory, because only that operator can spill.
  */
 public final class DistinctOperator implements Operator {
-  /** A smaller first batch is probably the whole input. */
-  private static final int MIN_SAMPLE_ROW_COUNT = 128;
+  /** A smaller input goes to the general operator. */
+  private static final int MIN_SAMPLE_ROW_COUNT = 512;
 
   /** The general operator indexes an array with keys of this many bits. */
   private static final int MAX_ARRAY_BITS = 18;
+
+  // The first keys of an ordered input are as close together, so the keys must also repeat.
+  private static final int MIN_ARRAY_ROW_COUNT = 1 << 15;
+  private static final int MIN_ARRAY_ROWS_PER_KEY = 4;
 
   /** It addresses one integer directly if the values are dense, as they can be in such a range. */
   private static final int MAX_DIRECT_BITS = 28;
@@ -48,7 +53,13 @@ public final class DistinctOperator implements Operator {
   private int[] refusedRows = new int[0];
   private long encodedRowCount;
   private long refusedRowCount;
-  private boolean hasSampled;
+
+  /** The first rows, until they suffice to choose the codec. */
+  private @Nullable RowBuffer sampleRows;
+
+  /** The input that follows {@link #sampleRows}. */
+  private @Nullable RowBatch deferredBatch;
+
   private boolean isDraining;
   private boolean drainsToGeneral;
   private boolean isInputFinished;
@@ -61,6 +72,7 @@ public final class DistinctOperator implements Operator {
     keyIndexes = ColumnLayout.getIndexes(node.input().getOutputColumns(), node.groupKeys());
     selector = new RowSelector(node.input().getOutputTypes());
     distinctCodes = new DistinctCodes(isPartial ? context.getWorkingSetBytes() : MAX_FINAL_BYTES);
+    sampleRows = new RowBuffer(node.input().getOutputTypes());
     memory = new OperatorMemory(context);
   }
 
@@ -74,17 +86,21 @@ public final class DistinctOperator implements Operator {
 
   @Override
   public boolean needsInput() {
-    return !isInputFinished && !isDraining && general.needsInput();
+    return !isInputFinished && !isDraining && deferredBatch == null && general.needsInput();
   }
 
   @Override
   public void addInput(RowBatch batch) {
     boolean hasWideRows = batch.getMaxRowBytes() > RowBatch.MAX_NARROW_ROW_BYTES;
-    if (!hasSampled) {
-      hasSampled = true;
-      codec = hasWideRows ? null : tryCreateCodec(batch);
-    }
-    if (codec == null) {
+    if (sampleRows != null && (hasWideRows || batch.rowCount() >= MIN_SAMPLE_ROW_COUNT)) {
+      deferredBatch = batch;
+      finishSampling(sampleRows, hasWideRows ? null : tryCreateCodec(batch));
+    } else if (sampleRows != null) {
+      sampleRows.appendBatch(batch);
+      if (sampleRows.getRowCount() >= MIN_SAMPLE_ROW_COUNT) {
+        finishSampling(sampleRows, tryCreateCodec(sampleRows.getBatch()));
+      }
+    } else if (codec == null) {
       general.addInput(batch);
     } else if (hasWideRows) {
       // A drained batch could repeat a wide value in each of its rows.
@@ -92,7 +108,7 @@ public final class DistinctOperator implements Operator {
       startDraining(true);
     } else {
       addRows(codec, batch);
-      if (refusedRowCount > encodedRowCount) {
+      if (refusedRowCount > encodedRowCount || prefersArray(codec)) {
         startDraining(true);
       } else if (distinctCodes.isFull()
           || !memory.tryReserve(distinctCodes.getRetainedBytes() + codec.getRetainedBytes())) {
@@ -101,11 +117,24 @@ public final class DistinctOperator implements Operator {
     }
   }
 
+  private void finishSampling(RowBuffer rows, @Nullable KeyCodec chosenCodec) {
+    codec = chosenCodec;
+    sampleRows = null;
+    if (rows.getRowCount() > 0) {
+      addInput(rows.getBatch());
+    }
+  }
+
+  private boolean prefersArray(KeyCodec keyCodec) {
+    return keyCodec.getSampleBitCount() <= MAX_ARRAY_BITS
+        && encodedRowCount >= MIN_ARRAY_ROW_COUNT
+        && distinctCodes.getRepeatFactor() >= MIN_ARRAY_ROWS_PER_KEY;
+  }
+
   private @Nullable KeyCodec tryCreateCodec(RowBatch sample) {
-    KeyCodec candidate =
-        sample.rowCount() < MIN_SAMPLE_ROW_COUNT ? null : KeyCodec.tryCreate(sample);
-    int maxGeneralBits = sample.getColumnCount() == 1 ? MAX_DIRECT_BITS : MAX_ARRAY_BITS;
-    if (candidate == null || candidate.getSampleBitCount() <= maxGeneralBits) {
+    KeyCodec candidate = KeyCodec.tryCreate(sample);
+    if (candidate == null
+        || (sample.getColumnCount() == 1 && candidate.getSampleBitCount() <= MAX_DIRECT_BITS)) {
       return null;
     }
     codes = new long[RowBatch.MAX_ROW_COUNT];
@@ -141,7 +170,9 @@ public final class DistinctOperator implements Operator {
   @Override
   public void finishInput() {
     isInputFinished = true;
-    if (codec != null) {
+    if (sampleRows != null) {
+      finishSampling(sampleRows, null);
+    } else if (codec != null) {
       startDraining(false);
     }
   }
@@ -154,7 +185,11 @@ public final class DistinctOperator implements Operator {
     if (isDraining) {
       return drainKeys();
     }
-    if (isInputFinished) {
+    if (deferredBatch != null) {
+      RowBatch batch = deferredBatch;
+      deferredBatch = null;
+      addInput(batch);
+    } else if (isInputFinished) {
       general.finishInput();
     }
     return null;

@@ -34,6 +34,7 @@ public final class DistinctCodes {
   private int[] slots = new int[0];
   private long[] deferredHashes = EMPTY;
   private int keptCount;
+  private int repeatFactor;
   private long totalCapacity;
   private boolean isFull;
 
@@ -81,6 +82,7 @@ public final class DistinctCodes {
   /** Leaves at least a fifth of the partition free. */
   private void compactPartition(int partition) {
     long size = removeDuplicates(partition);
+    repeatFactor = (int) (partitions[partition].length / Math.max(1, size));
     long minCapacity = size + size / 4 + 1;
     long preferredCapacity =
         Math.max(
@@ -148,6 +150,11 @@ public final class DistinctCodes {
     }
     keptCount = count;
     return deferredCount;
+  }
+
+  /** Returns the factor by which the last full partition has shrunk. */
+  public int getRepeatFactor() {
+    return repeatFactor;
   }
 
   /** Returns true if further words would soon exceed {@code maxBytes}. */

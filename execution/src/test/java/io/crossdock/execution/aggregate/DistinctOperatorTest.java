@@ -12,7 +12,9 @@ import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,6 +68,19 @@ class DistinctOperatorTest {
         rows.add(TestRows.createRow(i > 5000 && i % 101 == 0 ? null : key));
       }
       checkDistinctRows(List.of(DataType.BIGINT), rows, new TestContext(), seed);
+    }
+  }
+
+  @Test
+  void packsOrderedKeysButLeavesFewCombinationsToAnArray() {
+    for (long keyCount : List.of(50L, 1_000_000L)) {
+      List<List<Object>> rows =
+          LongStream.range(0, 100_000)
+              .mapToObj(i -> TestRows.createRow(i / 3 % keyCount, i % 2))
+              .toList();
+      TestContext context = new TestContext();
+      checkDistinctRows(List.of(DataType.BIGINT, DataType.BIGINT), rows, context, 0);
+      assertThat(context.getMetric("distinct_packed_rows") == rows.size()).isEqualTo(keyCount > 50);
     }
   }
 
