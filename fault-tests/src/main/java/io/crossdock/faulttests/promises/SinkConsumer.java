@@ -1,14 +1,15 @@
 package io.crossdock.faulttests.promises;
 
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import tools.jackson.databind.json.JsonMapper;
-import java.util.Map;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import java.time.Duration;
 import java.util.List;
-import org.apache.kafka.common.serialization.StringDeserializer;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
-import java.util.stream.IntStream;import tools.jackson.databind.JsonNode;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Reads the topic of the workload's Kafka sink with {@code read_committed}. Not thread-safe. */
 final class SinkConsumer implements AutoCloseable {
@@ -17,9 +18,17 @@ final class SinkConsumer implements AutoCloseable {
   private final JsonMapper json = new JsonMapper();
 
   SinkConsumer(String bootstrapServers, String topic) {
-    consumer = new KafkaConsumer<>(
-        Map.of("bootstrap.servers", bootstrapServers, "isolation.level", "read_committed", "auto.offset.reset", "earliest"),
-        new StringDeserializer(), new StringDeserializer());
+    consumer =
+        new KafkaConsumer<>(
+            Map.of(
+                "bootstrap.servers",
+                bootstrapServers,
+                "isolation.level",
+                "read_committed",
+                "auto.offset.reset",
+                "earliest"),
+            new StringDeserializer(),
+            new StringDeserializer());
     consumer.assign(List.of(new TopicPartition(topic, 0)));
   }
 
@@ -29,9 +38,11 @@ final class SinkConsumer implements AutoCloseable {
   }
 
   /**
-   * Reads further messages, and returns the source partitions of which one of the first {@code eventCount} events is missing.
+   * Reads further messages, and returns the source partitions of which one of the first {@code
+   * eventCount} events is missing.
    *
-   * @throws IllegalStateException unless the messages are the valid events of each partition, once and in order
+   * @throws IllegalStateException unless the messages are the valid events of each partition, once
+   *     and in order
    */
   List<Integer> listLaggingPartitions(long eventCount) {
     ConsumerRecords<String, String> messages;
@@ -39,19 +50,23 @@ final class SinkConsumer implements AutoCloseable {
       messages = consumer.poll(Duration.ofMillis(500));
       messages.forEach(message -> checkMessage(json.readTree(message.value())));
     } while (!messages.isEmpty());
-    return IntStream.range(0, Event.PARTITION_COUNT).filter(partition -> nextSequences[partition] < eventCount).boxed().toList();
+    return IntStream.range(0, Event.PARTITION_COUNT)
+        .filter(partition -> nextSequences[partition] < eventCount)
+        .boxed()
+        .toList();
   }
 
   @Override
- public void close() {
- consumer.close();
- }
+  public void close() {
+    consumer.close();
+  }
 
- private void checkMessage(JsonNode message) {
+  private void checkMessage(JsonNode message) {
     int partition = message.path("partition_index").asInt();
     long expected = nextSequences[partition];
     if (message.path("sequence_number").asLong() != expected) {
-      throw new IllegalStateException("the Kafka sink published %s instead of sequence number %d".formatted(message, expected));
+      throw new IllegalStateException(
+          "the Kafka sink published %s instead of sequence number %d".formatted(message, expected));
     }
     nextSequences[partition] = expected + (new Event(partition, expected + 1).isValid() ? 1 : 2);
   }

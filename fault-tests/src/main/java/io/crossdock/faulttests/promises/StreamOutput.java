@@ -63,7 +63,10 @@ enum StreamOutput {
       FROM $rewritten WHERE partition_index >= 0 GROUP BY 1, 2\
       """),
 
-  /** Joins the changes of another view with themselves. Invalid events are in that view's error table. */
+  /**
+   * Joins the changes of another view with themselves. Invalid events are in that view's error
+   * table.
+   */
   JOINED_TOTALS(
       """
       CREATE MATERIALIZED VIEW $joined_totals WITH (parallelism = 2) AS
@@ -122,7 +125,8 @@ enum StreamOutput {
     %s UNION ALL
     SELECT "partition", %d, count(*), sum("offset"), count(DISTINCT "offset") FROM %s_errors GROUP BY 1\
     """
-        .formatted(selectSql, ERROR_GROUP_ID, this == JOINED_TOTALS ? "$event_counts" : getSqlName());
+        .formatted(
+            selectSql, ERROR_GROUP_ID, this == JOINED_TOTALS ? "$event_counts" : getSqlName());
   }
 
   String formatOffsetQuery() {

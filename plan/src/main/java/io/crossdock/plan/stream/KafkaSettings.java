@@ -88,7 +88,7 @@ public final class KafkaSettings {
     properties.put("auto.offset.reset", "none");
     properties.put("allow.auto.create.topics", false);
     // The records of a larger poll leave the CPU cache before they are copied.
- properties.put("max.poll.records", RowBatch.MAX_ROW_COUNT / 2);
+    properties.put("max.poll.records", RowBatch.MAX_ROW_COUNT / 2);
     // Large fetches keep the cost per record low; the wait bounds the added latency.
     properties.put("fetch.min.bytes", 1 << 20);
     properties.put("fetch.max.wait.ms", 100);

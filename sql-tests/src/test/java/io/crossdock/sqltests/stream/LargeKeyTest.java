@@ -1,9 +1,5 @@
 package io.crossdock.sqltests.stream;
 
-import io.crossdock.vector.VectorHasher;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.BytesVector;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,28 +77,36 @@ class LargeKeyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT DISTINCT ON (s) s, ts FROM " + RECENT + " a ORDER BY s, ts",
-    "SELECT s, window_start, count(*) FROM TABLE(SESSION(TABLE x PARTITION BY s, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY 1, 2",
-    "SELECT s, window_end, count(DISTINCT v) FROM TABLE(SESSION(TABLE x PARTITION BY s, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY 1, 2"
-  })
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT ON (s) s, ts FROM " + RECENT + " a ORDER BY s, ts",
+        "SELECT s, window_start, count(*) FROM TABLE(SESSION(TABLE x PARTITION BY s, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY 1, 2",
+        "SELECT s, window_end, count(DISTINCT v) FROM TABLE(SESSION(TABLE x PARTITION BY s, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY 1, 2"
+      })
   void keysWithOneHashStaySeparate(String sql, @TempDir Path directory) throws IOException {
     // Their hashes agree in the 40 bits by which state is sorted.
- List<String> keys = List.of("key 1306850", "key 1385568");
+    List<String> keys = List.of("key 1306850", "key 1385568");
     Random random = new Random(Long.getLong("firstSeed", 0));
     try (SimulatedJob job = new SimulatedJob(directory, random)) {
       SimulatedOutput view = job.createOutput("colliding", sql, SimulatedJob.VIEW);
       for (int step = 0; step < 8; step++) {
         long nowMicros = SimulatedJob.START_MICROS + TimeUnit.HOURS.toMicros(step);
-        List<List<Object>> events = random.ints(3000, 0, 2)
-            .mapToObj(key -> TestRows.createRow(nowMicros - TimeUnit.SECONDS.toMicros(random.nextInt(3600) + 5000L * key), 1L, keys.get(key), random.nextLong(9), 0.0)).toList();
+        List<List<Object>> events =
+            random
+                .ints(3000, 0, 2)
+                .mapToObj(key ->
+                    TestRows.createRow(
+                        nowMicros - TimeUnit.SECONDS.toMicros(random.nextInt(3600) + 5000L * key),
+                        1L,
+                        keys.get(key),
+                        random.nextLong(9),
+                        0.0))
+                .toList();
         job.commitStep(Map.of("x", events), new SimulatedOutput.StepTime(nowMicros, nowMicros));
         IncrementalViewTest.assertSameRows(view.readRows(), job.runQuery(sql), "step " + step);
       }
     }
   }
-
-  
 
   @Test
   void failureRemovesOnlyItsSession(@TempDir Path directory) throws IOException {
