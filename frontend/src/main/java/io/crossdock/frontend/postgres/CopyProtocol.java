@@ -93,19 +93,21 @@ final class CopyProtocol implements CopyChannel {
   @Override
   public long sendBinaryRows(StatementResult result, ZoneId timeZone) throws IOException {
     writeResponse('H', requireNonNull(result.getColumns()).size(), true);
-    ParallelRowWriter rowWriter =
-        new ParallelRowWriter(
-            slice -> new RowEncoder(writer, slice > 0, 'd', FormatCodes.ALL_BINARY, timeZone));
     long rowCount = 0;
-    for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
-      int firstRow = 0;
-      if (rowCount == 0 && batch.rowCount() > 0) {
-        writer.beginMessage('d').putBytes(BinaryCopyFormat.createHeader());
-        new RowEncoder(writer, false, 'd', FormatCodes.ALL_BINARY, timeZone)
-            .finishRow(batch, firstRow++);
+    try (ParallelRowWriter rowWriter =
+        new ParallelRowWriter(
+            slice -> new RowEncoder(writer, slice > 0, 'd', FormatCodes.ALL_BINARY, timeZone))) {
+      for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
+        int firstRow = 0;
+        if (rowCount == 0 && batch.rowCount() > 0) {
+          writer.beginMessage('d').putBytes(BinaryCopyFormat.createHeader());
+          new RowEncoder(writer, false, 'd', FormatCodes.ALL_BINARY, timeZone)
+              .finishRow(batch, firstRow++);
+        }
+        rowWriter.writeRows(batch, firstRow, batch.rowCount() - firstRow);
+        rowCount += batch.rowCount();
       }
-      rowWriter.writeRows(batch, firstRow, batch.rowCount() - firstRow);
-      rowCount += batch.rowCount();
+      rowWriter.finishRows();
     }
     writer
         .beginMessage('d')

@@ -80,19 +80,23 @@ final class Portal implements AutoCloseable {
     long rowCount = 0;
     if (columns != null) {
       resultFormats.checkValueCount(columns.size(), "result columns");
-      ParallelRowWriter rowWriter =
+
+      try (ParallelRowWriter rowWriter =
           new ParallelRowWriter(
-              slice -> new RowEncoder(writer, slice > 0, 'D', resultFormats, timeZone));
-      while (advanceBatch(rows)) {
-        if (maxRowCount > 0 && rowCount == maxRowCount) {
-          isSuspended = true;
-          return null;
+              slice -> new RowEncoder(writer, slice > 0, 'D', resultFormats, timeZone))) {
+        while (advanceBatch(rows)) {
+          if (maxRowCount > 0 && rowCount == maxRowCount) {
+            rowWriter.finishRows();
+            isSuspended = true;
+            return null;
+          }
+          int count = requireNonNull(batch).rowCount() - nextRow;
+          count = maxRowCount > 0 ? (int) Math.min(count, maxRowCount - rowCount) : count;
+          rowWriter.writeRows(batch, nextRow, count);
+          nextRow += count;
+          rowCount += count;
         }
-        int count = requireNonNull(batch).rowCount() - nextRow;
-        count = maxRowCount > 0 ? (int) Math.min(count, maxRowCount - rowCount) : count;
-        rowWriter.writeRows(batch, nextRow, count);
-        nextRow += count;
-        rowCount += count;
+        rowWriter.finishRows();
       }
     }
     commandTag = rows.getCommandTag();

@@ -1,26 +1,34 @@
 package io.crossdock.master.result;
 
 import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowBuffer;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes slices of a large batch on several threads, and writes them in order. Not thread-safe.
+ * Encodes copies of large batches on other threads, while its caller reads and sends further ones.
+ * Rows are written in order. Not thread-safe.
  */
-public final class ParallelRowWriter {
-  /** Four threads encode about as fast as one connection or file takes the bytes. */
-  private static final int MAX_SLICE_COUNT =
-      FeatureFlag.PARALLEL_ENCODING.isEnabled()
-          ? Math.min(4, Runtime.getRuntime().availableProcessors())
-          : 1;
+public final class ParallelRowWriter implements AutoCloseable {
+  private static final int MAX_SLOT_COUNT = FeatureFlag.PARALLEL_ENCODING.isEnabled() ? 8 : 0;
 
-  private static final int MIN_SLICE_ROWS = 500;
+  /** The slots of all results. Each retains up to about 3 MB. */
+  private static final Semaphore SLOT_PERMITS =
+      new Semaphore((int) (Runtime.getRuntime().maxMemory() >> 26));
+
+  private static final int MIN_COPIED_ROWS = 250;
+  private static final int MAX_COPIED_BYTES = 1 << 19;
   private static final int PREPARED_ROW_COUNT = 128;
-  private static final int MAX_BUFFERED_BYTES = 1 << 19;
+  private static final int MAX_BUFFERED_BYTES = 1_000_000;
 
   /** Buffers encoded rows. One thread calls it at a time. */
   public interface Encoder {
@@ -35,36 +43,98 @@ public final class ParallelRowWriter {
     void flushRows() throws IOException;
   }
 
-  private final IntFunction<Encoder> encoderFactory;
-  private final List<Encoder> encoders = new ArrayList<>();
+  private record Slot(RowBuffer rows, Encoder encoder) {}
 
-  /** {@code encoderFactory} receives the index of a slice. */
+  /** {@code encodedRowCount} is less than the slot's rows if they have filled its buffer. */
+  private record PendingRows(Slot slot, CompletableFuture<Integer> encodedRowCount) {}
+
+  private final IntFunction<Encoder> encoderFactory;
+  private final Encoder directEncoder;
+  private final Queue<PendingRows> pendingRows = new ArrayDeque<>();
+  private final Queue<Slot> freeSlots = new ArrayDeque<>();
+  private int slotCount;
+
+  /** {@code encoderFactory} receives 0 for the encoder that only the caller's thread uses. */
   public ParallelRowWriter(IntFunction<Encoder> encoderFactory) {
     this.encoderFactory = encoderFactory;
+    directEncoder = encoderFactory.apply(0);
   }
 
+  /** The rows are written by {@link #finishRows} at the latest. All batches have the same types. */
   public void writeRows(RowBatch batch, int firstRow, int rowCount) throws IOException {
-    int sliceCount = Math.clamp(rowCount / MIN_SLICE_ROWS, 1, MAX_SLICE_COUNT);
-    while (encoders.size() < sliceCount) {
-      encoders.add(encoderFactory.apply(encoders.size()));
-    }
-    int[] starts =
-        IntStream.rangeClosed(0, sliceCount)
-            .map(i -> firstRow + rowCount * i / sliceCount)
-            .toArray();
-    int[] nextRows =
-        IntStream.range(0, sliceCount)
-            .parallel()
-            .map(i -> encodeRows(encoders.get(i), batch, starts[i], starts[i + 1]))
-            .toArray();
-    for (int i = 0; i < sliceCount; i++) {
-      Encoder encoder = encoders.get(i);
-      encoder.flushRows();
-      while (nextRows[i] < starts[i + 1]) {
-        nextRows[i] = encodeRows(encoder, batch, nextRows[i], starts[i + 1]);
-        encoder.flushRows();
+    int endRow = firstRow + rowCount;
+    for (int row = firstRow; row < endRow; ) {
+      int count =
+          rowCount < MIN_COPIED_ROWS
+              ? rowCount
+              : Math.min(endRow - row, batch.countRowsWithin(row, MAX_COPIED_BYTES));
+      boolean isCopied = count >= MIN_COPIED_ROWS || (count > 1 && !pendingRows.isEmpty());
+      Slot slot = isCopied ? acquireSlot(batch) : null;
+      if (slot == null) {
+        finishRows();
+        writeRange(directEncoder, batch, row, row + count);
+      } else {
+        slot.rows().appendRange(batch, row, count);
+        pendingRows.add(
+            new PendingRows(
+                slot,
+                CompletableFuture.supplyAsync(
+                    () -> encodeRows(slot.encoder(), slot.rows().getBatch(), 0, count))));
       }
+      row += count;
     }
+  }
+
+  public void finishRows() throws IOException {
+    while (!pendingRows.isEmpty()) {
+      writeOldestSlot();
+    }
+  }
+
+  /** Returns null if other results have all slots. */
+  private @Nullable Slot acquireSlot(RowBatch batch) throws IOException {
+    while (!pendingRows.isEmpty() && pendingRows.element().encodedRowCount().isDone()) {
+      writeOldestSlot();
+    }
+    if (freeSlots.isEmpty() && slotCount < MAX_SLOT_COUNT && SLOT_PERMITS.tryAcquire()) {
+      slotCount++;
+      return new Slot(
+          new RowBuffer(batch.columns().stream().map(ColumnVector::getType).toList()),
+          encoderFactory.apply(slotCount));
+    } else if (freeSlots.isEmpty() && !pendingRows.isEmpty()) {
+      writeOldestSlot();
+    }
+    return freeSlots.poll();
+  }
+
+  private void writeOldestSlot() throws IOException {
+    PendingRows oldest = pendingRows.remove();
+    Slot slot = oldest.slot();
+    int encodedRowCount;
+    try {
+      encodedRowCount = oldest.encodedRowCount().join();
+    } catch (CompletionException e) {
+      throw QueryException.from(e);
+    }
+    slot.encoder().flushRows();
+    writeRange(slot.encoder(), slot.rows().getBatch(), encodedRowCount, slot.rows().getRowCount());
+    slot.rows().clear();
+    freeSlots.add(slot);
+  }
+
+  private static void writeRange(Encoder encoder, RowBatch batch, int startRow, int endRow)
+      throws IOException {
+    for (int row = startRow; row < endRow; ) {
+      row = encodeRows(encoder, batch, row, endRow);
+      encoder.flushRows();
+    }
+  }
+
+  /** Discards the rows that are not written yet. */
+  @Override
+  public void close() {
+    SLOT_PERMITS.release(slotCount);
+    slotCount = 0;
   }
 
   /** Stops at {@code endRow} or at a full buffer, and returns the next row. */

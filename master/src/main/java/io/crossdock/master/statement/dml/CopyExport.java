@@ -172,12 +172,14 @@ public final class CopyExport {
       byte[] header = formatter.formatHeader(names);
       sink.writeLine(header, 0, header.length);
     }
-    ParallelRowWriter writer =
-        new ParallelRowWriter(_ -> new LineEncoder(formatter.copyFormatter(), sink));
     long rowCount = 0;
-    for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
-      writer.writeRows(batch, 0, batch.rowCount());
-      rowCount += batch.rowCount();
+    try (ParallelRowWriter writer =
+        new ParallelRowWriter(_ -> new LineEncoder(formatter.copyFormatter(), sink))) {
+      for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
+        writer.writeRows(batch, 0, batch.rowCount());
+        rowCount += batch.rowCount();
+      }
+      writer.finishRows();
     }
     return rowCount;
   }
