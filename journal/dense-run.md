@@ -83,4 +83,4 @@ JVM options were compared within one cluster, by starting each worker with other
 
 The short run above hid the batch job's limit: its nightly join took 1.16 times its time alone, but [the full run](../docs/performance.md#the-dense-run) of `b7dc8565`
 took 2.03 times. Its two slowest joins, 56 and 51 s, overlapped the kill and six heavy queries. The longer displacement of batch jobs is a likely
-cause, and was not tested alone. The workers used 1,120 of 1,200 CPU-seconds: tasks 796, I/O threads 114, network threads 68, garbage collection 62 and the JIT compilers 54.
+cause, we thought; [it is not](cpu-scheduler.md#the-batch-jobs-slowdown-in-the-dense-run). The workers used 1,120 of 1,200 CPU-seconds: tasks 796, I/O threads 114, network threads 68, garbage collection 62 and the JIT compilers 54.

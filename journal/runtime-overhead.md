@@ -84,6 +84,10 @@ Four one-core workers ran the 16 templates at scale 5 side by side, each with ot
 | The same and `MaxInlineLevel=6` | 23.8 | 8.6 | 25.0 |
 | A, `InlineSmallCode=600` and `FreqInlineSize=200` | 24.5 | 6.7 | 23.3 |
 
+The last row looked like a clear gain. Repeated with newer kernels and the nightly join, it cut C2 from 15.4 to 8.9 s and the first three rounds from 37.2 to 33.8 s,
+but warm tasks took 28.1 s instead of 25.7. An [earlier attempt](dense-run.md#what-failed) had lost the same 9%. **So no option was adopted,** and first executions
+remain slow. C2 still took 14% of q16's sixth to ninth executions at scale 68.
+
 ### The reference run's regression
 
 Higher C2 thresholds had been chosen on one core and applied to all workers. On four cores the compiler has room, and the threads contend for the counters of
@@ -96,15 +100,31 @@ profiled code. Task CPU-seconds of serial rounds of the 16 templates, on 4 worke
 | The JDK's thresholds | 50.1 | 33.4 | 27.8 | 156 |
 | **Those, but late on-stack replacement** | 44.1 | 34.1 | 27.1 | 150 |
 
-Workers of one or two cores keep the high thresholds. Our first suspects, shared drivers and bit-packed columns, cost nothing measurable.
+Workers of one or two cores keep the high thresholds. With the thresholds restored no other regression was visible, and with the later kernels the three
+periods took 47.7, 29.8 and 23.2 s. These are serial queries: the mixed run and its p99 were not repeated.
 
 ## A lost worker
 
 **Its tasks are divided.** A query's pending task becomes up to 8 tasks, and `AddCommits` carries the new task count, so waiting readers continue.
 A task whose output a running consumer may have read stays whole: that reader would have to skip the pieces while others read them. Durable jobs keep
-their saved layouts. `QuerySchedulerTest` and the simulation cover this; its gain was not timed.
+their saved layouts. `QuerySchedulerTest` and the simulation cover this; its gain was not timed. With it and the grouped reads, three sessions ran q09 to q16 at scale 5
+through 10 kills of a worker. All 549 answers equalled those without a fault, and 189 of 6,945 tasks were retried.
 
 **Its replacement replays samples.** The replay ran whole queries, cheapest first. In two dense runs it ended at its limit of 60 s after 196 of 206
-and 175 of 195 queries, before the heavy ones. It now takes one query of each plan shape per round, at most 200 ms per core of each, and 7 s in all.
+and 175 of 195 queries, before the heavy ones. It now takes one query of each plan shape per round, and at most 200 ms per core of each. That replayed all shapes in 43 s.
+A limit of 7 s of warm CPU time per core was added afterwards, and not timed.
 
 Of the 16 s before a worker registers, 7.9 s touch the heap, which is slow in this virtual machine, 2.5 s load classes and 5.5 s run synthetic tasks.
+
+## Result
+
+CPU-seconds of the workers in one full dense run each. The later commit also has bucketed copies and faster kernels, but no grouped reads.
+
+| | Tasks | I/O | Network | Collector | Compilers | Share of tasks | Join's slowdown |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `b7dc8565` | 796 | 114 | 68 | 62 | 54 | 71% | 2.03 |
+| `68e5e213` | 761 | 93 | 39 | 26 | 59 | 76% | 1.46 |
+
+**The target of 85% is missed.** The second run wrote the join's output 26 times instead of 10, and 9 GB of copies, and a quarter of its table reads went
+through I/O threads. Writing a table costs those threads about 5% of the join's time, mostly in the kernel. Direct writes might halve that, but the next query
+would read from the disk. The compilers' share needs precompiled code, which JDK 25 cannot store.

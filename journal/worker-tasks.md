@@ -129,3 +129,4 @@ queries. Every check held in all six runs.
 
 The nightly join is faster, and p95 shows no difference. **Queries use 22% more CPU, and their tail was worse in two runs.** The causes have
 not been isolated. One guess for the tail: a lost or slow worker's share is now one task, which the other workers cannot divide.
+The CPU time was later traced to [compiler thresholds](runtime-overhead.md#the-reference-runs-regression).
