@@ -246,8 +246,10 @@ final class CopyBuilder implements AutoCloseable {
         || !isLeader.getAsBoolean()) {
       return false;
     }
+    // A worker that is warming up can fetch files, but runs no task.
+    boolean canBuild = workers.equals(catalog.scheduler.listWorkersInService());
     for (Copy copy : sorted) {
-      if (copy.builds.tryStartStep() && buildNextPart(copy)) {
+      if (canBuild && copy.builds.tryStartStep() && buildNextPart(copy)) {
         return true;
       }
     }
@@ -328,7 +330,7 @@ final class CopyBuilder implements AutoCloseable {
 
   /** Returns false while a worker has no disk budget, or a lost one may still be replaced. */
   private boolean updateWorkers(long nowMillis, int sizeFactor) {
-    List<LiveWorker> current = catalog.scheduler.listWorkersInService();
+    List<LiveWorker> current = catalog.scheduler.listBucketHolders();
     if (!current.equals(workers)) {
       workers = current;
       copies.values().forEach(Copy::resumeWork);

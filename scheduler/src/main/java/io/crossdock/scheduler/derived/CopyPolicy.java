@@ -237,31 +237,42 @@ final class CopyPolicy {
   }
 
   /**
-   * Returns the requests that bring the buckets of one part to their owners and replica holders.
+   * Returns the requests that bring the buckets of one part to their owners or, once all parts are
+   * there, to their replica holders.
    */
   Map<LiveWorker, FetchBuckets> chooseTransfers(List<HeldPart> parts, List<LiveWorker> workers) {
     int bucketCount = BucketPlacement.chooseBucketCount(parts, workers);
     List<HeldPart> valid = selectParts(parts, bucketCount, workers);
     List<LiveWorker> owners = BucketPlacement.assignOwners(bucketCount, parts, workers);
-    List<LiveWorker> replicaHolders =
-        FeatureFlag.BUCKET_REPLICAS.isEnabled()
-            ? BucketPlacement.assignReplicas(owners, parts, workers)
-            : owners;
+    if (SnapshotFiles.isSkewed(valid, workers)) {
+      return Map.of();
+    }
+    Map<LiveWorker, FetchBuckets> requests = findMissingBuckets(valid, owners, owners, workers);
+    return requests.isEmpty() && FeatureFlag.BUCKET_REPLICAS.isEnabled()
+        ? findMissingBuckets(
+            valid, BucketPlacement.assignReplicas(owners, parts, workers), owners, workers)
+        : requests;
+  }
+
+  /** Returns the requests for the first part that has a bucket which its target lacks. */
+  private static Map<LiveWorker, FetchBuckets> findMissingBuckets(
+      List<HeldPart> parts,
+      List<LiveWorker> targets,
+      List<LiveWorker> owners,
+      List<LiveWorker> workers) {
     Map<LiveWorker, FetchBuckets> requests = new HashMap<>();
-    for (HeldPart held : SnapshotFiles.isSkewed(valid, workers) ? List.<HeldPart>of() : valid) {
+    for (HeldPart held : parts) {
       Map<Integer, LiveWorker> sources = new TreeMap<>();
       workers.forEach(worker ->
           held.getBuckets(worker).keySet().forEach(bucket -> sources.put(bucket, worker)));
       sources.forEach((bucket, source) -> {
-        for (LiveWorker target :
-            new HashSet<>(List.of(owners.get(bucket), replicaHolders.get(bucket)))) {
-          boolean isReplica = !target.equals(owners.get(bucket));
-          if (!held.hasBucket(target, bucket, isReplica)) {
-            requests
-                .computeIfAbsent(target, _ -> new FetchBuckets(held.part().id(), new ArrayList<>()))
-                .sources()
-                .add(new FetchBuckets.Source(bucket, source.address(), isReplica));
-          }
+        LiveWorker target = targets.get(bucket);
+        boolean isReplica = !target.equals(owners.get(bucket));
+        if (!held.hasBucket(target, bucket, isReplica)) {
+          requests
+              .computeIfAbsent(target, _ -> new FetchBuckets(held.part().id(), new ArrayList<>()))
+              .sources()
+              .add(new FetchBuckets.Source(bucket, source.address(), isReplica));
         }
       });
       if (!requests.isEmpty()) {

@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Runs this master's query and batch jobs on the workers. It keeps the list of workers, and routes
@@ -159,8 +160,17 @@ public final class QueryScheduler implements Membership.Listener {
 
   /** Returns the workers that get tasks, now or after an exclusion, in name order. */
   public List<LiveWorker> listWorkersInService() {
+    return listWorkers(WorkerSlots::isInService);
+  }
+
+  /** Like {@link #listWorkersInService}, with those that are warming up. */
+  public List<LiveWorker> listBucketHolders() {
+    return listWorkers(WorkerSlots::canHoldBuckets);
+  }
+
+  private List<LiveWorker> listWorkers(Predicate<WorkerSlots> isListed) {
     return workers.values().stream()
-        .filter(WorkerSlots::isInService)
+        .filter(isListed)
         .map(WorkerSlots::getWorker)
         .sorted(Comparator.comparing(LiveWorker::name))
         .toList();

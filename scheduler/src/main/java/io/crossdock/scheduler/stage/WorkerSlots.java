@@ -96,6 +96,11 @@ final class WorkerSlots {
     return isActive() && !isReservedForStreams && !cpuSlowdown.isAvoided();
   }
 
+  /** Returns whether the worker is in service, or will be after its warm-up. */
+  boolean canHoldBuckets() {
+    return isInService() || (isWarmingUp && !isDraining);
+  }
+
   /** Ignores a suspicion, which usually ends sooner than a stage. */
   boolean isEligibleForLayout() {
     return isInService() && remainingExclusionHeartbeats.get() == 0;

@@ -179,7 +179,7 @@ final class CopyPolicyTest {
 
   private void runTransfers() {
     fetchCountsByWorker.clear();
-    for (int i = 0; i < partsById.size(); i++) {
+    for (int i = 0; i < 2 * partsById.size(); i++) {
       policy
           .chooseTransfers(List.copyOf(partsById.values()), workers)
           .forEach((worker, request) ->

@@ -49,7 +49,7 @@ sealed interface StoredEntry {
 
   /** One bucket of a copy. All entries share {@code replicaBuckets}, which can change. */
   record BucketEntry(BucketFile file, Set<Integer> replicaBuckets) implements StoredEntry {
-    /** Measured in journal/derived-data.md. */
+    /** Between the measured ratios in journal/derived-data.md. */
     static final double GAIN_RATIO = 0.25;
 
     static String formatId(String partId, int bucket) {
