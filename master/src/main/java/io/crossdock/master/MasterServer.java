@@ -50,6 +50,7 @@ import io.crossdock.scheduler.derived.DerivedCatalog;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.scheduler.job.JobSummary;
 import io.crossdock.scheduler.membership.LiveWorker;
+import io.crossdock.scheduler.membership.MasterChanges;
 import io.crossdock.scheduler.membership.MasterGroup;
 import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.scheduler.membership.WorkerRegistry;
@@ -122,8 +123,12 @@ public final class MasterServer implements AutoCloseable {
         .daemon()
         .name("planner-warm-up")
         .start(() -> SqlPlanner.warmUp(RecordCodec::encode));
-    log = new RaftMetadataLog(config, transport, SNAPSHOT_INTERVAL);
+
     PackingBlobStore blobStore = new PackingBlobStore(BlobStores.create(config.s3()));
+    log = new RaftMetadataLog(config, transport, blobStore, SNAPSHOT_INTERVAL);
+    failure.thenRun(log.getReplicas()::disableWitness);
+    MasterChanges masterChanges = new MasterChanges(config, log, log.getReplicas());
+    masterChanges.startAnnouncements(workers);
     SnapshotPins pins = new SnapshotPins(log);
     AdmissionController admission =
         new AdmissionController(
@@ -186,6 +191,7 @@ public final class MasterServer implements AutoCloseable {
         new StatementServices(
             context,
             masters,
+            masterChanges,
             new JobRegistry(admission, demandQueue, scheduler, recentQueries, transport),
             systemCatalog,
             new SessionDirectory(transport, masters, log, systemCatalog),
@@ -251,6 +257,7 @@ public final class MasterServer implements AutoCloseable {
           if (tryClaimWarehouse(warehouse, masters)) {
             new CatalogUpgrade(services).upgradeCatalog();
             warehouseClaim.close();
+            log.getReplicas().enableWitness();
             warehouse.startRenewal(failure::complete);
             masters.start();
             leases.start();

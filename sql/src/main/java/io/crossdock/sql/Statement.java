@@ -301,6 +301,15 @@ public sealed interface Statement {
 
   record FinalizeUpgrade() implements Statement {}
 
+  /** A statement that takes effect at once, and therefore cannot be part of a transaction. */
+  interface ClusterCommand {}
+
+  /** ALTER CLUSTER ADD MASTER. */
+  record AddMaster(String name, String address) implements Statement, ClusterCommand {}
+
+  /** ALTER CLUSTER DROP MASTER. */
+  record DropMaster(String name) implements Statement, ClusterCommand {}
+
   /** USAGE and CREATE apply to schemas, and the others to relations. */
   enum Privilege {
     SELECT,

@@ -10,6 +10,7 @@ import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.EvictFiles;
+import io.crossdock.protocol.MasterList;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.AdoptJob;
 import io.crossdock.protocol.MasterMessage.CancelTask;
@@ -60,7 +61,6 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -90,7 +90,7 @@ public final class WorkerServer implements AutoCloseable {
   private final TaskManager tasks;
   private final StreamWorker streams;
   private final PeerDirectory peers;
-  private final List<MasterLink> masterLinks;
+  private final MasterLinks masterLinks;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("worker-timer").factory());
@@ -167,9 +167,9 @@ public final class WorkerServer implements AutoCloseable {
     streams = new StreamWorker(context);
     peers = new PeerDirectory(info, store, diskCache);
     masterLinks =
-        config.masters().stream()
-            .map(master -> new MasterLink(transport, master, info, timer, this::removeMaster))
-            .toList();
+        new MasterLinks(
+            master -> new MasterLink(transport, master, info, timer, this::removeMaster));
+    transport.registerHandler(MasterList.class, (list, _) -> masterLinks.applyList(list));
     // The warm-up precedes the first list of peers, and must compile the same code.
     store.chooseCompression(config.masters());
     store.setOrphanListener(this::reportOrphanCopy);
@@ -221,7 +221,7 @@ public final class WorkerServer implements AutoCloseable {
     }
     transport.startAccepting();
     server.warmUp(warmUpDuration);
-    server.masterLinks.forEach(MasterLink::connect);
+    server.masterLinks.applyList(new MasterList(0, config.masters()));
     server.scheduleRepeatedly(server::sendHeartbeats, Duration.ofMillis(HEARTBEAT_INTERVAL_MILLIS));
     server.scheduleRepeatedly(
         server::collectEndedJobs, Duration.ofSeconds(COLLECTION_INTERVAL_SECONDS));
@@ -281,7 +281,7 @@ public final class WorkerServer implements AutoCloseable {
     Connection master = origin.getConnection();
     switch (message) {
       case WorkerList list -> {
-        masterLinks.forEach(link -> link.markAccepted(master));
+        masterLinks.markAccepted(master);
         peers.applyList(master, list);
       }
       case WorkerListChange change -> peers.applyChange(master, change);
@@ -307,7 +307,7 @@ public final class WorkerServer implements AutoCloseable {
         "Worker {} stops, because a later process with the same name runs at {}; give each worker its own --name",
         successor.name(),
         successor.address());
-    masterLinks.forEach(MasterLink::close);
+    masterLinks.close();
     displacement.complete(successor);
   }
 
@@ -317,10 +317,7 @@ public final class WorkerServer implements AutoCloseable {
   }
 
   private List<Connection> listMasters() {
-    return masterLinks.stream()
-        .map(MasterLink::getAcceptedConnection)
-        .filter(Objects::nonNull)
-        .toList();
+    return masterLinks.listAcceptedConnections();
   }
 
   /** This worker may have run no task of the job, and then does not know its master. */
@@ -438,7 +435,7 @@ public final class WorkerServer implements AutoCloseable {
       return;
     }
     HeapGuard.removePool(context.memoryPool());
-    masterLinks.forEach(MasterLink::close);
+    masterLinks.close();
     context.transport().close();
     timer.shutdownNow();
     streams.close();

@@ -135,7 +135,7 @@ public final class ClusterCommand {
           .printf(
               "The cluster is running (masters: %d, workers: %d, brokers: %d). To connect:%n"
                   + "  eval \"$(bin/crossdock cluster env --directory %s)\" && psql%n",
-              spec.masterCount(),
+              spec.listNodes(NodeRole.MASTER).size(),
               spec.workerCount(),
               spec.brokerCount(),
               quoteShellWord(directory.getRoot().toString()));
@@ -158,6 +158,35 @@ public final class ClusterCommand {
     try (FileChannel _ = directory.acquireLock()) {
       new ClusterLauncher(directory, spec)
           .startNodes(names.stream().distinct().map(spec::getNode).toList());
+    }
+  }
+
+  @Command(
+      name = "add-master",
+      description = "Start another master, and add it to the running cluster.")
+  void addMaster(
+      @Mixin DirectoryOption directoryOption,
+      @Parameters(paramLabel = "NAME", description = "The next unused name, such as master-4.")
+          String name)
+      throws IOException, InterruptedException {
+    ClusterDirectory directory = directoryOption.openDirectory();
+    MasterReplacement replacement = new MasterReplacement(directory);
+    try (FileChannel _ = directory.acquireLock()) {
+      replacement.addMaster(name);
+    }
+  }
+
+  @Command(
+      name = "drop-master",
+      description = "Stop a master, and remove it from the running cluster.")
+  void dropMaster(
+      @Mixin DirectoryOption directoryOption,
+      @Parameters(paramLabel = "NAME", description = "A name from 'cluster status'.") String name)
+      throws IOException, InterruptedException {
+    ClusterDirectory directory = directoryOption.openDirectory();
+    MasterReplacement replacement = new MasterReplacement(directory);
+    try (FileChannel _ = directory.acquireLock()) {
+      replacement.dropMaster(name);
     }
   }
 

@@ -36,7 +36,7 @@ public final class ClusterEnvironment {
                 URLEncoder.encode(password, UTF_8)));
     variables.put(
         "CROSSDOCK_HTTP_URL",
-        "http://" + spec.getAddress(Endpoint.HTTP, new Node(NodeRole.MASTER, 1)));
+        "http://" + spec.getAddress(Endpoint.HTTP, spec.listNodes(NodeRole.MASTER).getFirst()));
     variables.put("KAFKA_BOOTSTRAP_SERVERS", spec.joinAddresses(Endpoint.KAFKA));
     if (spec.blobStore() == ClusterSpec.BlobStoreKind.GARAGE) {
       variables.put("CROSSDOCK_S3_ENDPOINTS", GarageNodes.joinEndpoints(spec));

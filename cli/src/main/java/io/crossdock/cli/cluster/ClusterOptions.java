@@ -8,6 +8,7 @@ import io.crossdock.cli.command.CommandException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -135,6 +136,7 @@ final class ClusterOptions {
             new ClusterSpec(
                 ClusterSpec.FORMAT_VERSION,
                 3,
+                Set.of(),
                 1L << 30,
                 3,
                 2,
@@ -163,7 +165,10 @@ final class ClusterOptions {
   /** Returns the description of an existing cluster after the changes that its data permits. */
   ClusterSpec updateSpec(ClusterSpec storedSpec) {
     ClusterSpec spec = applyOptions(storedSpec);
-    checkUnchanged("--masters", storedSpec.masterCount(), spec.masterCount());
+    checkUnchanged(
+        "--masters",
+        storedSpec.listNodes(NodeRole.MASTER).size(),
+        spec.listNodes(NodeRole.MASTER).size());
     checkUnchanged("--brokers", storedSpec.brokerCount(), spec.brokerCount());
     checkUnchanged("--blob-store", storedSpec.blobStore(), spec.blobStore());
     checkUnchanged("--base-port", storedSpec.basePort(), spec.basePort());
@@ -189,7 +194,8 @@ final class ClusterOptions {
   private ClusterSpec applyOptions(ClusterSpec base) {
     return new ClusterSpec(
         ClusterSpec.FORMAT_VERSION,
-        requireNonNullElse(masterCount, base.masterCount()),
+        masterCount == null ? base.masterCount() : masterCount + base.droppedMasterNumbers().size(),
+        base.droppedMasterNumbers(),
         requireNonNullElse(masterMemoryBytes, base.masterMemoryBytes()),
         requireNonNullElse(workerCount, base.workerCount()),
         requireNonNullElse(workerCores, base.workerCores()),

@@ -1,6 +1,7 @@
 package io.crossdock.cli.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.crossdock.cli.command.CommandException;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 /**
  * The stored description of a cluster.
  *
+ * @param masterCount includes the masters in {@code droppedMasterNumbers}
  * @param engineCpus the CPUs that the workers divide and the masters share; empty for no pinning
  * @param masterCpus the CPUs of the masters; empty if they share {@code engineCpus}
  * @param serviceCpus the CPUs of the brokers and the blob store; empty for no pinning
@@ -26,6 +28,8 @@ import java.util.stream.IntStream;
 record ClusterSpec(
     int formatVersion,
     int masterCount,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        Set<Integer> droppedMasterNumbers,
     long masterMemoryBytes,
     int workerCount,
     int workerCores,
@@ -96,6 +100,7 @@ record ClusterSpec(
         : new ClusterSpec(
             formatVersion,
             masterCount,
+            droppedMasterNumbers,
             masterMemoryBytes,
             updated.workerCount,
             updated.workerCores,
@@ -113,6 +118,28 @@ record ClusterSpec(
             hosts);
   }
 
+  ClusterSpec withMasters(int count, Set<Integer> droppedNumbers) {
+    return new ClusterSpec(
+        formatVersion,
+        count,
+        droppedNumbers,
+        masterMemoryBytes,
+        workerCount,
+        workerCores,
+        workerMemoryBytes,
+        isColumnCacheEnabled,
+        brokerCount,
+        blobStore,
+        basePort,
+        engineCpus,
+        masterCpus,
+        serviceCpus,
+        nodeJvmOptions,
+        masterSettings,
+        workerSettings,
+        hosts);
+  }
+
   List<Node> listNodes() {
     return Arrays.stream(NodeRole.values()).flatMap(role -> listNodes(role).stream()).toList();
   }
@@ -128,7 +155,10 @@ record ClusterSpec(
     if (isDistributed()) {
       nodeCount = hosts.getOrDefault(role, List.of()).size();
     }
-    return IntStream.rangeClosed(1, nodeCount).mapToObj(number -> new Node(role, number)).toList();
+    return IntStream.rangeClosed(1, nodeCount)
+        .filter(number -> role != NodeRole.MASTER || !droppedMasterNumbers.contains(number))
+        .mapToObj(number -> new Node(role, number))
+        .toList();
   }
 
   Node getNode(String name) {

@@ -195,15 +195,16 @@ final class EngineNodes {
    */
   void waitUntilReady() throws IOException, InterruptedException {
     List<Node> masters = processes.listExpectedNodes(NodeRole.MASTER);
-    if (masters.size() <= spec.masterCount() / 2) {
+    if (masters.size() <= spec.listNodes(NodeRole.MASTER).size() / 2) {
       System.err.println("The masters have no quorum; start the others to run queries.");
       return;
     }
     // A master that is paused or dies meanwhile must not delay the start of another node.
     List<Node> startedMasters =
         masters.stream().filter(processes.listStartedNodes()::contains).toList();
-    if (!startedMasters.isEmpty() && masters.size() < spec.masterCount()) {
-      System.err.println("A master rejoins only when all other masters run; start them too.");
+    if (!startedMasters.isEmpty() && masters.size() < spec.listNodes(NodeRole.MASTER).size()) {
+      System.err.println(
+          "Some masters are stopped. Start them too if a started master does not become ready.");
       return;
     }
     long startedWorkerCount =
@@ -226,7 +227,7 @@ final class EngineNodes {
                 readyMasters.add(master);
               }
             }
-            return readyMasters.size() > spec.masterCount() / 2
+            return readyMasters.size() > spec.listNodes(NodeRole.MASTER).size() / 2
                 && readyMasters.containsAll(startedMasters);
           });
     }

@@ -200,6 +200,14 @@ public final class StatementExecutor {
         rewriteDataFiles(parsed.sql(), call, scope, cancellation);
         yield MaterializedResult.ofCommand("CALL");
       }
+      case Statement.AddMaster add -> {
+        services.masterChanges().addMaster(add.name(), add.address(), cancellation);
+        yield MaterializedResult.ofCommand("ALTER CLUSTER");
+      }
+      case Statement.DropMaster drop -> {
+        services.masterChanges().dropMaster(drop.name(), cancellation);
+        yield MaterializedResult.ofCommand("ALTER CLUSTER");
+      }
       case Statement.WaitForJob wait -> {
         JobStatements.waitForJob(wait.name(), scope, cancellation);
         yield MaterializedResult.ofCommand("WAIT FOR JOB");

@@ -1,6 +1,7 @@
 package io.crossdock.master.system;
 
 import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MasterSet;
 import io.crossdock.metadata.raft.RaftMetadataLog;
 import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.catalog.Relation;
@@ -144,7 +145,8 @@ public record ClusterTables(
   private List<NodeRow> listNodes() {
     List<NodeRow> rows = new ArrayList<>();
     Map<String, WorkerRegistry.WorkerStatus> workersByName = new TreeMap<>();
-    new TreeMap<>(config.masters())
+    MasterSet.readFrom(log.getLocalSnapshot(), config)
+        .addresses()
         .forEach((name, address) -> {
           MasterRegistration registration =
               log.getLocalSnapshot()

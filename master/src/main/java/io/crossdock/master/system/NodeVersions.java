@@ -54,8 +54,7 @@ public record NodeVersions(MasterContext context, MasterGroup masters) {
   private List<VersionRow> listVersions() {
     int clusterVersion = ClusterVersion.getVersion(context.log().getLocalSnapshot());
     return Stream.concat(
-            context.config().masters().keySet().stream()
-                .sorted()
+            masters.getMasterSet().addresses().keySet().stream()
                 .map(name ->
                     new VersionRow(name, "master", probeMaster(name).orElse(null), clusterVersion)),
             context.membership().getLiveWorkers().stream()

@@ -85,6 +85,8 @@ class PrivilegeTest {
       DROP ROLE admin
       DROP SECRET p
       ALTER CLUSTER FINALIZE UPGRADE
+      ALTER CLUSTER ADD MASTER x AT 'no port'
+      ALTER CLUSTER DROP MASTER x
       COMMENT ON COLUMN t.id IS 'x'
       COMMENT ON SCHEMA public IS 'x'
       ALTER TABLE t RENAME TO x

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,8 +25,15 @@ final class DiskProbe implements AutoCloseable {
   private final PeriodicTask writer = new PeriodicTask();
   private volatile @Nullable Long writeStartNanos;
 
-  void startWrites(Path directory) {
-    writer.start("disk-probe", WRITE_INTERVAL, () -> writeFile(directory.resolve("disk-probe")));
+  void startWrites(Path directory, BooleanSupplier isEnabled) {
+    writer.start(
+        "disk-probe",
+        WRITE_INTERVAL,
+        () -> {
+          if (isEnabled.getAsBoolean()) {
+            writeFile(directory.resolve("disk-probe"));
+          }
+        });
   }
 
   /** Does not block. */

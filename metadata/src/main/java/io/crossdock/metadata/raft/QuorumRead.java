@@ -1,10 +1,11 @@
 package io.crossdock.metadata.raft;
 
+import com.google.common.collect.Maps;
 import io.crossdock.metadata.raft.RaftMessage.LeaderState;
 import io.crossdock.metadata.raft.RaftMessage.ReadState;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -15,41 +16,45 @@ import org.jspecify.annotations.Nullable;
  * the read began, and that leader's index covers every completed commit. No clock is involved.
  */
 final class QuorumRead {
-  private final int quorumSize;
-  private final List<ReadState> states = new ArrayList<>();
+  private final Map<String, ReadState> states = new HashMap<>();
   private final CompletableFuture<Long> readIndex = new CompletableFuture<>();
   private int pendingCount;
 
-  private QuorumRead(int quorumSize, int pendingCount) {
-    this.quorumSize = quorumSize;
+  private QuorumRead(int pendingCount) {
     this.pendingCount = pendingCount;
   }
 
-  /** Completes as soon as enough of {@code replies}, each from another master, have arrived. */
+  /**
+   * Completes as soon as enough replies have arrived. The quorum is one of the leader's
+   * configuration, because the reader's can be outdated.
+   */
   static CompletableFuture<Long> findReadIndex(
-      List<CompletableFuture<ReadState>> replies, int quorumSize) {
-    QuorumRead read = new QuorumRead(quorumSize, replies.size());
-    replies.forEach(reply -> reply.whenComplete((state, _) -> read.addReply(state)));
+      Map<String, CompletableFuture<ReadState>> repliesByMaster) {
+    QuorumRead read = new QuorumRead(repliesByMaster.size());
+    repliesByMaster.forEach(
+        (name, reply) -> reply.whenComplete((state, _) -> read.addReply(name, state)));
     return read.readIndex;
   }
 
   /** {@code state} is null if the request failed. */
-  private synchronized void addReply(@Nullable ReadState state) {
+  private synchronized void addReply(String masterName, @Nullable ReadState state) {
     if (state != null) {
-      states.add(state);
+      states.put(masterName, state);
     }
-    for (ReadState candidate : states) {
+    for (ReadState candidate : states.values()) {
       LeaderState leader = candidate.leaderState();
       if (leader != null
-          && states.stream().filter(other -> other.currentTerm() <= leader.term()).count()
-              >= quorumSize) {
+          && leader
+              .voters()
+              .hasQuorum(
+                  Maps.filterValues(states, other -> other.currentTerm() <= leader.term())
+                      .keySet())) {
         readIndex.complete(leader.index());
         return;
       }
     }
     if (--pendingCount == 0) {
-      readIndex.completeExceptionally(
-          new IOException("no leader has a quorum of %d among %s".formatted(quorumSize, states)));
+      readIndex.completeExceptionally(new IOException("no leader has a quorum among " + states));
     }
   }
 }

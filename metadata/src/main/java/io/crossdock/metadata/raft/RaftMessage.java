@@ -1,6 +1,9 @@
 package io.crossdock.metadata.raft;
 
 import io.crossdock.metadata.MetadataCommand;
+import io.crossdock.rpc.NodeAddress;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Requests between the replicas of the metadata log. */
@@ -23,8 +26,24 @@ public sealed interface RaftMessage {
   record RaftCallPart(RaftCall call, long callId, int offset, boolean isLast)
       implements RaftMessage {}
 
-  /** Asks for the receiver's {@link LogPosition}. */
-  record GetLogPosition() implements RaftMessage {}
+  /** Asks for the receiver's {@link ReplicaStatus}. */
+  record GetReplicaStatus() implements RaftMessage {}
+
+  /**
+   * The reply to GetReplicaStatus.
+   *
+   * @param voters the last configuration of the log, committed or not
+   * @param isVerified whether the log is known to have all that this replica ever acknowledged
+   * @param addresses those of all masters that the replica knows
+   * @param removedNames the dropped masters that a committed configuration lacks
+   */
+  record ReplicaStatus(
+      String name,
+      LogPosition position,
+      Voters voters,
+      boolean isVerified,
+      Map<String, NodeAddress> addresses,
+      Set<String> removedNames) {}
 
   /** Asks for the receiver's {@code LogLineage}. */
   record GetLogLineage() implements RaftMessage {}
@@ -44,7 +63,7 @@ public sealed interface RaftMessage {
   record ReadState(long currentTerm, @Nullable LeaderState leaderState) {}
 
   /** The snapshot with log index {@code index} includes every commit up to {@code term} so far. */
-  record LeaderState(long term, long index) {}
+  record LeaderState(long term, long index, Voters voters) {}
 
   /**
    * The state machine's reply to a command or a read.

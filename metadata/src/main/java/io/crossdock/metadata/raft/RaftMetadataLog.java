@@ -1,12 +1,8 @@
 package io.crossdock.metadata.raft;
 
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.metadata.CommandParts;
-import io.crossdock.metadata.LogLineage;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MasterConfig.StartupMode;
 import io.crossdock.metadata.MetadataCommand;
@@ -16,19 +12,19 @@ import io.crossdock.metadata.MetadataStore;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.raft.RaftMessage.AppendCommand;
 import io.crossdock.metadata.raft.RaftMessage.GetLogLineage;
-import io.crossdock.metadata.raft.RaftMessage.GetLogPosition;
 import io.crossdock.metadata.raft.RaftMessage.GetReadState;
 import io.crossdock.metadata.raft.RaftMessage.LeaderReply;
 import io.crossdock.metadata.raft.RaftMessage.LeaderState;
 import io.crossdock.metadata.raft.RaftMessage.RaftCall;
 import io.crossdock.metadata.raft.RaftMessage.RaftCallPart;
 import io.crossdock.metadata.raft.RaftMessage.ReadState;
-import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.Response;
 import io.crossdock.rpc.Transport;
+import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
@@ -38,12 +34,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -66,12 +62,10 @@ import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.SizeInBytes;
@@ -102,14 +96,14 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private final Transport transport;
   private final MetadataStore store = new MetadataStore();
   private final DiskProbe diskProbe = new DiskProbe();
-  private final RecoveryGuard guard;
+  private final RecoveryGuard guard = new RecoveryGuard();
+  private final ReplicaGroup replicas;
   private final StorageSynchronizer storage;
   private final TransportServerRpc serverRpc;
-  private final Map<String, BatchedRequest<ReadState>> peerStateRequests = new TreeMap<>();
+  private final Map<String, BatchedRequest<ReadState>> peerStateRequests =
+      new ConcurrentHashMap<>();
   private final RaftServer server;
   private final RaftServer.Division division;
-  private final long startupCommitIndex;
-  private final Set<String> divergedPeerNames = ConcurrentHashMap.newKeySet();
   private final CallAssembler callAssembler = new CallAssembler();
   private final AtomicReference<@Nullable Throwable> writeFailure = new AtomicReference<>();
   private final ClientId clientId = ClientId.randomId();
@@ -127,27 +121,16 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
    *
    * @param snapshotInterval the number of log entries between snapshots
    */
-  public RaftMetadataLog(MasterConfig config, Transport transport, int snapshotInterval)
+  public RaftMetadataLog(
+      MasterConfig config, Transport transport, BlobStore blobStore, int snapshotInterval)
       throws IOException {
     this.config = config;
     this.transport = transport;
-    guard = new RecoveryGuard(config.masters().size());
+    RecoveryWitness witness = new RecoveryWitness(config, blobStore);
+    replicas = new ReplicaGroup(config, transport, store, guard, witness);
     Path directory = config.dataDirectory().resolve("raft");
     storage = new StorageSynchronizer(directory);
-    serverRpc = new TransportServerRpc(transport, config.masters(), guard, storage, diskProbe);
-    config
-        .masters()
-        .forEach((name, address) -> {
-          if (!name.equals(config.name())) {
-            peerStateRequests.put(
-                name,
-                new BatchedRequest<>(() ->
-                    transport
-                        .getReservedConnection(address)
-                        .request(Lane.CONTROL, new GetReadState(), ReadState.class, ATTEMPT_TIMEOUT)
-                        .thenApply(Response::message)));
-          }
-        });
+    serverRpc = new TransportServerRpc(transport, replicas, witness, guard, storage, diskProbe);
     if (config.masters().size() == 1
         && config.startupMode() == StartupMode.JOIN
         && !Files.exists(directory)) {
@@ -158,26 +141,24 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
 
     Parameters parameters = new Parameters();
     parameters.put(TransportRpcType.SERVER_RPC_KEY, serverRpc, TransportServerRpc.class);
-    List<RaftPeer> peers = new ArrayList<>();
-    new TreeMap<>(config.masters())
-        .forEach((name, address) ->
-            peers.add(RaftPeer.newBuilder().setId(name).setAddress(address.toString()).build()));
     RaftServer.Builder builder =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.name()))
-            .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
+            .setGroup(RaftGroup.valueOf(GROUP_ID, ReplicaGroup.buildPeers(config.masters())))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(buildProperties(directory, snapshotInterval))
             .setParameters(parameters);
     server = startOrDiscardLog(builder, directory);
     division = server.getDivision(GROUP_ID);
-    startupCommitIndex = division.getRaftLog().getLastCommittedIndex();
+    replicas.start(division);
     transport.registerHandler(RaftMessage.class, this::handleMessage);
-    executor.execute(this::openGuard);
     // Fewer masters have no quorum without this one.
-    if (config.masters().size() >= 3) {
-      diskProbe.startWrites(config.dataDirectory());
-    }
+    diskProbe.startWrites(
+        config.dataDirectory(), () -> replicas.getVoters().listNames().size() >= 3);
+  }
+
+  public ReplicaGroup getReplicas() {
+    return replicas;
   }
 
   /** A damaged or incomplete log is a lost disk, which the guard and the other masters repair. */
@@ -257,65 +238,6 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
   }
 
-  private void openGuard() {
-    if (config.startupMode() == StartupMode.TRUST_LOCAL_LOG) {
-      guard.openUnconditionally();
-      return;
-    }
-    boolean allowEmpty =
-        config.startupMode() == StartupMode.CREATE_CLUSTER || !getLogPosition().isEmpty();
-    for (int round = 1; !closed && !guard.tryOpen(allowEmpty); round++) {
-      config
-          .masters()
-          .forEach((name, address) -> {
-            if (!name.equals(config.name())) {
-              compareLogs(name, transport.getConnection(address));
-            }
-          });
-      if (round % 200 == 0) {
-        LOGGER.warn(
-            "Waiting to compare logs with the other masters of {}. A new cluster needs startup mode"
-                + " CREATE_CLUSTER; TRUST_LOCAL_LOG skips the comparison",
-            config.masters());
-      }
-      Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
-    }
-  }
-
-  /** Gives the guard the position of a peer, unless its log has another history. */
-  private void compareLogs(String peerName, Connection peer) {
-    peer.request(Lane.CONTROL, new GetLogLineage(), LogLineage.class, ATTEMPT_TIMEOUT)
-        .thenAcceptBoth(
-            peer.request(Lane.CONTROL, new GetLogPosition(), LogPosition.class, ATTEMPT_TIMEOUT),
-            (lineage, position) -> {
-              if (!lineage.message().divergesFrom(getLogLineage())) {
-                guard.recordPeerPosition(peerName, position.message());
-              } else if (divergedPeerNames.add(peerName)) {
-                LOGGER.error("The log of master {} has another history than this one", peerName);
-              }
-            });
-  }
-
-  /** Fails while the entries that were committed before the start are being applied. */
-  private LogLineage getLogLineage() {
-    checkState(
-        division.getInfo().getLastAppliedIndex() >= startupCommitIndex,
-        "the log is not applied up to index %s",
-        startupCommitIndex);
-    return LogLineage.readFrom(store.getSnapshot());
-  }
-
-  private LogPosition getLogPosition() {
-    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-    if (last == null && division.getStateMachine().getLatestSnapshot() != null) {
-      last = division.getStateMachine().getLatestSnapshot().getTermIndex();
-    }
-    long term = division.getInfo().getCurrentTerm();
-    return last == null
-        ? new LogPosition(term, 0, -1)
-        : new LogPosition(term, last.getTerm(), last.getIndex());
-  }
-
   private void handleMessage(RaftMessage message, MessageContext context) {
     if (closed) {
       return;
@@ -324,8 +246,9 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
       case GetReadState _ -> sendReply(getReadState(), context);
       case AppendCommand _ ->
           executor.execute(() -> sendReply(appendLocally(context.getPayload()), context));
-      case GetLogPosition _ -> executor.execute(() -> context.reply(getLogPosition()));
-      case GetLogLineage _ -> context.reply(getLogLineage());
+      case RaftMessage.GetReplicaStatus _ ->
+          raftCallExecutor.execute(() -> context.reply(replicas.getLocalStatus()));
+      case GetLogLineage _ -> context.reply(replicas.getLogLineage());
       case RaftCall call -> serveCall(call, context.getPayload(), context);
       case RaftCallPart part ->
           callAssembler
@@ -372,17 +295,41 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
 
   private MetadataSnapshot readFromQuorum(String leaderName)
       throws ExecutionException, TimeoutException, InterruptedException {
-    int quorumSize = config.masters().size() / 2 + 1;
-    boolean needsOnlyLeader = quorumSize == 2 && !leaderName.equals(config.name());
-    List<CompletableFuture<ReadState>> replies = new ArrayList<>();
-    peerStateRequests.forEach((name, request) -> {
-      if (!needsOnlyLeader || name.equals(leaderName)) {
-        replies.add(request.requestReply());
-      }
-    });
-    replies.add(getReadState());
-    waitForIndex(waitForResult(QuorumRead.findReadIndex(replies, quorumSize)));
+    Voters voters = replicas.getVoters();
+    Set<String> names = new HashSet<>(List.of(config.name(), leaderName));
+    if (!voters.hasQuorum(names)) {
+      names.addAll(voters.listNames());
+    }
+    names.remove(config.name());
+    Map<String, CompletableFuture<ReadState>> replies = new HashMap<>();
+    for (String name : names) {
+      NodeAddress address = getAddress(name);
+      replies.put(
+          name,
+          peerStateRequests
+              .computeIfAbsent(name, _ -> new BatchedRequest<>(() -> requestReadState(address)))
+              .requestReply());
+    }
+    replies.put(config.name(), getReadState());
+    waitForIndex(waitForResult(QuorumRead.findReadIndex(replies)));
     return store.getSnapshot();
+  }
+
+  private CompletableFuture<ReadState> requestReadState(NodeAddress address) {
+    return transport
+        .getReservedConnection(address)
+        .request(Lane.CONTROL, new GetReadState(), ReadState.class, ATTEMPT_TIMEOUT)
+        .thenApply(Response::message);
+  }
+
+  /** Fails for a leader whose addition this replica has not yet received. */
+  private NodeAddress getAddress(String masterName) throws ExecutionException {
+    NodeAddress address = replicas.findAddress(masterName);
+    if (address == null) {
+      throw new ExecutionException(
+          new IOException("master %s has no known address".formatted(masterName)));
+    }
+    return address;
   }
 
   /** Does not block. */
@@ -393,8 +340,9 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     long appliedTerm = division.getStateMachine().getLastAppliedTermIndex().getTerm();
     return isLeader()
         ? submitLocally(RaftClientRequest.readRequestType(), new byte[0])
-            .thenApply(
-                reply -> new ReadState(currentTerm, new LeaderState(appliedTerm, reply.index())))
+            .thenApply(reply ->
+                new ReadState(
+                    currentTerm, new LeaderState(appliedTerm, reply.index(), replicas.getVoters())))
         : CompletableFuture.completedFuture(new ReadState(currentTerm, null));
   }
 
@@ -442,7 +390,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
         leaderName.equals(config.name())
             ? waitForResult(appendLocally(command))
             : transport
-                .getConnection(requireNonNull(config.masters().get(leaderName)))
+                .getConnection(getAddress(leaderName))
                 .request(
                     Lane.CONTROL,
                     new AppendCommand(),
@@ -549,11 +497,9 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
 
   /** Returns why this replica cannot use its log. It does not recover while it runs. */
   public Optional<IOException> findFailure() {
-    if (divergedPeerNames.size() > config.masters().size() / 2) {
-      return Optional.of(
-          new IOException(
-              "the metadata log in %s contradicts those of %s: it is from another cluster, or from before a restore. Start this master with an empty data directory"
-                  .formatted(config.dataDirectory(), divergedPeerNames)));
+    Optional<IOException> refusal = replicas.findFailure();
+    if (refusal.isPresent()) {
+      return refusal;
     }
     Throwable cause = writeFailure.get();
     if (cause == null && division.getInfo().isAlive()) {
@@ -589,6 +535,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   @Override
   public void close() throws IOException {
     closed = true;
+    replicas.close();
     diskProbe.close();
     server.close();
     executor.shutdown();

@@ -1,7 +1,13 @@
 package io.crossdock.metadata.raft;
 
-import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.crossdock.metadata.raft.RaftMessage.ReplicaStatus;
+import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,50 +17,53 @@ import org.jspecify.annotations.Nullable;
  * <p>So every starting master stays out of the protocol until it has the positions of enough peers
  * to intersect every quorum that it was part of: both peers, in a group of three. Their maximum is
  * an upper bound of whatever it forgot. From then on it behaves as if it had voted in that term and
- * held that log. Thread-safe.
+ * held that log. A {@link RecoveryWitness} can replace the peers that are down. Thread-safe.
  */
 final class RecoveryGuard {
-  private final int requiredPeerCount;
-  private final Map<String, LogPosition> peerPositions = new HashMap<>();
   private volatile @Nullable LogPosition bound;
 
-  RecoveryGuard(int masterCount) {
-    int quorumSize = masterCount / 2 + 1;
-    requiredPeerCount = Math.min(masterCount - 1, masterCount - quorumSize + 1);
-  }
-
-  /** Records a position that {@code peerName} reported after this process started. */
-  synchronized void recordPeerPosition(String peerName, LogPosition position) {
-    peerPositions.put(peerName, position);
+  /**
+   * Returns the configuration of the most up-to-date log. If replicas that intersect each of its
+   * quorums have no later one, then no later one was committed.
+   */
+  static Voters findLatestVoters(ReplicaStatus local, Collection<ReplicaStatus> peers) {
+    ReplicaStatus latest = local;
+    for (ReplicaStatus peer : peers) {
+      if (!peer.position().isEmpty()
+          && !peer.position()
+              .isCoveredBy(latest.position().lastEntryTerm(), latest.position().lastEntryIndex())) {
+        latest = peer;
+      }
+    }
+    return latest.voters();
   }
 
   /**
-   * Fixes the bound if enough peers have reported.
-   *
-   * @param allowEmpty whether to proceed if all their logs are empty
+   * Returns whether {@code peers} intersect every quorum of which {@code local} was a part. Unless
+   * all have reported, a peer that may itself have lost entries does not count.
    */
-  synchronized boolean tryOpen(boolean allowEmpty) {
-    if (peerPositions.size() < requiredPeerCount) {
-      return false;
-    }
-    long term = 0;
-    LogPosition longest = new LogPosition(0, 0, -1);
-    for (LogPosition position : peerPositions.values()) {
-      term = Math.max(term, position.currentTerm());
-      if (longest.isCoveredBy(position.lastEntryTerm(), position.lastEntryIndex())) {
-        longest = position;
-      }
-    }
-    if (longest.isEmpty() && !allowEmpty) {
-      return false;
-    }
-    bound = new LogPosition(term, longest.lastEntryTerm(), longest.lastEntryIndex());
-    return true;
+  static boolean hasEnoughPeers(ReplicaStatus local, Map<String, ReplicaStatus> peers) {
+    Set<String> verifiedNames = Maps.filterValues(peers, ReplicaStatus::isVerified).keySet();
+    Set<String> reportedNames = Sets.union(peers.keySet(), Set.of(local.name()));
+    return findLatestVoters(local, peers.values()).groups().stream()
+        .allMatch(group ->
+            reportedNames.containsAll(group)
+                || Sets.difference(group, verifiedNames).size() <= group.size() / 2);
   }
 
-  /** Opens the guard without a bound, on the operator's word that the disk is intact. */
-  void openUnconditionally() {
-    bound = new LogPosition(0, 0, -1);
+  /** {@code upperBound} covers every term and entry that this master can have forgotten. */
+  void open(LogPosition upperBound) {
+    bound = upperBound;
+  }
+
+  boolean isOpen() {
+    return bound != null;
+  }
+
+  /** Returns whether a log at {@code position} has all that this master can have forgotten. */
+  boolean isCoveredBy(LogPosition position) {
+    LogPosition current = bound;
+    return current != null && position.coversPosition(current);
   }
 
   /** Returns whether this master may vote for a candidate, which may be itself. */
@@ -75,5 +84,10 @@ final class RecoveryGuard {
   long getTermBound() {
     LogPosition current = bound;
     return current == null ? Long.MAX_VALUE : current.currentTerm();
+  }
+
+  /** Requires that the guard is open. */
+  LogPosition getBound() {
+    return requireNonNull(bound);
   }
 }

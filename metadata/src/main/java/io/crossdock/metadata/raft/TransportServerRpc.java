@@ -52,21 +52,24 @@ final class TransportServerRpc implements RaftServerRpc {
   private final Object appendLock = new Object();
   private final Object snapshotLock = new Object();
   private final Transport transport;
-  private final Map<String, NodeAddress> masters;
+  private final ReplicaGroup replicas;
+  private final RecoveryWitness witness;
   private final RecoveryGuard guard;
   private final StorageSynchronizer storage;
   private final DiskProbe diskProbe;
 
   TransportServerRpc(
       Transport transport,
-      Map<String, NodeAddress> masters,
+      ReplicaGroup replicas,
+      RecoveryWitness witness,
       RecoveryGuard guard,
       StorageSynchronizer storage,
       DiskProbe diskProbe) {
     this.diskProbe = diskProbe;
     this.storage = storage;
     this.transport = transport;
-    this.masters = masters;
+    this.replicas = replicas;
+    this.witness = witness;
     this.guard = guard;
   }
 
@@ -76,30 +79,36 @@ final class TransportServerRpc implements RaftServerRpc {
         switch (method) {
           case REQUEST_VOTE -> {
             RequestVoteRequestProto request = checkVote(RequestVoteRequestProto.parseFrom(payload));
+            checkSender(request.getServerRequest());
             RequestVoteReplyProto vote = server.requestVote(request);
             syncVote(request);
+            checkSender(request.getServerRequest());
             yield vote;
           }
           case APPEND_ENTRIES -> {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
             checkLeader(request.getLeaderTerm());
+            checkSender(request.getServerRequest());
             // Ratis acknowledges a repeated start index with the result of the earlier call, whose
             // entries may differ. A call returns once its entries are durable.
             synchronized (appendLock) {
               AppendEntriesReplyProto result = server.appendEntries(limitCommitIndex(request));
               storage.syncChanges(request.getLeaderTerm());
+              checkSender(request.getServerRequest());
               yield result;
             }
           }
           case INSTALL_SNAPSHOT -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
             checkLeader(request.getLeaderTerm());
+            checkSender(request.getServerRequest());
             synchronized (snapshotLock) {
               InstallSnapshotReplyProto result = server.installSnapshot(request);
               if (result.getResult() == InstallSnapshotResult.SUCCESS) {
                 storage.deleteOtherTransfers(request.getSnapshotChunk().getRequestId());
               }
               storage.syncChanges(request.getLeaderTerm());
+              checkSender(request.getServerRequest());
               yield result;
             }
           }
@@ -202,6 +211,18 @@ final class TransportServerRpc implements RaftServerRpc {
     }
   }
 
+  private void checkSender(RaftRpcRequestProto header) throws IOException {
+    String peerName = header.getRequestorId().toStringUtf8();
+    replicas.recordContact(peerName);
+    checkPeer(peerName);
+  }
+
+  private void checkPeer(String peerName) throws IOException {
+    if (!witness.allowsPeer(peerName)) {
+      throw new IOException("the recovery witness excludes master " + peerName);
+    }
+  }
+
   private void checkLeader(long term) throws IOException {
     if (!guard.allowsLeader(term)) {
       throw new IOException("the recovery guard rejects the leader of term " + term);
@@ -214,7 +235,9 @@ final class TransportServerRpc implements RaftServerRpc {
       // A leader commits only what its own disk has. Without heartbeats, the others replace it.
       throw new IOException("%s is not sent, because the local disk is stalled".formatted(method));
     }
-    NodeAddress address = requireNonNull(masters.get(header.getReplyId().toStringUtf8()));
+    String peerName = header.getReplyId().toStringUtf8();
+    checkPeer(peerName);
+    NodeAddress address = requireNonNull(replicas.findAddress(peerName));
     try {
       Connection connection = transport.getReservedConnection(address);
       RaftCall call = new RaftCall(method);
@@ -234,6 +257,7 @@ final class TransportServerRpc implements RaftServerRpc {
                 .get()
                 .payload();
         if (isLast) {
+          checkPeer(peerName);
           return reply;
         }
       }

@@ -14,6 +14,7 @@ import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.TransportConfig;
+import io.crossdock.storage.BlobStores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -49,7 +50,8 @@ class DeposedLeaderTest {
     try (NettyTransport first = bindTransport("b", config);
         NettyTransport second = bindTransport("c", config);
         NettyTransport transport = bindTransport("a", config);
-        RaftMetadataLog log = new RaftMetadataLog(config, transport, 100)) {
+        RaftMetadataLog log =
+            new RaftMetadataLog(config, transport, BlobStores.create(null), 100)) {
       for (NettyTransport follower : List.of(first, second)) {
         follower.registerHandler(RaftMessage.class, this::replyAsFollower);
         follower.startAccepting();

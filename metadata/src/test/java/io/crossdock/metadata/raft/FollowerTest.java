@@ -7,6 +7,7 @@ import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MasterConfig.StartupMode;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metadata.Polling;
 import io.crossdock.metadata.TestConfigs;
 import io.crossdock.metadata.raft.RaftMessage.Method;
 import io.crossdock.metadata.raft.RaftMessage.RaftCall;
@@ -16,6 +17,7 @@ import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.TransportConfig;
+import io.crossdock.storage.BlobStores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -52,10 +54,12 @@ class FollowerTest {
     try (NettyTransport transport =
             NettyTransport.bind(
                 new TransportConfig(config.getLocalAddress(), config.nodeSecret(), 1));
-        RaftMetadataLog log = new RaftMetadataLog(config, transport, 100)) {
+        RaftMetadataLog log =
+            new RaftMetadataLog(config, transport, BlobStores.create(null), 100)) {
       CompletableFuture<MetadataSnapshot> firstState = new CompletableFuture<>();
       log.addListener(firstState::complete);
       transport.startAccepting();
+      Polling.waitUntil(() -> log.getReplicas().getLocalStatus().isVerified());
       Connection follower = transport.getConnection(config.getLocalAddress());
 
       appendEntries(follower, "a", 1, -1, List.of(createFirstEntry(1)));

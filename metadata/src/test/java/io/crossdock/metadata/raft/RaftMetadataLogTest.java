@@ -11,6 +11,7 @@ import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.LogLineage;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MasterConfig.StartupMode;
+import io.crossdock.metadata.MasterSet;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.TestConfigs;
@@ -18,15 +19,19 @@ import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.TransportConfig;
+import io.crossdock.storage.BlobStores;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -306,6 +311,136 @@ class RaftMetadataLogTest {
     }
   }
 
+  @Test
+  void stoppedMasterRejoinsWhileAnotherIsDownUnlessItsDiskIsOld() throws Exception {
+    enableWitnesses();
+    crashMaster("c");
+    copyDirectory(directory.resolve("b"), directory.resolve("old"));
+    incrementCounter("a", 10);
+    stopMaster("b");
+    Files.move(directory.resolve("b"), directory.resolve("intact"));
+    Files.move(directory.resolve("old"), directory.resolve("b"));
+    startMaster("b", StartupMode.JOIN);
+    checkExcluded("b");
+    stopMaster("b");
+
+    Files.move(directory.resolve("b"), directory.resolve("old"));
+    Files.move(directory.resolve("intact"), directory.resolve("b"));
+    startMaster("b", StartupMode.JOIN);
+    incrementCounter("b", 1);
+    assertThat(readCounter("a")).isEqualTo(12);
+    assertThat(readRestriction("b")).isEmpty();
+  }
+
+  @Test
+  void crashedMasterRejoinsOnlyWithItsRecordedPartner() throws Exception {
+    enableWitnesses();
+    stopMaster("c");
+    waitUntil(() -> readRestriction("a").isPresent() && readRestriction("b").isPresent());
+    incrementCounter("b", 1);
+    copyDirectory(directory.resolve("b"), directory.resolve("old"));
+    incrementCounter("a", 10);
+    crashMaster("a");
+    crashMaster("b");
+    Files.move(directory.resolve("b"), directory.resolve("lost"));
+    Files.move(directory.resolve("old"), directory.resolve("b"));
+
+    // b and c are a quorum, and neither has the last 10 increments.
+    startMaster("b", StartupMode.JOIN);
+    startMaster("c", StartupMode.JOIN);
+    checkExcluded("b");
+    crashMaster("c");
+    stopMaster("b");
+
+    startMaster("a", StartupMode.JOIN);
+    startMaster("b", StartupMode.JOIN);
+    assertThat(readCounter("b")).isEqualTo(12);
+  }
+
+  @Test
+  void returningMasterRevokesTheRestrictions() throws IOException {
+    enableWitnesses();
+    crashMaster("c");
+    waitUntil(() -> readRestriction("a").isPresent() && readRestriction("b").isPresent());
+    startMaster("c", StartupMode.JOIN);
+    incrementCounter("c", 1);
+    crashMaster("a");
+    incrementCounter("b", 1);
+    assertThat(readCounter("c")).isEqualTo(3);
+  }
+
+  @Test
+  void replacesEveryMasterDespiteLeaderCrashes() throws IOException {
+    incrementCounter("a", 80);
+    Map<String, NodeAddress> members = new HashMap<>(addresses);
+    Set<String> droppedNames = new HashSet<>();
+    int expected = 80;
+    for (String oldName : NAMES) {
+      String newName = oldName + "2";
+      addresses.putAll(TestConfigs.allocateAddresses(List.of(newName)));
+      startMaster(newName, StartupMode.JOIN);
+      members.put(newName, addresses.get(newName));
+      logs.get(oldName).update(new MasterSet(members, droppedNames)::writeTo);
+      String leaderName = logs.get(oldName).findLeaderName().orElse(oldName);
+      crashMaster(leaderName);
+      startMaster(leaderName, StartupMode.JOIN);
+      waitForVoters(members.keySet());
+
+      members.remove(oldName);
+      droppedNames.add(oldName);
+      logs.get(newName).update(new MasterSet(members, droppedNames)::writeTo);
+      waitForVoters(members.keySet());
+      waitUntil(() -> logs.get(oldName).findFailure().toString().contains("was dropped"));
+      crashMaster(oldName);
+      incrementCounter(newName, 1);
+      assertThat(readCounter(newName)).isEqualTo(++expected);
+    }
+
+    // The empty master's configuration lacks b2.
+    crashMaster("a2");
+    Files.move(directory.resolve("a2"), directory.resolve("lost"));
+    addresses.remove("b2");
+    startMaster("a2", StartupMode.JOIN);
+    assertThat(readCounter("a2")).isEqualTo(expected);
+    startMaster("a", StartupMode.JOIN);
+    waitUntil(() -> logs.get("a").findFailure().toString().contains("was dropped"));
+  }
+
+  private void waitForVoters(Set<String> names) {
+    waitUntil(() ->
+        names.stream()
+            .allMatch(name ->
+                logs.get(name).getReplicas().findCommittedVoters().equals(Optional.of(names))));
+  }
+
+  private void enableWitnesses() {
+    incrementCounter("a", 1);
+    NAMES.forEach(this::readCounter);
+    logs.values().forEach(log -> log.getReplicas().enableWitness());
+  }
+
+  /** Waits for longer than a master takes to consult its witness. */
+  private void checkExcluded(String name) throws InterruptedException {
+    Thread.sleep(6000);
+    assertThat(logs.get(name).findLeaderName()).isEmpty();
+  }
+
+  private Optional<RecoveryWitness.Restriction> readRestriction(String name) {
+    try {
+      return new RecoveryWitness(
+              TestConfigs.buildConfig(name, addresses, directory, StartupMode.JOIN),
+              BlobStores.create(null))
+          .readRestriction();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void crashMaster(String name) throws IOException {
+    logs.get(name).getReplicas().disableWitness();
+    stopMaster(name);
+  }
+
   /** Increments the counter, and returns a follower that has applied that. */
   private String selectFollower() {
     incrementCounter("a", 1);
@@ -346,7 +481,7 @@ class RaftMetadataLogTest {
     MasterConfig config = TestConfigs.buildConfig(name, addresses, directory, mode);
     transports.put(
         name, NettyTransport.bind(new TransportConfig(bindAddress, config.nodeSecret(), 1)));
-    logs.put(name, new RaftMetadataLog(config, transports.get(name), 32));
+    logs.put(name, new RaftMetadataLog(config, transports.get(name), BlobStores.create(null), 32));
     transports.get(name).startAccepting();
   }
 

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.base.Stopwatch;
+import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MetadataStore;
+import io.crossdock.metadata.TestConfigs;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.TransportConfig;
+import io.crossdock.storage.BlobStores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,11 +28,20 @@ class SnapshotTransferTest {
     try (NettyTransport leader = NettyTransport.bind(config);
         NettyTransport followerWithoutHandler = NettyTransport.bind(config)) {
       followerWithoutHandler.startAccepting();
+      MasterConfig masterConfig =
+          TestConfigs.buildConfig(
+              "a",
+              Map.of("a", leader.getLocalAddress(), "b", followerWithoutHandler.getLocalAddress()),
+              directory,
+              MasterConfig.StartupMode.JOIN);
+      RecoveryGuard guard = new RecoveryGuard();
+      RecoveryWitness witness = new RecoveryWitness(masterConfig, BlobStores.create(null));
       TransportServerRpc rpc =
           new TransportServerRpc(
               leader,
-              Map.of("b", followerWithoutHandler.getLocalAddress()),
-              new RecoveryGuard(3),
+              new ReplicaGroup(masterConfig, leader, new MetadataStore(), guard, witness),
+              witness,
+              guard,
               new StorageSynchronizer(directory),
               new DiskProbe());
       InstallSnapshotRequestProto request =

@@ -1,9 +1,11 @@
 package io.crossdock.scheduler.membership;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.LogLineage;
 import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MasterSet;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metastore.MasterRegistration;
@@ -12,6 +14,7 @@ import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RpcException;
 import io.crossdock.rpc.Transport;
 import io.crossdock.vector.WorkloadClass;
@@ -19,8 +22,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -92,11 +96,13 @@ public final class MasterGroup implements AutoCloseable {
   private final Supplier<Map<WorkloadClass, JobLoad>> localJobLoads;
   private final Supplier<List<JobDemand>> localJobDemands;
   private final Supplier<MonitoringStatus> localMonitoring;
-  private final Map<String, Peer> peers = new TreeMap<>();
+  private final Map<String, Peer> peers = new ConcurrentSkipListMap<>();
   private final PeriodicTask prober = new PeriodicTask();
   private final PeriodicTask registrar = new PeriodicTask();
   private final CompletableFuture<Boolean> firstRegistration = new CompletableFuture<>();
   private volatile long incarnation;
+  private final Map<String, NodeAddress> knownAddresses = new ConcurrentHashMap<>();
+  private long masterSetVersion = -1;
 
   public MasterGroup(
       MasterConfig config,
@@ -113,9 +119,8 @@ public final class MasterGroup implements AutoCloseable {
     this.transport = transport;
     this.log = log;
     this.pins = pins;
-    config.masters().keySet().stream()
-        .filter(name -> !name.equals(config.name()))
-        .forEach(name -> peers.put(name, new Peer()));
+    log.addListener(_ -> updatePeers());
+    updatePeers();
     transport.registerHandler(
         GetMasterStatus.class,
         (_, context) -> {
@@ -126,6 +131,23 @@ public final class MasterGroup implements AutoCloseable {
         });
     transport.registerHandler(
         GetIncarnation.class, (_, context) -> context.reply(new Incarnation(incarnation)));
+  }
+
+  public MasterSet getMasterSet() {
+    return MasterSet.readFrom(log.getLocalSnapshot(), config);
+  }
+
+  private synchronized void updatePeers() {
+    long version = MasterSet.getVersion(log.getLocalSnapshot());
+    if (version != masterSetVersion) {
+      masterSetVersion = version;
+      Map<String, NodeAddress> addresses = getMasterSet().addresses();
+      knownAddresses.putAll(addresses);
+      peers.keySet().retainAll(addresses.keySet());
+      addresses.keySet().stream()
+          .filter(name -> !name.equals(config.name()))
+          .forEach(name -> peers.putIfAbsent(name, new Peer()));
+    }
   }
 
   public void start() {
@@ -167,12 +189,16 @@ public final class MasterGroup implements AutoCloseable {
 
   /** Returns the last status that {@code masterName} reported. */
   public Optional<MasterStatus> findStatus(String masterName) {
-    Peer peer = peers.get(masterName);
-    return Optional.ofNullable(peer == null ? getLocalStatus() : peer.status);
+    return masterName.equals(config.name())
+        ? Optional.of(getLocalStatus())
+        : Optional.ofNullable(peers.get(masterName)).map(peer -> peer.status);
   }
 
   /** Returns what the statements of {@code masterName} can still read. */
   public SnapshotPins.PinnedFiles getPinnedFiles(String masterName) {
+    if (getMasterSet().droppedNames().contains(masterName)) {
+      return SnapshotPins.PinnedFiles.NONE;
+    }
     Optional<SnapshotPins.PinnedFiles> reported =
         findStatus(masterName).map(MasterStatus::pinnedFiles);
     Peer peer = peers.get(masterName);
@@ -237,7 +263,7 @@ public final class MasterGroup implements AutoCloseable {
   }
 
   public Connection getConnection(String masterName) {
-    return transport.getConnection(requireNonNull(config.masters().get(masterName)));
+    return transport.getConnection(requireNonNull(knownAddresses.get(masterName)));
   }
 
   private MasterStatus getLocalStatus() {
@@ -257,7 +283,7 @@ public final class MasterGroup implements AutoCloseable {
       long startNanos = System.nanoTime();
       if (peer.silentRounds.incrementAndGet() % MAX_SILENT_ROUNDS == 0) {
         // TCP may not notice for minutes that the other host has restarted.
-        transport.disconnect(requireNonNull(config.masters().get(name)));
+        transport.disconnect(requireNonNull(knownAddresses.get(name)));
       }
       getConnection(name)
           .request(
@@ -280,11 +306,16 @@ public final class MasterGroup implements AutoCloseable {
   }
 
   private void registerIfNeeded() {
-    if (MasterRegistration.isCurrent(log.getLocalSnapshot(), config.name(), incarnation)) {
+    if (MasterRegistration.isCurrent(log.getLocalSnapshot(), config.name(), incarnation)
+        || getMasterSet().droppedNames().contains(config.name())) {
       return;
     }
     incarnation =
         log.updateAndGet(transaction -> {
+          checkState(
+              !MasterSet.readFrom(transaction, config).droppedNames().contains(config.name()),
+              "master %s was dropped",
+              config.name());
           long next =
               transaction
                       .get(MasterRegistration.KEYSPACE, config.name())

@@ -167,6 +167,12 @@ final class DefinitionParser {
   Statement parseAlter() throws ParseException {
     if (cursor.acceptTokens("cluster", "finalize", "upgrade")) {
       return new Statement.FinalizeUpgrade();
+    } else if (cursor.acceptTokens("cluster", "add", "master")) {
+      String masterName = cursor.parseIdentifier();
+      cursor.expectTokens("at");
+      return new Statement.AddMaster(masterName, cursor.parseString());
+    } else if (cursor.acceptTokens("cluster", "drop", "master")) {
+      return new Statement.DropMaster(cursor.parseIdentifier());
     }
     ObjectKind kind = parseObjectKind("ALTER");
     cursor.refuseTokens("if", "exists");

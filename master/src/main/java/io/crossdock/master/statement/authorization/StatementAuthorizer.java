@@ -78,6 +78,8 @@ public final class StatementAuthorizer {
       case Statement.CreateSource _ -> access.checkSuperuser("create a source");
       case Statement.CreateKafkaSink _ -> access.checkSuperuser("create a Kafka sink");
       case Statement.CreateSecret _ -> access.checkSuperuser("create a secret");
+      case Statement.AddMaster _, Statement.DropMaster _ ->
+          access.checkSuperuser("add or drop a master");
       case Statement.FinalizeUpgrade _ -> access.checkSuperuser("finalize an upgrade");
       case Statement.AlterSecret _ -> access.checkSuperuser("change a secret");
       case Statement.Call call ->

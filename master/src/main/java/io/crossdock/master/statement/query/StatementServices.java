@@ -7,6 +7,7 @@ import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.derived.DerivedCatalog;
 import io.crossdock.scheduler.job.JobRegistry;
+import io.crossdock.scheduler.membership.MasterChanges;
 import io.crossdock.scheduler.membership.MasterGroup;
 import io.crossdock.streaming.StreamService;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record StatementServices(
     MasterContext context,
     MasterGroup masters,
+    MasterChanges masterChanges,
     JobRegistry jobs,
     SystemCatalog systemCatalog,
     SessionDirectory sessions,

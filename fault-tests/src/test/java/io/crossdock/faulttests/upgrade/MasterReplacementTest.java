@@ -1,0 +1,88 @@
+package io.crossdock.faulttests.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.bench.cluster.CommandResult;
+import io.crossdock.bench.cluster.LocalCluster;
+import io.crossdock.testing.TestCluster;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(600)
+class MasterReplacementTest {
+  private static final String MASTERS =
+      "SELECT name, state FROM system.nodes WHERE role = 'master' ORDER BY 1";
+
+  @Test
+  void replacesACrashedMasterAndRestartsWhileAnotherIsDown() throws Exception {
+    try (TestCluster cluster = TestCluster.start("master-replacement")) {
+      cluster.executeSql("CREATE TABLE numbers AS SELECT i FROM generate_series(1, 1000) t(i)");
+      Map.of(
+              "ALTER CLUSTER ADD MASTER x AT 'no port'",
+              "HOST:PORT",
+              "ALTER CLUSTER DROP MASTER x",
+              "is not among the masters",
+              "BEGIN; ALTER CLUSTER DROP MASTER x",
+              "transaction block")
+          .forEach((sql, message) ->
+              assertThatThrownBy(() -> cluster.executeSql(sql)).hasMessageContaining(message));
+
+      cluster.killNode("master-1");
+      assertThat(runCommand(cluster, "add-master", "master-4").exitCode()).isZero();
+      assertThat(runCommand(cluster, "drop-master", "master-1").exitCode()).isZero();
+      TestCluster.waitUntil(
+          "master-4 has registered",
+          () ->
+              queryLastMaster(cluster, MASTERS)
+                  .equals("master-2|running\nmaster-3|running\nmaster-4|running"));
+
+      cluster.killNode("master-2");
+      cluster.getCommands().getNode("master-3").findProcess().orElseThrow().destroy();
+      TestCluster.waitUntil(
+          "master-3 has exited", () -> cluster.getCommands().getNode("master-3").pid() == null);
+      assertThat(runCommand(cluster, "start-node", "master-3").exitCode()).isZero();
+      TestCluster.waitUntil(
+          "the workers run a query of master-4",
+          () ->
+              queryLastMaster(cluster, "SELECT sum(i), count(*) FROM numbers")
+                  .equals("500500|1000"));
+    }
+  }
+
+  /** Returns the rows of a query with two columns, or the error. */
+  private static String queryLastMaster(TestCluster cluster, String sql) {
+    Matcher url =
+        Pattern.compile("jdbc:postgresql://.*,([^']+)")
+            .matcher(runCommand(cluster, "env").output());
+    assertThat(url.find()).isTrue();
+    try (Connection connection = DriverManager.getConnection("jdbc:postgresql://" + url.group(1));
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      List<String> lines = new ArrayList<>();
+      while (rows.next()) {
+        lines.add(rows.getString(1) + "|" + rows.getString(2));
+      }
+      return String.join("\n", lines);
+    } catch (SQLException e) {
+      return e.toString();
+    }
+  }
+
+  private static CommandResult runCommand(TestCluster cluster, String... arguments) {
+    List<String> command = new ArrayList<>(List.of(LocalCluster.getLauncher(), "cluster"));
+    command.addAll(List.of(arguments));
+    command.add("--directory=" + cluster.getCommands().getDirectory());
+    return cluster.runClient("", command.toArray(String[]::new));
+  }
+}
