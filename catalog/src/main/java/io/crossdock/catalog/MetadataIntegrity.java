@@ -42,6 +42,10 @@ final class MetadataIntegrity {
     return ".crc32c" + formatChecksum(bytes) + ".metadata.json";
   }
 
+  static String removeNameChecksum(String location) {
+    return CHECKSUM_IN_NAME.matcher(location).replaceFirst(".metadata.json");
+  }
+
   private static String formatChecksum(byte[] bytes) {
     return "%08x".formatted(Hashing.crc32c().hashBytes(bytes).asInt());
   }

@@ -26,7 +26,7 @@ public final class TableHistory {
   static final int MAX_POINT_COUNT = 100;
   private static final int ALWAYS_KEPT_POINT_COUNT = 20;
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(3);
-  private static final String POINTS_PROPERTY = PROPERTY_PREFIX + "restore-points";
+  static final String POINTS_PROPERTY = PROPERTY_PREFIX + "restore-points";
 
   /** The number of the last version in which a stream added rows that no rollback has undone. */
   static final String STREAM_VERSION_PROPERTY = PROPERTY_PREFIX + "last-stream-version";

@@ -1,5 +1,7 @@
 package io.crossdock.master;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
@@ -23,6 +25,7 @@ import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metadata.raft.RaftMetadataLog;
+import io.crossdock.metastore.backup.BackupRestorer;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.ScramVerifier;
@@ -60,6 +63,7 @@ import io.crossdock.scheduler.stage.RecentQueries;
 import io.crossdock.scheduler.stage.StageSummary;
 import io.crossdock.scheduler.stage.WorkerWarmer;
 import io.crossdock.sql.api.SqlPlanner;
+import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.storage.PackingBlobStore;
@@ -74,6 +78,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,8 +104,12 @@ public final class MasterServer implements AutoCloseable {
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile int httpPort;
 
-  /** Starts a master, which joins the others in the background. */
   public static MasterServer start(MasterConfig config) throws IOException {
+    return start(config, MasterOptions.DEFAULT);
+  }
+
+  /** Starts a master, which joins the others in the background. */
+  public static MasterServer start(MasterConfig config, MasterOptions options) throws IOException {
     NettyTransport transport =
         NettyTransport.bind(
             new TransportConfig(
@@ -109,14 +118,15 @@ public final class MasterServer implements AutoCloseable {
                 EVENT_LOOP_COUNT,
                 config.tlsContext()));
     try {
-      return new MasterServer(config, transport);
+      return new MasterServer(config, options, transport);
     } catch (IOException | RuntimeException e) {
       transport.close();
       throw e;
     }
   }
 
-  private MasterServer(MasterConfig config, NettyTransport transport) throws IOException {
+  private MasterServer(MasterConfig config, MasterOptions options, NettyTransport transport)
+      throws IOException {
     this.config = config;
     this.transport = transport;
     Thread.ofPlatform()
@@ -254,7 +264,8 @@ public final class MasterServer implements AutoCloseable {
         "warehouse-claim",
         CLAIM_RETRY_DELAY,
         () -> {
-          if (tryClaimWarehouse(warehouse, masters)) {
+          if (tryClaimWarehouse(warehouse, masters)
+              && tryRestore(options.restoreLocation(), blobStore)) {
             new CatalogUpgrade(services).upgradeCatalog();
             warehouseClaim.close();
             log.getReplicas().enableWitness();
@@ -322,10 +333,20 @@ public final class MasterServer implements AutoCloseable {
     return false;
   }
 
+  private boolean tryRestore(@Nullable String location, BlobStore blobStore) {
+    try {
+      return !failure.isDone() && new BackupRestorer(config, log, blobStore).tryRestore(location);
+    } catch (IOException e) {
+      failure.complete(new IOException("the restore from %s failed: %s".formatted(location, e), e));
+      return false;
+    }
+  }
+
   /** Creates the admin role and the default schema, once in a cluster's lifetime. */
   private void initializeCatalog() {
     log.update(transaction -> {
       if (transaction.list(Role.KEYSPACE).isEmpty()) {
+        checkState(!BackupRestorer.hasStarted(transaction), "another master is restoring a backup");
         ClusterVersion.raiseVersion(transaction);
         transaction.put(
             Role.KEYSPACE,

@@ -42,6 +42,7 @@ public final class InProcessCluster implements AutoCloseable {
   private final Path directory;
   private final Map<String, NodeAddress> masterAddresses;
   private final int workerCount;
+  private final MasterOptions options;
   private final MasterConfig.AdmissionLimits limits;
   private final Map<String, MasterServer> masters = new TreeMap<>();
   private final Map<String, WorkerServer> workers = new TreeMap<>();
@@ -54,6 +55,17 @@ public final class InProcessCluster implements AutoCloseable {
   public InProcessCluster(
       Path directory, int masterCount, int workerCount, MasterConfig.AdmissionLimits limits)
       throws IOException {
+    this(directory, masterCount, workerCount, limits, MasterOptions.DEFAULT);
+  }
+
+  public InProcessCluster(
+      Path directory,
+      int masterCount,
+      int workerCount,
+      MasterConfig.AdmissionLimits limits,
+      MasterOptions options)
+      throws IOException {
+    this.options = options;
     this.limits = limits;
     this.directory = directory;
     this.workerCount = workerCount;
@@ -68,7 +80,7 @@ public final class InProcessCluster implements AutoCloseable {
       masters.put(
           name,
           MasterServer.start(
-              TestConfigs.buildConfig(name, masterAddresses, directory, mode, limits)));
+              TestConfigs.buildConfig(name, masterAddresses, directory, mode, limits), options));
     }
     for (int i = 1; i <= workerCount; i++) {
       startWorker("worker-" + i);

@@ -153,7 +153,7 @@ public final class MetadataSnapshot implements MetadataView {
     return new MetadataSnapshot(logIndex, next);
   }
 
-  List<StoredKeyspace> exportKeyspaces() {
+  public List<StoredKeyspace> exportKeyspaces() {
     List<StoredKeyspace> stored = new ArrayList<>();
     keyspaces.forEach((name, contents) -> {
       List<StoredEntry> entries = new ArrayList<>();

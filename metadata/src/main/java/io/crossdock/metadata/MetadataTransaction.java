@@ -141,6 +141,11 @@ public final class MetadataTransaction implements MetadataView {
     writes.put(new Key(keyspace.name(), key), Optional.of(value));
   }
 
+  /** Like {@link #put} for an encoded value, which this transaction must not read afterwards. */
+  public void putEncoded(String keyspaceName, String key, byte[] value) {
+    writes.put(new Key(keyspaceName, key), Optional.of(value));
+  }
+
   public void remove(Keyspace<?> keyspace, String key) {
     writes.put(new Key(keyspace.name(), key), Optional.empty());
   }
@@ -164,7 +169,12 @@ public final class MetadataTransaction implements MetadataView {
     writes.forEach((key, value) -> {
       encoded.add(
           new MetadataCommand.Write(
-              key.keyspace(), key.key(), value.map(RecordCodec::encode).orElse(null)));
+              key.keyspace(),
+              key.key(),
+              value
+                  .map(
+                      object -> object instanceof byte[] bytes ? bytes : RecordCodec.encode(object))
+                  .orElse(null)));
       quota.addWrite(encoded.getLast(), value.orElse(null) instanceof CatalogObject);
     });
     quota.checkLimit();

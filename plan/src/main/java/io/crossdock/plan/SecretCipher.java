@@ -74,6 +74,15 @@ public final class SecretCipher {
     return source.withOptions(options);
   }
 
+  public boolean canDecrypt(String encryptedValue) {
+    try {
+      decryptOption("", "", encryptedValue);
+      return true;
+    } catch (QueryException _) {
+      return false;
+    }
+  }
+
   private String decryptOption(String sourceName, String optionName, String encryptedValue) {
     byte[] bytes = Base64.getDecoder().decode(encryptedValue);
     try {

@@ -2,6 +2,7 @@ package io.crossdock.rpc;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -10,8 +11,12 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.exc.StreamConstraintsException;
@@ -118,6 +123,25 @@ public final class RecordCodec {
       }
     }
     return counter.byteCount;
+  }
+
+  /**
+   * Returns the encoded value {@code bytes} with {@code replacement} applied to each string and map
+   * key.
+   */
+  public static byte[] replaceStrings(byte[] bytes, UnaryOperator<String> replacement) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (JsonParser parser = MAPPER.createParser(bytes);
+        JsonGenerator generator = MAPPER.createGenerator(output)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        switch (token) {
+          case VALUE_STRING -> generator.writeString(replacement.apply(parser.getString()));
+          case PROPERTY_NAME -> generator.writeName(replacement.apply(parser.currentName()));
+          default -> generator.copyCurrentEventExact(parser);
+        }
+      }
+    }
+    return output.toByteArray();
   }
 
   /** Decodes a value; {@code type} is its record class or a sealed interface that it implements. */

@@ -304,6 +304,9 @@ public sealed interface Statement {
   /** A statement that takes effect at once, and therefore cannot be part of a transaction. */
   interface ClusterCommand {}
 
+  /** BACKUP TO. */
+  record Backup(String location) implements Statement, ClusterCommand {}
+
   /** ALTER CLUSTER ADD MASTER. */
   record AddMaster(String name, String address) implements Statement, ClusterCommand {}
 

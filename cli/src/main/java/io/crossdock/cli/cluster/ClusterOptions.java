@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import io.crossdock.cli.cluster.ClusterSpec.BlobStoreKind;
 import io.crossdock.cli.command.ByteSizeConverter;
 import io.crossdock.cli.command.CommandException;
+import io.crossdock.cli.node.MasterCommand;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -106,6 +108,13 @@ final class ClusterOptions {
       description = "Additional option of the workers, such as disk-limit=5GB; repeatable.")
   private @Nullable Map<String, String> workerSettings;
 
+  @Option(
+      names = "--restore-from",
+      paramLabel = "LOCATION",
+      description =
+          "Fill a new cluster from the latest backup at this location, or from this manifest.")
+  private @Nullable String restoreLocation;
+
   /** Returns the description of a new cluster on this machine. */
   ClusterSpec createSpec() {
     return buildSpec(Map.of());
@@ -192,6 +201,11 @@ final class ClusterOptions {
   }
 
   private ClusterSpec applyOptions(ClusterSpec base) {
+    Map<String, String> settings =
+        new LinkedHashMap<>(requireNonNullElse(masterSettings, base.masterSettings()));
+    if (restoreLocation != null) {
+      settings.put("restore-from", MasterCommand.resolveLocation(restoreLocation));
+    }
     return new ClusterSpec(
         ClusterSpec.FORMAT_VERSION,
         masterCount == null ? base.masterCount() : masterCount + base.droppedMasterNumbers().size(),
@@ -208,7 +222,7 @@ final class ClusterOptions {
         masterCpus == null ? base.masterCpus() : CpuListConverter.parseCpuList(masterCpus),
         serviceCpus == null ? base.serviceCpus() : CpuListConverter.parseCpuList(serviceCpus),
         requireNonNullElse(nodeJvmOptions, base.nodeJvmOptions()),
-        requireNonNullElse(masterSettings, base.masterSettings()),
+        settings,
         requireNonNullElse(workerSettings, base.workerSettings()),
         base.hosts());
   }

@@ -4,6 +4,7 @@ import io.crossdock.cli.command.CommandException;
 import io.crossdock.frontend.http.MasterHealth;
 import io.crossdock.frontend.http.WebServer;
 import io.crossdock.frontend.postgres.PostgresServer;
+import io.crossdock.master.MasterOptions;
 import io.crossdock.master.MasterServer;
 import io.crossdock.master.catalog.ExternalCatalog;
 import io.crossdock.metadata.MasterConfig;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -89,6 +91,13 @@ public final class MasterCommand implements Callable<Integer> {
   private StartupMode startupMode;
 
   @Option(
+      names = "--restore-from",
+      paramLabel = "LOCATION",
+      description =
+          "Fill a new cluster from the latest backup at this location, or from this manifest.")
+  private @Nullable String restoreLocation;
+
+  @Option(
       names = "--max-running-queries",
       paramLabel = "N",
       description = "Interactive queries that run at a time.")
@@ -142,16 +151,15 @@ public final class MasterCommand implements Callable<Integer> {
                 node.name,
                 node.parseMasterAddresses(),
                 node.createDataDirectory(),
-                warehouseLocation.matches("\\w+:.*")
-                    ? warehouseLocation
-                    : Path.of(warehouseLocation).toAbsolutePath().toString(),
+                resolveLocation(warehouseLocation),
                 node.readS3Config(),
                 node.readNodeSecret(),
                 adminUser,
                 NodeOptions.readSecret(adminPasswordFile),
                 startupMode,
                 new AdmissionLimits(maxRunningQueries, maxRunningBatchJobs, maxQueuedJobs),
-                tlsContext));
+                tlsContext),
+            new MasterOptions(restoreLocation == null ? null : resolveLocation(restoreLocation)));
     PostgresServer postgresServer =
         PostgresServer.start(
             new InetSocketAddress(listenHost, sqlPort),
@@ -196,5 +204,10 @@ public final class MasterCommand implements Callable<Integer> {
       throw new CommandException(
           "%s is %d, but must be at least %d".formatted(optionName, value, minimum));
     }
+  }
+
+  /** Returns a URL unchanged, and makes a path absolute. */
+  public static String resolveLocation(String location) {
+    return location.matches("\\w+:.*") ? location : Path.of(location).toAbsolutePath().toString();
   }
 }

@@ -83,6 +83,42 @@ class BackupTest {
   }
 
   @Test
+  void restoresAnOnlineBackupBesideItsOriginal(@TempDir Path backupDirectory) throws Exception {
+    try (StreamFixture fixture = new StreamFixture("online-backup")) {
+      fixture.createSource("scans", 1, "weight INTEGER");
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW totals AS SELECT count(DISTINCT weight) AS weight_count, sum(weight) AS weight FROM scans",
+          "CREATE MATERIALIZED VIEW doubled AS SELECT sum(weight * 2) AS weight FROM totals",
+          "CREATE TABLE weights (weight INTEGER)",
+          "CREATE SINK copier INTO weights AS SELECT weight FROM scans");
+      String event = "{'ts': '2026-03-15 10:00:00', 'weight': %d}";
+      String query = "SELECT *, (SELECT sum(weight) FROM weights) FROM totals, doubled";
+      fixture.sendEvents("scans", 0, event.formatted(1), event.formatted(10));
+      fixture.waitForRows(query, "2|11|22|11");
+      fixture.executeSql(
+          "CREATE JOB nightly AS CREATE TABLE counted AS SELECT count(DISTINCT md5(i::text)) AS value_count FROM generate_series(1, 2000000) t(i), weights",
+          "BACKUP TO '%s'".formatted(backupDirectory));
+      fixture.sendEvents("scans", 0, event.formatted(10), event.formatted(100));
+      fixture.waitForRows(query, "3|121|242|121");
+      fixture.deleteRecordsBefore("scans", 0, 2);
+
+      try (TestCluster restored =
+          TestCluster.start("online-restore", "--masters=1", "--restore-from=" + backupDirectory)) {
+        TestCluster.waitUntil(
+            "the streams have caught up",
+            () -> restored.queryRows(query).equals(List.of("3|121|242|121")));
+        restored.executeSql("WAIT FOR JOB nightly");
+        assertThat(restored.queryRows("TABLE counted")).containsExactly("2000000");
+        assertThat(
+                restored.queryRows(
+                    "SELECT metadata_location FROM system.tables WHERE metadata_location IS NOT NULL"))
+            .allMatch(location -> location.contains("online-restore"));
+      }
+      fixture.assertRows(query, "3|121|242|121");
+    }
+  }
+
+  @Test
   void refusesACopyThatLacksAnAcknowledgedWrite(@TempDir Path backupDirectory) throws Exception {
     try (TestCluster cluster = TestCluster.start("copy", "--masters=1", "--workers=1")) {
       Path clusterDirectory = cluster.getCommands().getDirectory();

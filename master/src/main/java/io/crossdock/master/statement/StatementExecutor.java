@@ -37,6 +37,7 @@ import io.crossdock.master.statement.stream.StagedStatement;
 import io.crossdock.master.system.CatalogMemory;
 import io.crossdock.master.system.NodeVersions;
 import io.crossdock.metadata.Cancellation;
+import io.crossdock.metastore.backup.BackupWriter;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
@@ -47,6 +48,7 @@ import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.WriteResult;
+import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.RunningJob;
@@ -199,6 +201,25 @@ public final class StatementExecutor {
       case Statement.Call call when call.name().toString().equals(TableProcedures.REWRITE) -> {
         rewriteDataFiles(parsed.sql(), call, scope, cancellation);
         yield MaterializedResult.ofCommand("CALL");
+      }
+      case Statement.Backup backup -> {
+        MasterContext context = services.context();
+        BackupWriter.Result result =
+            BackupWriter.writeBackup(
+                backup.location(),
+                context.config(),
+                context.log(),
+                context.pins(),
+                context.blobStore(),
+                cancellation);
+        scope.addNotice(
+            "wrote %s; copied %d of its %d files (%d bytes)"
+                .formatted(
+                    result.manifestLocation(),
+                    result.copiedFileCount(),
+                    result.fileCount(),
+                    result.copiedBytes()));
+        yield MaterializedResult.ofCommand("BACKUP");
       }
       case Statement.AddMaster add -> {
         services.masterChanges().addMaster(add.name(), add.address(), cancellation);

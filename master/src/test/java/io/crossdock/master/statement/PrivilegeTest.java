@@ -85,6 +85,7 @@ class PrivilegeTest {
       DROP ROLE admin
       DROP SECRET p
       ALTER CLUSTER FINALIZE UPGRADE
+      BACKUP TO 'relative'
       ALTER CLUSTER ADD MASTER x AT 'no port'
       ALTER CLUSTER DROP MASTER x
       COMMENT ON COLUMN t.id IS 'x'

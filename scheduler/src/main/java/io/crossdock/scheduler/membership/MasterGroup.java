@@ -196,7 +196,11 @@ public final class MasterGroup implements AutoCloseable {
 
   /** Returns what the statements of {@code masterName} can still read. */
   public SnapshotPins.PinnedFiles getPinnedFiles(String masterName) {
-    if (getMasterSet().droppedNames().contains(masterName)) {
+    if (!masterName.equals(config.name())
+        && !peers.containsKey(masterName)
+        && isFenced(masterName)) {
+      // It was dropped, or belongs to the cluster from whose backup this one was restored.
+
       return SnapshotPins.PinnedFiles.NONE;
     }
     Optional<SnapshotPins.PinnedFiles> reported =

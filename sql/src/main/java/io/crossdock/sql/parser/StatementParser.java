@@ -255,6 +255,8 @@ final class StatementParser {
       return new Statement.ExecuteJob(
           cursor.parseIdentifier(),
           cursor.acceptTokens("for", "timestamp") ? cursor.parseString() : null);
+    } else if (cursor.acceptTokens("backup", "to")) {
+      return new Statement.Backup(cursor.parseString());
     } else if (cursor.acceptTokens("wait", "for", "job")) {
       return new Statement.WaitForJob(cursor.parseIdentifier());
     } else if (cursor.acceptTokens("cancel", "job")) {

@@ -80,6 +80,7 @@ public final class StatementAuthorizer {
       case Statement.CreateSecret _ -> access.checkSuperuser("create a secret");
       case Statement.AddMaster _, Statement.DropMaster _ ->
           access.checkSuperuser("add or drop a master");
+      case Statement.Backup _ -> access.checkSuperuser("write a backup");
       case Statement.FinalizeUpgrade _ -> access.checkSuperuser("finalize an upgrade");
       case Statement.AlterSecret _ -> access.checkSuperuser("change a secret");
       case Statement.Call call ->

@@ -1,0 +1,189 @@
+package io.crossdock.master;
+
+import static io.crossdock.master.InProcessCluster.assertSqlState;
+import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.metadata.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.session.Session;
+import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.TestConfigs;
+import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobStores;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class OnlineBackupTest {
+  private static final String TOTALS = "SELECT count(*), sum(id), sum(weight) FROM parcels";
+
+  @TempDir Path directory;
+
+  @Test
+  void restoresEachBackupIntoAnotherDirectory() throws Exception {
+    List<String> first;
+    List<String> second;
+    List<String> history;
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("original"), 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      for (String sql :
+          List.of(
+              "CREATE TABLE parcels (id int, day date, weight numeric(9, 2)) WITH (partitioning = 'day')",
+              "INSERT INTO parcels SELECT i, DATE '2026-01-01' + (i % 3)::int, i FROM generate_series(1, 9000) t(i)",
+              "DELETE FROM parcels WHERE id % 1000 = 1",
+              "CREATE TABLE replaced AS SELECT 1 AS id",
+              "CREATE OR REPLACE TABLE replaced AS SELECT 2 AS id",
+              "CREATE TEMP TABLE drafts AS SELECT 1 AS id",
+              "CREATE USER ana PASSWORD 'x'",
+              "GRANT SELECT ON parcels TO ana",
+              "CREATE SECRET token AS 'x'")) {
+        runSql(session, sql);
+      }
+      first = runSql(session, TOTALS);
+      writeBackup(session);
+      assertThat(writeBackup(session)).contains("copied 0 of");
+      runSql(session, "UPDATE parcels SET weight = 0 WHERE id = 7");
+      second = runSql(session, TOTALS);
+      history = readAllVersions(session);
+      writeBackup(session);
+      assertSqlState(
+          session, "BACKUP TO '%s'".formatted(directory.resolve("original/warehouse/x")), "22023");
+      assertSqlState(session, "BEGIN; " + formatBackup(), "25001");
+    }
+    Files.move(directory.resolve("original"), directory.resolve("lost"));
+
+    try (InProcessCluster cluster =
+        restoreCluster("restored-with-a-longer-name", directory.resolve("backup"), 3)) {
+      try (Session session = cluster.openSession("master-2");
+          Session ana = cluster.openSession("master-3", "ana")) {
+        assertThat(runSql(ana, TOTALS)).isEqualTo(second);
+        assertThat(readAllVersions(session)).hasSizeGreaterThan(3).isEqualTo(history);
+        assertSqlState(session, formatBackup(), "55006");
+        for (Path file : listFiles("restored-with-a-longer-name/warehouse", "\\.(json|puffin)")) {
+          assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+              .doesNotContain("/original/");
+        }
+        runSql(session, "DELETE FROM parcels WHERE id = 2");
+      }
+      cluster.restartNodes();
+      try (Session session = cluster.openSession("master-1")) {
+        assertThat(runSql(session, "SELECT count(*) FROM parcels")).containsExactly("8990");
+        runSql(session, "DROP TABLE parcels, replaced");
+        waitUntil(() -> cluster.countDataFiles() == 0);
+      }
+    }
+    try (InProcessCluster cluster =
+            restoreCluster("earlier", listFiles("backup", "\\.backup").getFirst(), 1);
+        Session session = cluster.openSession("master-1")) {
+      assertThat(runSql(session, TOTALS)).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void restoresOneMomentOfConcurrentTransactionsAfterAFailedAttempt() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("original"), 3, 1);
+        Session session = cluster.openSession("master-1");
+        Session writer = cluster.openSession("master-2")) {
+      for (String name : List.of("debits", "credits")) {
+        runSql(
+            session,
+            "CREATE TABLE %s WITH (snapshot_retention = '0') AS SELECT 0 AS amount"
+                .formatted(name));
+      }
+      CompletableFuture<Void> writes =
+          CompletableFuture.runAsync(() -> {
+            for (int i = 0; i < 10; i++) {
+              runSql(
+                  writer,
+                  "BEGIN; UPDATE debits SET amount = amount - 1; UPDATE credits SET amount = amount + 1; COMMIT");
+            }
+          });
+      do {
+        writeBackup(session);
+      } while (!writes.isDone());
+      writes.join();
+    }
+    Files.move(directory.resolve("original"), directory.resolve("lost"));
+    List<Path> manifests = listFiles("backup", "\\.backup");
+    Path manifest = manifests.get(manifests.size() / 2);
+
+    flipBitInManifestLists();
+    MasterConfig config =
+        TestConfigs.buildConfig(
+            "master-1",
+            TestConfigs.allocateAddresses(List.of("master-1")),
+            directory.resolve("restored"),
+            MasterConfig.StartupMode.CREATE_CLUSTER);
+    try (MasterServer master =
+        MasterServer.start(
+            config, MasterOptions.DEFAULT.withRestoreLocation(manifest.toString()))) {
+      assertThat(master.getFailureFuture().get()).hasMessageContaining(".avro is damaged");
+      assertThat(master.isReady()).isFalse();
+    }
+    flipBitInManifestLists();
+    try (InProcessCluster cluster = restoreCluster("restored", manifest, 1);
+        Session session = cluster.openSession("master-1")) {
+      assertThat(runSql(session, "SELECT d.amount + c.amount FROM debits d, credits c"))
+          .containsExactly("0");
+      runSql(session, "DROP TABLE debits, credits");
+      waitUntil(() -> cluster.countDataFiles() == 0);
+    }
+  }
+
+  private void flipBitInManifestLists() throws IOException {
+    for (Path file : listFiles("backup", "snap-.*\\.avro")) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+    }
+  }
+
+  private static List<String> readAllVersions(Session session) {
+    return Stream.of("parcels", "replaced")
+        .flatMap(table ->
+            runSql(session, "SELECT snapshot_id FROM \"%s$snapshots\" ORDER BY 1".formatted(table))
+                .stream()
+                .flatMap(id ->
+                    runSql(
+                        session,
+                        "SELECT count(*), sum(id) FROM %s FOR VERSION AS OF %s"
+                            .formatted(table, id))
+                        .stream()))
+        .toList();
+  }
+
+  private String formatBackup() {
+    return "BACKUP TO '%s'".formatted(directory.resolve("backup"));
+  }
+
+  private String writeBackup(Session session) {
+    runSql(session, formatBackup());
+    return session.drainNotices().getLast();
+  }
+
+  private InProcessCluster restoreCluster(String name, Path backup, int masterCount)
+      throws IOException {
+    return new InProcessCluster(
+        directory.resolve(name),
+        masterCount,
+        1,
+        MasterConfig.AdmissionLimits.DEFAULT,
+        MasterOptions.DEFAULT.withRestoreLocation(backup.toString()));
+  }
+
+  private List<Path> listFiles(String subdirectory, String suffixPattern) throws IOException {
+    return BlobStores.create(null).list(directory.resolve(subdirectory).toString()).stream()
+        .map(BlobInfo::location)
+        .filter(location -> location.matches(".*" + suffixPattern))
+        .map(Path::of)
+        .toList();
+  }
+}

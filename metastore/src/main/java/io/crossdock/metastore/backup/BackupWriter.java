@@ -1,0 +1,276 @@
+package io.crossdock.metastore.backup;
+
+import com.google.common.collect.Maps;
+import io.crossdock.catalog.FileLocations;
+import io.crossdock.catalog.TableFileKind;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.ClusterId;
+import io.crossdock.metadata.ClusterVersion;
+import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.MasterRegistration;
+import io.crossdock.metastore.backup.BackupManifest.CopiedFile;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.ReplacedTables;
+import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.storage.BlobWriter;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One execution of BACKUP TO. A pin keeps the files of one metadata snapshot while they are copied.
+ * A file is found through a string of that snapshot, or of a file that was found, so a stored
+ * record must name a warehouse file by its whole location.
+ */
+public final class BackupWriter {
+  /**
+   * The state of processes and of the warehouse's owner, and that of files which are not copied.
+   */
+  private static final Set<String> OMITTED_KEYSPACES =
+      Set.of(
+          "claim_generation",
+          "cluster",
+          "command_parts",
+          "commit_tickets",
+          "export_uploads",
+          "garbage",
+          "log_markers",
+          "master_set",
+          "pack_groups",
+          "reader_leases",
+          "restore",
+          "stream_pack_prefixes",
+          "takeover_intents");
+
+  /** {@code copiedFileCount} excludes the files that an earlier backup has copied. */
+  public record Result(
+      String manifestLocation, int fileCount, long copiedFileCount, long copiedBytes) {}
+
+  private final BlobStore blobStore;
+  private final Cancellation cancellation;
+  private final List<String> roots;
+  private final String manifestLocation;
+  private final String fileDirectory;
+  private final Map<String, CopiedFile> earlierFiles = new HashMap<>();
+  private final Map<String, CopiedFile> files = new ConcurrentHashMap<>();
+
+  private BackupWriter(
+      BlobStore blobStore, Cancellation cancellation, List<String> roots, String manifestLocation) {
+    this.blobStore = blobStore;
+    this.cancellation = cancellation;
+    this.roots = roots;
+    this.manifestLocation = manifestLocation;
+    fileDirectory = BackupManifest.getFileDirectory(manifestLocation);
+  }
+
+  public static Result writeBackup(
+      String location,
+      MasterConfig config,
+      MetadataLog log,
+      SnapshotPins pins,
+      BlobStore blobStore,
+      Cancellation cancellation) {
+    if (!(location.startsWith("/") || BlobStores.isRemote(location))
+        || FileLocations.isInside(location, config.warehouseLocation())) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the backup location '%s' must be an absolute path or an s3:// URL outside the warehouse"
+              .formatted(location));
+    }
+    try (SnapshotPins.Pin _ = pins.acquirePin()) {
+      MetadataSnapshot snapshot = log.readSnapshot();
+      BackupWriter writer =
+          new BackupWriter(
+              blobStore,
+              cancellation,
+              listRoots(snapshot, config),
+              BackupManifest.buildLocation(location, snapshot.getIndex()));
+      BackupManifest manifest = writer.copySnapshot(location, snapshot);
+      long incarnation =
+          snapshot.get(MasterRegistration.KEYSPACE, config.name()).orElseThrow().incarnation();
+      if (!MasterRegistration.isCurrent(log.readSnapshot(), config.name(), incarnation)) {
+        throw new QueryException(
+            SqlState.SERIALIZATION_FAILURE,
+            "master %s was fenced during the backup, so files may have been deleted; repeat the statement"
+                .formatted(config.name()));
+      }
+      manifest.writeTo(blobStore, writer.manifestLocation);
+      LongSummaryStatistics copied =
+          manifest.files().stream()
+              .filter(file -> !writer.earlierFiles.containsKey(file.path()))
+              .mapToLong(CopiedFile::sizeBytes)
+              .summaryStatistics();
+      return new Result(
+          writer.manifestLocation, manifest.files().size(), copied.getCount(), copied.getSum());
+    } catch (IOException e) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "the backup to %s failed: %s".formatted(location, e), e);
+    }
+  }
+
+  /** A table keeps the spelling that the warehouse had at its creation. */
+  private static List<String> listRoots(MetadataSnapshot snapshot, MasterConfig config) {
+    Stream<Relation> replacedTables =
+        snapshot.list(ReplacedTables.KEYSPACE).values().stream()
+            .flatMap(tables -> tables.entries().stream())
+            .map(ReplacedTables.Entry::table);
+    return Stream.concat(
+            Stream.of(config.resolveInWarehouse("")),
+            Stream.concat(snapshot.list(Relations.KEYSPACE).values().stream(), replacedTables)
+                .flatMap(relation -> Stream.ofNullable(relation.directory()))
+                .map(directory -> directory.substring(0, directory.lastIndexOf('/') + 1)))
+        .distinct()
+        .toList();
+  }
+
+  private BackupManifest copySnapshot(String location, MetadataSnapshot snapshot)
+      throws IOException {
+    ClusterId clusterId = ClusterId.findId(snapshot).orElseThrow();
+    if (!BlobStores.isRemote(location) && !Files.exists(Path.of(location))) {
+      Files.setPosixFilePermissions(
+          Files.createDirectories(Path.of(location)), PosixFilePermissions.fromString("rwx------"));
+    }
+    loadEarlierFiles(location, clusterId);
+    Map<String, TableFileKind> currentVersions = new HashMap<>();
+    snapshot.list(Relations.KEYSPACE).values().stream()
+        .flatMap(relation -> Stream.ofNullable(relation.metadataLocation()))
+        .forEach(version -> currentVersions.put(version, TableFileKind.METADATA));
+    copyReachableFiles(currentVersions, true);
+
+    List<MetadataSnapshot.StoredKeyspace> keyspaces =
+        snapshot.exportKeyspaces().stream()
+            .filter(keyspace -> !OMITTED_KEYSPACES.contains(keyspace.name()))
+            .toList();
+    Map<String, TableFileKind> references = new HashMap<>();
+    keyspaces.stream()
+        .filter(BackupManifest::hasLocations)
+        .forEach(keyspace ->
+            keyspace
+                .entries()
+                .forEach(entry -> references.putAll(listRecordReferences(entry.value()))));
+    copyReachableFiles(references, false);
+    return new BackupManifest(
+        ClusterVersion.getVersion(snapshot),
+        clusterId,
+        roots,
+        keyspaces,
+        List.copyOf(files.values()));
+  }
+
+  private void loadEarlierFiles(String location, ClusterId clusterId) throws IOException {
+    Optional<String> latest = BackupManifest.findLatest(blobStore, location);
+    if (latest.isEmpty()) {
+      return;
+    }
+    BackupManifest earlier = BackupManifest.readFrom(blobStore, latest.get());
+    if (!earlier.clusterId().equals(clusterId)) {
+      throw new QueryException(
+          SqlState.OBJECT_IN_USE,
+          "%s has the backups of another cluster; a restored cluster needs a new location too"
+              .formatted(location));
+    }
+    Map<String, Long> storedSizes =
+        blobStore.list(fileDirectory).stream()
+            .collect(Collectors.toMap(BlobInfo::location, BlobInfo::sizeBytes));
+    earlier.files().stream()
+        .filter(
+            file -> storedSizes.getOrDefault(fileDirectory + file.path(), -1L) == file.sizeBytes())
+        .forEach(file -> earlierFiles.put(file.path(), file));
+  }
+
+  /**
+   * {@code isRequired} is false for references that can be directories, or belong to expired
+   * snapshots.
+   */
+  private void copyReachableFiles(Map<String, TableFileKind> kindsByLocation, boolean isRequired)
+      throws IOException {
+    if (kindsByLocation.isEmpty()) {
+      return;
+    }
+    Map<String, TableFileKind> references = new ConcurrentHashMap<>();
+    FileCopies.runConcurrently(
+        kindsByLocation.entrySet(),
+        entry -> {
+          cancellation.throwIfCancelled();
+          Optional<String> path = BackupManifest.findPath(roots, entry.getKey());
+          try {
+            if (path.isPresent()) {
+              references.putAll(copyFile(path.get(), entry.getValue(), isRequired));
+            }
+          } catch (NoSuchFileException e) {
+            if (isRequired || blobStore.findInfo(entry.getKey()).isPresent()) {
+              throw e;
+            }
+          }
+        });
+    copyReachableFiles(
+        Maps.filterValues(references, kind -> kind != TableFileKind.METADATA), isRequired);
+    copyReachableFiles(
+        Maps.filterValues(references, kind -> kind == TableFileKind.METADATA), false);
+  }
+
+  /** Returns the references of the file, unless it has been visited. */
+  private Map<String, TableFileKind> copyFile(String path, TableFileKind kind, boolean isRequired)
+      throws IOException {
+    String location = roots.getFirst() + path;
+    CopiedFile visited = files.get(path);
+    // A record does not state the kind of a file, so a manifest can correct DATA later.
+    if (visited == null
+        ? !isRequired && blobStore.findInfo(location).isEmpty()
+        : visited.kind().compareTo(kind) >= 0) {
+      return Map.of();
+    }
+    CopiedFile file = visited == null ? earlierFiles.get(path) : visited;
+    if (file == null) {
+      try (BlobWriter writer = blobStore.createWriter(fileDirectory + path)) {
+        file =
+            FileCopies.transferFile(
+                blobStore, roots.getFirst(), path, kind, writer, cancellation::throwIfCancelled);
+        writer.commit();
+      }
+    }
+    files.put(path, new CopiedFile(path, kind, file.sizeBytes(), file.checksum()));
+    if (BackupManifest.isStoredPlan(path)) {
+      return listRecordReferences(blobStore.readAll(location));
+    }
+    return kind.compareTo(TableFileKind.MANIFEST) < 0
+        ? Map.of()
+        : kind.listReferences(location, blobStore.readAll(location));
+  }
+
+  private Map<String, TableFileKind> listRecordReferences(byte[] encoded) {
+    Map<String, TableFileKind> references = new HashMap<>();
+    var _ =
+        RecordCodec.replaceStrings(
+            encoded,
+            text -> {
+              if (BackupManifest.findPath(roots, text).isPresent()) {
+                references.put(
+                    text,
+                    text.endsWith(".metadata.json") ? TableFileKind.METADATA : TableFileKind.DATA);
+              }
+              return text;
+            });
+    return references;
+  }
+}
