@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,10 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param restoreLocation the backup with which a new cluster starts; null for none
  */
-public record MasterOptions(@Nullable String restoreLocation) {
-  public static final MasterOptions DEFAULT = new MasterOptions(null);
+public record MasterOptions(
+    @Nullable String restoreLocation, Duration queryHistoryRetention, Duration auditLogRetention) {
+  public static final MasterOptions DEFAULT =
+      new MasterOptions(null, Duration.ofDays(7), Duration.ofDays(90));
 
   public MasterOptions withRestoreLocation(String location) {
-    return new MasterOptions(location);
+    return new MasterOptions(location, queryHistoryRetention, auditLogRetention);
   }
 }

@@ -9,6 +9,7 @@ import io.crossdock.exchange.SegmentClient;
 import io.crossdock.master.catalog.SnapshotExpirer;
 import io.crossdock.master.catalog.TableCompactor;
 import io.crossdock.master.catalog.TableMetadataBroadcast;
+import io.crossdock.master.history.ClusterHistory;
 import io.crossdock.master.job.DurableJobManager;
 import io.crossdock.master.migration.CatalogUpgrade;
 import io.crossdock.master.migration.UuidFileUpgrade;
@@ -197,11 +198,19 @@ public final class MasterServer implements AutoCloseable {
         });
     DerivedCatalog derivedCatalog =
         new DerivedCatalog(context, scheduler, masters::getPeerConnections);
+    ClusterHistory history =
+        new ClusterHistory(
+            context,
+            masters::getPeerConnections,
+            options.queryHistoryRetention(),
+            options.auditLogRetention());
+    history.listSystemTables().forEach(systemCatalog::addTable);
     StatementServices services =
         new StatementServices(
             context,
             masters,
             masterChanges,
+            history,
             new JobRegistry(admission, demandQueue, scheduler, recentQueries, transport),
             systemCatalog,
             new SessionDirectory(transport, masters, log, systemCatalog),
@@ -209,6 +218,7 @@ public final class MasterServer implements AutoCloseable {
             segments,
             derivedCatalog);
     TableCompactor compactor = new TableCompactor(services);
+    services.jobs().setFinishListener(history::recordJob);
     DurableJobManager durableJobs = new DurableJobManager(services, scheduler, admission);
     sessionFactory = new MasterSessionFactory(services, this::waitForLeader);
 
@@ -238,6 +248,7 @@ public final class MasterServer implements AutoCloseable {
     resources.addAll(
         List.of(
             warehouseClaim,
+            history,
             warehouse,
             supervisor,
             initializer,
@@ -276,6 +287,7 @@ public final class MasterServer implements AutoCloseable {
                 () -> getLiveWorkerCount() == 0 ? masters.listPeersWithWorkers() : List.of());
             collector.start(warehouse.getLease());
             expirer.start();
+            history.start();
             compactor.start();
             durableJobs.start();
             overload.start();

@@ -129,6 +129,18 @@ public final class MasterCommand implements Callable<Integer> {
           "How long statements and transactions may continue after SIGTERM (default: 60).")
   private int drainTimeoutSeconds = 60;
 
+  @Option(
+      names = "--query-history-days",
+      paramLabel = "N",
+      description = "The retention of system.query_history; 0 records nothing (default: 7).")
+  private int queryHistoryDays = (int) MasterOptions.DEFAULT.queryHistoryRetention().toDays();
+
+  @Option(
+      names = "--audit-log-days",
+      paramLabel = "N",
+      description = "The retention of system.audit_log; 0 records nothing (default: 90).")
+  private int auditLogDays = (int) MasterOptions.DEFAULT.auditLogRetention().toDays();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Logger logger = LoggerFactory.getLogger(MasterCommand.class);
@@ -138,6 +150,8 @@ public final class MasterCommand implements Callable<Integer> {
     }
     checkMinimum("--max-running-queries", maxRunningQueries, 1);
     checkMinimum("--max-running-batch-jobs", maxRunningBatchJobs, 1);
+    checkMinimum("--query-history-days", queryHistoryDays, 0);
+    checkMinimum("--audit-log-days", auditLogDays, 0);
     checkMinimum("--max-connections", maxConnectionCount, 1);
     checkMinimum("--max-queued-jobs", maxQueuedJobs, 0);
     checkMinimum("--iceberg-reader-lease-seconds", readerLeaseSeconds, 0);
@@ -159,7 +173,10 @@ public final class MasterCommand implements Callable<Integer> {
                 startupMode,
                 new AdmissionLimits(maxRunningQueries, maxRunningBatchJobs, maxQueuedJobs),
                 tlsContext),
-            new MasterOptions(restoreLocation == null ? null : resolveLocation(restoreLocation)));
+            new MasterOptions(
+                restoreLocation == null ? null : resolveLocation(restoreLocation),
+                Duration.ofDays(queryHistoryDays),
+                Duration.ofDays(auditLogDays)));
     PostgresServer postgresServer =
         PostgresServer.start(
             new InetSocketAddress(listenHost, sqlPort),

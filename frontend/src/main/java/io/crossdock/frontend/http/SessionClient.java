@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.session.Session;
@@ -13,6 +14,7 @@ import io.crossdock.master.session.SessionFactory;
 import io.crossdock.metastore.catalog.ScramVerifier;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.SqlState;
 import io.crossdock.vector.text.ValueText;
 import java.security.MessageDigest;
 import java.time.Instant;
@@ -58,7 +60,7 @@ final class SessionClient implements AutoCloseable {
 
   /** Returns nothing unless {@code authorization} is a Basic header with a valid password. */
   static Optional<SessionClient> logIn(
-      SessionFactory sessionFactory, @Nullable String authorization) {
+      SessionFactory sessionFactory, String clientAddress, @Nullable String authorization) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, BASIC_PREFIX, 0, BASIC_PREFIX.length())) {
       return Optional.empty();
@@ -68,13 +70,21 @@ final class SessionClient implements AutoCloseable {
           new String(
                   Base64.getDecoder().decode(authorization.substring(BASIC_PREFIX.length())), UTF_8)
               .split(":", 2);
-      return sessionFactory
-          .findScramVerifier(credentials[0])
-          .filter(verifier -> credentials.length == 2 && matchesPassword(verifier, credentials[1]))
-          .map(verifier ->
-              new SessionClient(
-                  credentials[0],
-                  sessionFactory.openSession(credentials[0], verifier, SESSION_SETTINGS)));
+      Optional<SessionClient> client =
+          sessionFactory
+              .findScramVerifier(credentials[0])
+              .filter(
+                  verifier -> credentials.length == 2 && matchesPassword(verifier, credentials[1]))
+              .map(verifier ->
+                  new SessionClient(
+                      credentials[0],
+                      sessionFactory.openSession(credentials[0], verifier, SESSION_SETTINGS)));
+      sessionFactory.recordLogin(
+          AuditEvent.Kind.HTTP_LOGIN,
+          credentials.length == 2 ? credentials[0] : "",
+          clientAddress,
+          client.isPresent() ? null : SqlState.INVALID_PASSWORD);
+      return client;
     } catch (IllegalArgumentException exception) {
       return Optional.empty(); // The header is not Base64, or the password is empty.
     }

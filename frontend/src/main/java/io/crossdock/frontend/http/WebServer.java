@@ -109,7 +109,10 @@ public final class WebServer implements AutoCloseable {
       return readHealth(exchange);
     }
     try (SessionClient client =
-        SessionClient.logIn(sessionFactory, exchange.getRequestHeaders().getFirst("Authorization"))
+        SessionClient.logIn(
+                sessionFactory,
+                exchange.getRemoteAddress().getAddress().getHostAddress(),
+                exchange.getRequestHeaders().getFirst("Authorization"))
             .orElse(null)) {
       if (client == null) {
         return errorFactory.apply(

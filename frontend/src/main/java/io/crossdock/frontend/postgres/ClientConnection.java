@@ -61,7 +61,7 @@ final class ClientConnection implements ClientHandle {
       try {
         Map<String, String> parameters = readStartupParameters();
         if (parameters != null) {
-          runSession(server.logIn(parameters, reader, writer));
+          runSession(server.logIn(parameters, getAddress(), reader, writer));
         }
       } catch (RuntimeException exception) {
         writer.writeError("FATAL", QueryProcessor.convertFailure(exception));

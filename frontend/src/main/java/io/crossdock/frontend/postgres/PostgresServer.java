@@ -1,5 +1,6 @@
 package io.crossdock.frontend.postgres;
 
+import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.metadata.MasterThreads;
@@ -139,7 +140,11 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   /** Authenticates a client and opens its session, which {@link #closeSession} must end. */
-  Session logIn(Map<String, String> parameters, MessageReader reader, MessageWriter writer)
+  Session logIn(
+      Map<String, String> parameters,
+      String clientAddress,
+      MessageReader reader,
+      MessageWriter writer)
       throws IOException {
     String userName = parameters.getOrDefault("user", "");
     if (userName.isEmpty()) {
@@ -152,6 +157,20 @@ public final class PostgresServer implements AutoCloseable {
       throw new QueryException(
           SqlState.CANNOT_CONNECT_NOW, "this master is starting up or has no quorum");
     }
+    try {
+      Session session = openSession(userName, parameters, reader, writer);
+      sessionFactory.recordLogin(AuditEvent.Kind.LOGIN, userName, clientAddress, null);
+      return session;
+    } catch (QueryException exception) {
+      sessionFactory.recordLogin(
+          AuditEvent.Kind.LOGIN, userName, clientAddress, exception.getSqlState());
+      throw exception;
+    }
+  }
+
+  private Session openSession(
+      String userName, Map<String, String> parameters, MessageReader reader, MessageWriter writer)
+      throws IOException {
     ScramVerifier verifier = authenticator.authenticateUser(userName, reader, writer);
     if (!sessionPermits.tryAcquire()) {
       throw new QueryException(

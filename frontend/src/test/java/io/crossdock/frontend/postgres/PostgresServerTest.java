@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.catalog.ExternalCatalog;
+import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.metastore.catalog.ScramVerifier;
+import io.crossdock.vector.SqlState;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -38,6 +40,10 @@ class PostgresServerTest {
   void startServer() throws IOException {
     SessionFactory sessionFactory =
         new SessionFactory() {
+          @Override
+          public void recordLogin(
+              AuditEvent.Kind kind, String userName, String clientAddress, SqlState failure) {}
+
           @Override
           public Optional<ScramVerifier> findScramVerifier(String userName) {
             return Optional.of(ScramVerifier.fromPassword("right"));

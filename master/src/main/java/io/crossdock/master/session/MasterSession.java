@@ -94,6 +94,7 @@ final class MasterSession implements Session {
   private final AnalysisCache analysisCache = new AnalysisCache();
   private final Role user;
   private final TemporaryTables temporaryTables;
+  private final StatementAudit audit;
   private final Consumer<Session> closeListener;
   private final SessionSettings initialSettings;
   private final List<String> notices = new ArrayList<>();
@@ -128,6 +129,7 @@ final class MasterSession implements Session {
     this.groupCommitter = groupCommitter;
     this.user = user;
     temporaryTables = new TemporaryTables(services);
+    audit = new StatementAudit(services.history(), user.name());
     this.settings = settings;
     initialSettings = settings;
   }
@@ -181,9 +183,14 @@ final class MasterSession implements Session {
   private PreparedStatement describeStatement(ParsedStatement parsed, List<DataType> types) {
     try (SnapshotPins.Pin _ = services.context().pins().acquirePin()) {
       return runCancellable(() ->
-          getTransaction()
-              .executor
-              .describe(parsed, types, createScope(parsed.statement(), false)));
+          audit.auditStatement(
+              parsed,
+              false,
+              createdSavepointCount,
+              () ->
+                  getTransaction()
+                      .executor
+                      .describe(parsed, types, createScope(parsed.statement(), false))));
     }
   }
 
@@ -394,6 +401,7 @@ final class MasterSession implements Session {
     open.cursors.closeCursorsFrom(savepoint.cursorCount());
     open.executor.discardInserts();
     open.changes.rollBackTo(savepoint.mark(), reason);
+    audit.finishStatements(savepoint.id(), reason.getSqlState());
     settings = savepoint.settings();
     open.settingsAfterCommit = savepoint.settingsAfterCommit();
   }
@@ -438,6 +446,12 @@ final class MasterSession implements Session {
   }
 
   private StatementResult startStatement(
+      ParsedStatement parsed, List<Expression.Literal> parameters) {
+    return audit.auditStatement(
+        parsed, true, createdSavepointCount, () -> startExecution(parsed, parameters));
+  }
+
+  private StatementResult startExecution(
       ParsedStatement parsed, List<Expression.Literal> parameters) {
     boolean isWait = parsed.statement() instanceof Statement.WaitForJob;
     if (isWait && getTransaction().changes.hasChanges()) {
@@ -575,6 +589,7 @@ final class MasterSession implements Session {
 
   @Override
   public void attachClient(ClientHandle client) {
+    audit.setClientAddress(client.getAddress());
     directoryEntry = services.sessions().addSession(client, user);
     publishState();
   }
@@ -626,6 +641,7 @@ final class MasterSession implements Session {
       rollBackTransaction(error);
       throw error;
     }
+    audit.finishStatements(0, null);
     settings = open.settingsAfterCommit;
     transaction = null;
   }
@@ -704,6 +720,7 @@ final class MasterSession implements Session {
   private void rollBackTransaction(QueryException reason) {
     openResults.forEach(result -> result.abort(reason));
     if (transaction != null) {
+      audit.finishStatements(0, reason.getSqlState());
       transaction.changes.rollBack(reason);
       settings = transaction.settingsAfterRollback;
       transaction = null;

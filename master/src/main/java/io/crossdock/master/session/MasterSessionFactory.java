@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import io.crossdock.master.catalog.ExternalCatalog;
+import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.RoleOptions;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Opens sessions on this master. */
 public final class MasterSessionFactory implements SessionFactory {
@@ -93,6 +95,12 @@ public final class MasterSessionFactory implements SessionFactory {
       sessionsByUserName.put(userName, session);
     }
     return session;
+  }
+
+  @Override
+  public void recordLogin(
+      AuditEvent.Kind kind, String userName, String clientAddress, @Nullable SqlState failure) {
+    services.history().recordEvent(kind, userName, clientAddress, null, failure);
   }
 
   @Override

@@ -1,11 +1,14 @@
 package io.crossdock.master.session;
 
 import io.crossdock.master.catalog.ExternalCatalog;
+import io.crossdock.master.history.AuditEvent;
 import io.crossdock.metastore.catalog.ScramVerifier;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point of a client protocol. Thread-safe. Methods block and throw QueryException. */
 public interface SessionFactory {
@@ -24,6 +27,10 @@ public interface SessionFactory {
    */
   Session openSession(
       String userName, ScramVerifier verifier, Map<String, String> startupParameters);
+
+  /** Adds a login to the audit log; {@code failure} is null for a success. Does not block. */
+  void recordLogin(
+      AuditEvent.Kind kind, String userName, String clientAddress, @Nullable SqlState failure);
 
   /** Returns the catalog for other engines, which the caller closes. */
   ExternalCatalog openExternalCatalog(Duration leaseDuration);

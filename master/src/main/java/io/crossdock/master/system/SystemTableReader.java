@@ -106,10 +106,14 @@ public final class SystemTableReader {
 
   /** Returns the rows of an existing table. Blocks. */
   public Rows readTable(String tableName) {
+    if (tableName.equals("audit_log")) {
+      access.checkSuperuser("read system.audit_log");
+    }
+    String policyName = tableName.equals("query_history") ? "jobs" : tableName;
     List<DataType.Field> columns = catalog.findColumns(tableName).orElseThrow();
     return new Rows(
         columns,
-        readVisibleRows(tableName).stream().map(row -> maskRow(tableName, row, columns)).toList());
+        readVisibleRows(tableName).stream().map(row -> maskRow(policyName, row, columns)).toList());
   }
 
   private List<Row> readVisibleRows(String tableName) {

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -253,6 +254,7 @@ public final class JobRegistry {
         activeJobs.remove(jobId);
         if (isListed) {
           history.addEntry(summary);
+          finishListener.accept(summary);
         }
       }
     }
@@ -286,6 +288,8 @@ public final class JobRegistry {
   private final BoundedHistory<JobSummary> history =
       new BoundedHistory<>(HISTORY_SIZE, job -> job.state() != JobState.SUCCEEDED);
 
+  private volatile Consumer<JobSummary> finishListener = _ -> {};
+
   public JobRegistry(
       AdmissionController admission,
       DemandQueue demandQueue,
@@ -299,6 +303,11 @@ public final class JobRegistry {
     transport.registerHandler(
         CancelSessionJob.class,
         (request, context) -> context.reply(new CancelReply(cancelLocalJob(request))));
+  }
+
+  /** {@code listener} receives each finished job, and must not block. */
+  public void setFinishListener(Consumer<JobSummary> listener) {
+    finishListener = listener;
   }
 
   /** Returns whether this master or one of {@code peers} had the job and cancelled it. Blocks. */

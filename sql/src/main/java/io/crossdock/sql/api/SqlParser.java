@@ -36,4 +36,12 @@ public final class SqlParser {
   public static List<Statement.ColumnDefinition> parseColumns(String text) {
     return TextParser.parseColumns(text);
   }
+
+  /**
+   * Returns {@code text} without its comments and the contents of its strings. {@code hidesOptions}
+   * also hides each token after "=".
+   */
+  public static String redactLiterals(String text, boolean hidesOptions) {
+    return TextParser.redactLiterals(text, hidesOptions);
+  }
 }

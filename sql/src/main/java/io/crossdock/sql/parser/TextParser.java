@@ -56,6 +56,27 @@ public final class TextParser {
     return false;
   }
 
+  public static String redactLiterals(String text, boolean hidesOptions) {
+    StringBuilder redacted = new StringBuilder();
+    SqlToken previous = null;
+    for (SqlToken token = Lexer.tokenize(text);
+        token.category != Category.END;
+        token = token.getNext()) {
+      if (previous != null && previous.endOffset < token.startOffset) {
+        redacted.append(' ');
+      }
+      boolean isHidden =
+          token.category == Category.STRING
+              || (hidesOptions
+                  && previous != null
+                  && previous.matches("=")
+                  && !token.matches("secret"));
+      redacted.append(isHidden ? "'...'" : text.substring(token.startOffset, token.endOffset));
+      previous = token;
+    }
+    return redacted.toString();
+  }
+
   public static SqlNode parseQuery(String text) {
     return parseText(text, QueryGrammar::FullQuery);
   }

@@ -1,6 +1,7 @@
 package io.crossdock.master.statement.query;
 
 import io.crossdock.exchange.SegmentClient;
+import io.crossdock.master.history.ClusterHistory;
 import io.crossdock.master.system.SessionDirectory;
 import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.metastore.warehouse.WriteIntent;
@@ -17,6 +18,7 @@ public record StatementServices(
     MasterContext context,
     MasterGroup masters,
     MasterChanges masterChanges,
+    ClusterHistory history,
     JobRegistry jobs,
     SystemCatalog systemCatalog,
     SessionDirectory sessions,

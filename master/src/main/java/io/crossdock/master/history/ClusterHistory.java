@@ -1,0 +1,186 @@
+package io.crossdock.master.history;
+
+import com.google.common.base.Ascii;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.system.SystemTable;
+import io.crossdock.metastore.warehouse.WarehouseOwnership;
+import io.crossdock.rpc.Connection;
+import io.crossdock.rpc.Lane;
+import io.crossdock.scheduler.MasterContext;
+import io.crossdock.scheduler.job.JobSummary;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This master's part of {@code system.query_history} and {@code system.audit_log}. Thread-safe. */
+public final class ClusterHistory implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterHistory.class);
+  private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration EXPIRY_INTERVAL = Duration.ofMinutes(20);
+  private static final int MAX_SQL_LENGTH = 4000;
+  private static final int MAX_USER_NAME_LENGTH = 200;
+
+  /** Asks a master to write its pending rows. It is also the reply. */
+  public record FlushHistory() {}
+
+  private final MasterContext context;
+  private final Supplier<List<Connection>> peerConnections;
+  private final EventLog<JobSummary> queries;
+  private final EventLog<AuditEvent> auditEvents;
+  private final PeriodicTask flusher = new PeriodicTask();
+  private final PeriodicTask expiry = new PeriodicTask();
+
+  /** Every HTTP request logs in, so a success is recorded once per user, address and period. */
+  private final Cache<List<String>, Boolean> recentHttpLogins =
+      CacheBuilder.newBuilder()
+          .expireAfterWrite(Duration.ofMinutes(10))
+          .maximumSize(10_000)
+          .build();
+
+  public ClusterHistory(
+      MasterContext context,
+      Supplier<List<Connection>> peerConnections,
+      Duration queryRetention,
+      Duration auditRetention) {
+    this.context = context;
+    this.peerConnections = peerConnections;
+    queries =
+        new EventLog<>(
+            JobSummary.class,
+            context.blobStore(),
+            context.config().resolveInWarehouse("_history/query_history"),
+            queryRetention,
+            InstantSource.system());
+    auditEvents =
+        new EventLog<>(
+            AuditEvent.class,
+            context.blobStore(),
+            context.config().resolveInWarehouse("_history/audit_log"),
+            auditRetention,
+            InstantSource.system());
+    context
+        .transport()
+        .registerHandler(
+            FlushHistory.class,
+            (request, origin) -> startFlush().thenRun(() -> origin.reply(request)));
+  }
+
+  /** Requires that this master has claimed the warehouse. */
+  public void start() {
+    flusher.start("history-flusher", FLUSH_INTERVAL, this::flushLogs);
+    expiry.start(
+        "history-expiry",
+        EXPIRY_INTERVAL,
+        () -> {
+          try {
+            queries.deleteExpiredFiles();
+            auditEvents.deleteExpiredFiles();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  public List<SystemTable<?>> listSystemTables() {
+    return List.of(
+        new SystemTable<>("query_history", JobSummary.class, false, () -> readRows(queries)),
+        new SystemTable<>("audit_log", AuditEvent.class, false, () -> readRows(auditEvents)));
+  }
+
+  public void recordJob(JobSummary job) {
+    queries.addRow(job);
+  }
+
+  /**
+   * Does not block. {@code sql} must contain no credential, and {@code failure} is null for a
+   * success.
+   */
+  public void recordEvent(
+      AuditEvent.Kind kind,
+      String userName,
+      @Nullable String clientAddress,
+      @Nullable String sql,
+      @Nullable SqlState failure) {
+    if (kind == AuditEvent.Kind.HTTP_LOGIN
+        && failure == null
+        && recentHttpLogins
+                .asMap()
+                .putIfAbsent(List.of(userName, String.valueOf(clientAddress)), true)
+            != null) {
+      return;
+    }
+    auditEvents.addRow(
+        new AuditEvent(
+            Instant.now(),
+            kind,
+            Ascii.truncate(userName, MAX_USER_NAME_LENGTH, "..."),
+            clientAddress,
+            context.config().name(),
+            sql == null ? null : Ascii.truncate(sql, MAX_SQL_LENGTH, "..."),
+            switch (failure) {
+              case null -> AuditEvent.Outcome.SUCCEEDED;
+              case STATEMENT_COMPLETION_UNKNOWN -> AuditEvent.Outcome.UNKNOWN;
+              default -> AuditEvent.Outcome.FAILED;
+            },
+            failure == null ? null : failure.getCode()));
+  }
+
+  private <R extends Record> List<R> readRows(EventLog<R> eventLog) {
+    CompletableFuture<Void> peerFlushes =
+        CompletableFuture.allOf(
+            peerConnections.get().stream()
+                .map(peer ->
+                    peer.request(
+                        Lane.CONTROL, new FlushHistory(), FlushHistory.class, FLUSH_TIMEOUT))
+                .toArray(CompletableFuture<?>[]::new));
+    flushLogs();
+    peerFlushes.exceptionally(_ -> null).join();
+    try {
+      return eventLog.readRows();
+    } catch (IOException e) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not list the history in the warehouse: " + e, e);
+    }
+  }
+
+  private CompletableFuture<Void> startFlush() {
+    return CompletableFuture.runAsync(this::flushLogs, Thread::startVirtualThread);
+  }
+
+  private void flushLogs() {
+    try {
+      // Without the marker, the warehouse is an empty mount point.
+      if ((auditEvents.hasUnwrittenRows() || queries.hasUnwrittenRows())
+          && context
+              .blobStore()
+              .findInfo(WarehouseOwnership.getMarkerLocation(context.config()))
+              .isPresent()) {
+        auditEvents.flushRows();
+        queries.flushRows();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("The write of the history failed and will be repeated: {}", e.toString());
+    }
+  }
+
+  @Override
+  public void close() {
+    flusher.close();
+    expiry.close();
+    startFlush().orTimeout(FLUSH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+}

@@ -1,0 +1,170 @@
+package io.crossdock.master.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import io.crossdock.catalog.ConcurrentCalls;
+import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobStore;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Rows that outlive the masters, as gzipped JSON lines in {@code WAREHOUSE/_history/NAME}. Each
+ * master adds rows to one file at a time, which it rewrites in the background. Thread-safe.
+ */
+public final class EventLog<R extends Record> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EventLog.class);
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
+  private static final Pattern FILE_NAME = Pattern.compile("/(\\d{13})-[^/]*\\.jsonl\\.gz$");
+  private static final Duration MAX_FILE_AGE = Duration.ofHours(1);
+  private static final int MAX_FILE_BYTES = 256 << 10;
+  private static final int MAX_PENDING_ROW_COUNT = 20_000;
+
+  /** The master materializes a system table on its heap. */
+  private static final long MAX_READ_CHARACTERS = Runtime.getRuntime().maxMemory() / 128;
+
+  private final Class<R> rowType;
+  private final BlobStore blobStore;
+  private final String directory;
+  private final Duration retention;
+  private final InstantSource clock;
+  private final BlockingQueue<R> pendingRows = new LinkedBlockingQueue<>(MAX_PENDING_ROW_COUNT);
+  private final AtomicLong droppedRowCount = new AtomicLong();
+  private final ByteArrayOutputStream fileContent = new ByteArrayOutputStream();
+  private String fileLocation = "";
+  private long fileStartMillis;
+  private volatile boolean isFileChanged;
+
+  /** A {@code retention} of zero records nothing. */
+  EventLog(
+      Class<R> rowType,
+      BlobStore blobStore,
+      String directory,
+      Duration retention,
+      InstantSource clock) {
+    this.rowType = rowType;
+    this.blobStore = blobStore;
+    this.directory = directory;
+    this.retention = retention;
+    this.clock = clock;
+  }
+
+  /** Does not block. */
+  public void addRow(R row) {
+    if (retention.isPositive() && !pendingRows.offer(row)) {
+      droppedRowCount.incrementAndGet();
+    }
+  }
+
+  boolean hasUnwrittenRows() {
+    return !pendingRows.isEmpty() || isFileChanged;
+  }
+
+  /** Makes all earlier rows durable. After a failure, they remain pending. */
+  synchronized void flushRows() throws IOException {
+    long droppedCount = droppedRowCount.getAndSet(0);
+    if (droppedCount > 0) {
+      LOGGER.error("{} lacks {} rows, which could not be written in time", directory, droppedCount);
+    }
+    for (int count = pendingRows.size(); count > 0; count--) {
+      if (fileContent.size() >= MAX_FILE_BYTES
+          || clock.millis() - fileStartMillis >= MAX_FILE_AGE.toMillis()) {
+        writeFile();
+        fileContent.reset();
+        fileStartMillis = Math.max(clock.millis(), fileStartMillis + 1);
+        fileLocation = directory + "/" + fileStartMillis + "-" + UUID.randomUUID() + ".jsonl.gz";
+      }
+      isFileChanged = true;
+      fileContent.writeBytes(
+          (JSON.writeValueAsString(pendingRows.remove()) + "\n").getBytes(UTF_8));
+    }
+    writeFile();
+  }
+
+  private void writeFile() throws IOException {
+    if (isFileChanged) {
+      ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+      try (OutputStream output = new GZIPOutputStream(compressed)) {
+        fileContent.writeTo(output);
+      }
+      blobStore.replaceAll(fileLocation, compressed.toByteArray());
+      isFileChanged = false;
+    }
+  }
+
+  void deleteExpiredFiles() throws IOException {
+    blobStore.deleteAll(
+        blobStore.list(directory).stream()
+            .map(BlobInfo::location)
+            .filter(this::isExpired)
+            .toList());
+  }
+
+  private boolean isExpired(String location) {
+    Matcher name = FILE_NAME.matcher(location);
+    return name.find()
+        && clock.millis() - Long.parseLong(name.group(1)) > retention.plus(MAX_FILE_AGE).toMillis();
+  }
+
+  /** Returns the rows of the newest files, up to {@link #MAX_READ_CHARACTERS}. */
+  List<R> readRows() throws IOException {
+    List<String> locations =
+        blobStore.list(directory).stream()
+            .map(BlobInfo::location)
+            .filter(location -> FILE_NAME.matcher(location).find() && !isExpired(location))
+            .toList();
+    List<R> rows = new ArrayList<>();
+    long characterCount = 0;
+    for (List<String> batch : Lists.partition(locations.reversed(), 16)) {
+      for (String text : ConcurrentCalls.mapAll(batch, EventLog.this::readText)) {
+        characterCount += text.length();
+        if (characterCount > MAX_READ_CHARACTERS) {
+          return rows.reversed();
+        }
+        text.lines().toList().reversed().forEach(line -> rows.add(JSON.readValue(line, rowType)));
+      }
+    }
+    return rows.reversed();
+  }
+
+  private String readText(String location) {
+    try (InputStream input =
+        new GZIPInputStream(new ByteArrayInputStream(blobStore.readAll(location)))) {
+      return new String(input.readAllBytes(), UTF_8);
+    } catch (NoSuchFileException _) {
+      // It has expired since the listing.
+      return "";
+    } catch (IOException e) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not read %s: %s".formatted(location, e), e);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.crossdock.master.history;
+
+import static io.crossdock.master.InProcessCluster.assertSqlState;
+import static io.crossdock.master.InProcessCluster.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.session.Session;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.vector.QueryException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class ClusterHistoryTest {
+  record Note(int id, String text) {}
+
+  @TempDir Path directory;
+
+  @Test
+  void keepsQueriesAndDefinitionsWithoutCredentialsAcrossARestart() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 3, 1)) {
+      try (Session admin = cluster.openSession("master-1")) {
+        runSql(
+            admin,
+            "CREATE USER ana /* hunter2 */ PASSWORD $$hunter2$$; CREATE SECRET token AS E'hunter2'");
+        runSql(admin, "CREATE TABLE t AS SELECT 1 AS id");
+        runSql(admin, "BEGIN; CREATE ROLE kept; SAVEPOINT s; DROP TABLE t; ROLLBACK TO s; COMMIT");
+        assertThatThrownBy(
+                () -> runSql(admin, "CREATE SOURCE s (id int) WITH (sasl_password = hunter2)"))
+            .isInstanceOf(QueryException.class);
+      }
+      try (Session ana = cluster.openSession("master-2", "ana")) {
+        assertSqlState(ana, "TABLE t", "42501");
+        assertSqlState(ana, "TABLE system.audit_log", "42501");
+        assertThat(runSql(ana, "SELECT user_name, sql FROM system.query_history"))
+            .containsExactly("admin|<insufficient privilege>");
+      }
+      cluster.restartNodes();
+      try (Session admin = cluster.openSession("master-3")) {
+        assertThat(runSql(admin, "SELECT state, sql, task_count > 0 FROM system.query_history"))
+            .contains("succeeded|CREATE TABLE t AS SELECT 1 AS id|t");
+        assertThat(
+                runSql(
+                    admin,
+                    "SELECT user_name, sql, outcome, sql_state FROM system.audit_log ORDER BY occurred_at"))
+            .noneMatch(row -> row.contains("hunter2"))
+            .containsSubsequence(
+                "admin|CREATE USER ana PASSWORD '...'|succeeded|NULL",
+                "admin|CREATE TABLE t AS SELECT 1 AS id|succeeded|NULL",
+                "admin|DROP TABLE t|failed|57014",
+                "admin|CREATE ROLE kept|succeeded|NULL",
+                "ana|TABLE t|failed|42501");
+        assertThat(
+                runSql(
+                    admin,
+                    "SELECT count(*) FROM read_json('%s/warehouse/_history/audit_log/*.gz', columns => 'occurred_at timestamptz, user_name text, sql text') WHERE user_name = 'ana'"
+                        .formatted(directory)))
+            .containsExactly("2");
+      }
+    }
+  }
+
+  @Test
+  void keepsRowsAfterAFailedWriteAndDeletesExpiredFiles() throws IOException {
+    AtomicReference<Instant> now = new AtomicReference<>(Instant.parse("2026-01-01T00:00:00Z"));
+    Path logDirectory = directory.resolve("log");
+    EventLog<Note> log =
+        new EventLog<>(
+            Note.class,
+            BlobStores.create(null),
+            logDirectory.toString(),
+            Duration.ofDays(2),
+            now::get);
+    List<Note> notes =
+        IntStream.range(0, 1000).mapToObj(id -> new Note(id, "line\n".repeat(100))).toList();
+    notes.forEach(log::addRow);
+    Files.createFile(logDirectory);
+    assertThatThrownBy(log::flushRows).isInstanceOf(IOException.class);
+    Files.delete(logDirectory);
+    log.flushRows();
+    assertThat(log.readRows()).isEqualTo(notes);
+
+    now.set(now.get().plus(Duration.ofDays(2)));
+    log.addRow(notes.getFirst());
+    log.flushRows();
+    assertThat(log.readRows()).hasSize(1001);
+    now.set(now.get().plus(Duration.ofHours(2)));
+    log.deleteExpiredFiles();
+    assertThat(log.readRows()).containsExactly(notes.getFirst());
+    assertThat(logDirectory.toFile().list()).hasSize(1);
+  }
+}
