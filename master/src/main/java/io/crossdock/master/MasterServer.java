@@ -28,6 +28,7 @@ import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metadata.raft.RaftMetadataLog;
 import io.crossdock.metastore.backup.BackupRestorer;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.ScramVerifier;
 import io.crossdock.metastore.garbage.GarbageCollector;
@@ -156,6 +157,8 @@ public final class MasterServer implements AutoCloseable {
             () ->
                 new MasterGroup.MonitoringStatus(
                     httpPort, getLiveWorkerCount(), workers.getLostWorkers()));
+    admission.setMetadata(log::getLocalSnapshot);
+    masters.setLocalGroupLoads(admission::getGroupLoads);
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
     TableStore tableStore =
         TableMetadataBroadcast.createTableStore(blobStore, transport, masters::getPeerConnections);
@@ -236,6 +239,12 @@ public final class MasterServer implements AutoCloseable {
     systemCatalog.addTable(
         new SystemTable<>(
             "finished_stages", StageSummary.class, true, scheduler.getStageHistory()::listStages));
+    systemCatalog.addTable(
+        new SystemTable<>(
+            "resource_groups",
+            ResourceGroup.GroupRow.class,
+            false,
+            () -> ResourceGroup.listRows(log.getLocalSnapshot())));
     streams.getSystemTables().forEach(systemCatalog::addTable);
 
     OverloadController overload =

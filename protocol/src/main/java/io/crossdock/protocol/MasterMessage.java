@@ -2,6 +2,7 @@ package io.crossdock.protocol;
 
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentId;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
@@ -64,6 +65,7 @@ public sealed interface MasterMessage {
    */
   record StartStage(
       String jobId,
+      CpuShare cpuShare,
       long epoch,
       boolean isDurable,
       WorkloadClass workloadClass,

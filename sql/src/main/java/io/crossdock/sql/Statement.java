@@ -304,6 +304,16 @@ public sealed interface Statement {
   /** A statement that takes effect at once, and therefore cannot be part of a transaction. */
   interface ClusterCommand {}
 
+  /** CREATE RESOURCE GROUP, or ALTER RESOURCE GROUP ... SET. */
+  record DefineResourceGroup(String name, boolean isCreate, Map<String, String> options)
+      implements Statement {}
+
+  /** DROP RESOURCE GROUP. */
+  record DropResourceGroup(String name, boolean ifExists) implements Statement {}
+
+  /** ALTER ROLE ... RESOURCE GROUP; {@code groupName} is null for NONE. */
+  record AssignResourceGroup(String roleName, @Nullable String groupName) implements Statement {}
+
   /** BACKUP TO. */
   record Backup(String location) implements Statement, ClusterCommand {}
 

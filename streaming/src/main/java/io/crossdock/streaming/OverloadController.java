@@ -57,6 +57,7 @@ public final class OverloadController implements AutoCloseable {
 
   private void updateLimits() {
     ThrottleLevel level = lagMonitor.getLevel();
+    admission.setPeerGroupLoads(masters.listPeerGroupLoads());
     admission.updateClusterState(masters.listPeerJobLoads(), level);
     demandQueue.updateClusterState(
         ClusterBudget.ofWorkers(workers.listStatuses()), masters.listPeerJobDemands());

@@ -3,6 +3,7 @@ package io.crossdock.worker;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.scheduler.TaskGroup;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage.AddCommits;
 import io.crossdock.protocol.MasterMessage.AdoptJob;
@@ -41,6 +42,7 @@ final class TaskManager {
   private static final int MAX_MEMORY_SHORTAGE_CHECKS = 2;
 
   private static final class Job {
+    CpuShare cpuShare = CpuShare.DEFAULT;
     final Map<Integer, DeployedStage> stages = new HashMap<>();
     final Map<AttemptId, TaskAttempt> liveAttempts = new HashMap<>();
     final Map<SegmentId, TaskFinished> finishedAttempts = new LinkedHashMap<>();
@@ -103,6 +105,10 @@ final class TaskManager {
     Job job = claimJob(message.jobId(), message.epoch(), master);
     if (job != null) {
       job.isDurable = message.isDurable();
+      job.cpuShare = message.cpuShare();
+      worker
+          .cpuScheduler()
+          .assignShare(message.jobId(), message.workloadClass(), message.cpuShare());
       DeployedStage deployed = job.stages.get(message.stage().id());
       if (deployed != null) {
         deployed.replaceDeployment(message);
@@ -185,6 +191,7 @@ final class TaskManager {
         TaskAttempt attempt = new TaskAttempt(worker, stage, assignment);
         job.liveAttempts.put(id, attempt);
         queue.addTask(id.jobId(), attempt.getWorkloadClass(), attempt);
+        queue.assignShare(id.jobId(), job.cpuShare);
         if (attempt.isIsolated()) {
           queue.isolateTask(id.jobId(), attempt);
         }

@@ -1,5 +1,8 @@
 package io.crossdock.worker;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayDeque;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * with none may exceed the class's slots, so a short query never waits for a task of a long one to
  * end.
  *
+ * <p>A resource group below its weighted part of the slots may exceed them by the slots of one job,
+ * so that other groups cannot keep it waiting.
+ *
  * <p>A task that waits for a producer's commit starts only in spare slots, and keeps no other task
  * from starting, because that task could be the producer.
  *
@@ -36,6 +42,7 @@ final class TaskQueue<T> {
 
   private static final class Job<T> {
     final WorkloadClass workloadClass;
+    CpuShare share = CpuShare.DEFAULT;
     final Deque<T> queuedTasks = new ArrayDeque<>();
 
     /** The driver count of each running task. */
@@ -77,6 +84,11 @@ final class TaskQueue<T> {
     jobs.computeIfAbsent(jobId, _ -> new Job<>(workloadClass)).queuedTasks.add(task);
   }
 
+  /** Requires that the job has a task. */
+  void assignShare(String jobId, CpuShare share) {
+    Objects.requireNonNull(jobs.get(jobId)).share = share;
+  }
+
   /** Makes a queued task isolated. */
   void isolateTask(String jobId, T task) {
     isolatedTasks.put(task, Objects.requireNonNull(jobs.get(jobId)));
@@ -98,23 +110,49 @@ final class TaskQueue<T> {
     }
     int[] activeByClass = new int[slotsByClass.length];
     int[] waitingByClass = new int[slotsByClass.length];
+    Table<WorkloadClass, CpuShare, Integer> activeByShare = HashBasedTable.create();
     List<Job<T>> candidates = new ArrayList<>();
     for (Job<T> job : jobs.values()) {
-      activeByClass[job.workloadClass.ordinal()] += countDrivers(job, false);
+      int activeCount = countDrivers(job, false);
+      activeByClass[job.workloadClass.ordinal()] += activeCount;
+      activeByShare.row(job.workloadClass).merge(job.share, activeCount, Integer::sum);
       waitingByClass[job.workloadClass.ordinal()] += countDrivers(job, true);
       if (!job.queuedTasks.isEmpty()) {
         candidates.add(job);
       }
     }
-    candidates.sort(Comparator.comparingInt(job -> countDrivers(job, false)));
+    candidates.sort(
+        Comparator.<Job<T>>comparingDouble(job ->
+                activeByShare.row(job.workloadClass).getOrDefault(job.share, 0)
+                    / (double) job.share.weight())
+            .thenComparingInt(job -> countDrivers(job, false)));
     for (Job<T> job : candidates) {
       int classIndex = job.workloadClass.ordinal();
-      Grant<T> grant = findGrant(job, activeByClass[classIndex], waitingByClass[classIndex]);
+      Grant<T> grant =
+          findGrant(
+              job,
+              countCompetingDrivers(
+                  job, activeByClass[classIndex], activeByShare.row(job.workloadClass)),
+              waitingByClass[classIndex]);
       if (grant != null) {
         return startTask(job, grant);
       }
     }
     return null;
+  }
+
+  /**
+   * Returns {@code activeCount}, or less if the job's group has less than its part of the active
+   * drivers.
+   */
+  private int countCompetingDrivers(
+      Job<T> job, int activeCount, Map<CpuShare, Integer> activeByShare) {
+    int totalWeight = activeByShare.keySet().stream().mapToInt(CpuShare::weight).sum();
+    return activeCount >= 2 * slotsByClass[job.workloadClass.ordinal()] + slotsPerJob
+        ? activeCount
+        : Math.min(
+            activeCount,
+            activeByShare.getOrDefault(job.share, 0) * totalWeight / job.share.weight());
   }
 
   private int countDrivers(Job<T> job, boolean countsWaiting) {

@@ -6,6 +6,7 @@ import io.crossdock.connectors.parquet.CopyOpener;
 import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentLostException;
 import io.crossdock.exchange.SegmentRef;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
@@ -127,6 +128,7 @@ final class WarmUp {
     StartStage deployment =
         new StartStage(
             JOB_ID,
+            CpuShare.DEFAULT,
             0,
             false,
             WorkloadClass.INTERACTIVE,

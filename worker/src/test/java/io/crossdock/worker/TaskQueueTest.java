@@ -2,6 +2,7 @@ package io.crossdock.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.plan.CpuShare;
 import io.crossdock.vector.WorkloadClass;
 import java.util.HashSet;
 import java.util.List;
@@ -86,5 +87,15 @@ class TaskQueueTest {
     assertThat(pollTasks()).containsExactly("batch1");
     queue.removeTask("batch", "batch1");
     assertThat(pollTasks()).containsExactlyInAnyOrder("batch0", "b0");
+  }
+
+  @Test
+  void anotherGroupStartsWhileJobsWithoutASlotWait() {
+    IntStream.range(0, 100)
+        .forEach(index -> addTasks("job" + index + "-", WorkloadClass.INTERACTIVE, 1));
+    assertThat(pollTasks()).hasSizeLessThan(100);
+    addTasks("report", WorkloadClass.INTERACTIVE, 1);
+    queue.assignShare("report", new CpuShare("finance", 1));
+    assertThat(pollTasks()).containsExactly("report0");
   }
 }

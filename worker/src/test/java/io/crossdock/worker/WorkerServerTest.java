@@ -10,6 +10,7 @@ import io.crossdock.exchange.SegmentRef;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
@@ -135,6 +136,7 @@ class WorkerServerTest {
         Lane.CONTROL,
         new StartStage(
             JOB_ID,
+            CpuShare.DEFAULT,
             epoch,
             epoch > 0,
             WorkloadClass.INTERACTIVE,

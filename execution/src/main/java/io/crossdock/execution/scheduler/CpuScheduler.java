@@ -2,6 +2,7 @@ package io.crossdock.execution.scheduler;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
@@ -155,6 +156,12 @@ public final class CpuScheduler implements AutoCloseable {
       Object jobId, WorkloadClass workloadClass, List<? extends CooperativeTask> tasks) {
     return callLocked(
         () -> tasks.stream().map(task -> submit(jobId, workloadClass, task)).toList());
+  }
+
+  /** Call this before the job's first task, and {@link #releaseJob} afterwards. */
+  public void assignShare(Object jobId, WorkloadClass workloadClass, CpuShare share) {
+    callLocked(
+        () -> jobs.computeIfAbsent(jobId, _ -> new RunQueue.Job(workloadClass)).share = share);
   }
 
   /** Discards the CPU account of a job that has ended. Its tasks are unaffected. */

@@ -1,5 +1,6 @@
 package io.crossdock.execution.scheduler;
 
+import io.crossdock.plan.CpuShare;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayDeque;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The scheduling policy. Classes run in priority order, except that a class earns credit at its
  * minimum share and spends it to run ahead of the others. Within a class, the job with the least
  * attained CPU time runs. Not thread-safe.
+ *
+ * <p>Resource groups come between the two: within a class, the group with the least CPU time per
+ * weight runs.
  *
  * <p>That order alone would starve a job for as long as shorter ones keep arriving. The oldest
  * runnable job of a class therefore earns credit too, at a fraction of the class's CPU time.
@@ -57,10 +61,18 @@ final class RunQueue<T> {
   private static final Comparator<Job> BY_RANK = Comparator.comparingLong(job -> job.rankNanos);
   private static final Comparator<Job> BY_AGE = Comparator.comparingLong(job -> job.sequenceNumber);
 
+  /** Per thread. A group that has used less than its share may run ahead by this much CPU time. */
+  private static final long MAX_GROUP_CREDIT_NANOS = 250_000_000;
+
   /** The tasks of one job on this worker. */
   static final class Job {
     final WorkloadClass workloadClass;
     long cpuNanos;
+    CpuShare share = CpuShare.DEFAULT;
+
+    // By class, the CPU time per weight of the job's group, whose jobs share the array.
+    private long[] groupTimes = {};
+
     // The sort key, which stays fixed while the job is in a priority queue.
     private long rankNanos;
     // The order of the jobs' first tasks, from 1.
@@ -84,6 +96,10 @@ final class RunQueue<T> {
 
   private final int threadCount;
   private long jobCount;
+  private final Map<String, long[]> timesByGroup = new HashMap<>();
+
+  /** By class, the highest group time at which a quantum has started. */
+  private final long[] classTimes = new long[CREDIT_ORDER.length];
 
   RunQueue(int threadCount, double batchShare) {
     this.threadCount = threadCount;
@@ -107,6 +123,8 @@ final class RunQueue<T> {
       tasksByJob.put(job, tasks);
       if (job.sequenceNumber == 0) {
         job.sequenceNumber = ++jobCount;
+        job.groupTimes =
+            timesByGroup.computeIfAbsent(job.share.groupName(), _ -> new long[CREDIT_ORDER.length]);
       }
       enqueueJob(job);
     }
@@ -141,11 +159,12 @@ final class RunQueue<T> {
     if (selectedClass < 0) {
       return null;
     }
-    Job oldestJob = findFirstJob(selectedClass, BY_AGE, jobsByClass.get(selectedClass).element());
+    Job groupJob = selectGroup(selectedClass);
+    Job oldestJob = findFirstJob(selectedClass, BY_AGE, groupJob, true);
     Job job =
         oldestJob.creditNanos > 0
             ? oldestJob
-            : findFirstJob(selectedClass, BY_RANK, jobsByClass.get(selectedClass).element());
+            : findFirstJob(selectedClass, BY_RANK, groupJob, true);
     jobsByClass.get(job.workloadClass.ordinal()).remove(job);
     job.interactiveQuantumCount += job.workloadClass.ordinal() == selectedClass ? 0 : 1;
     ArrayDeque<T> tasks = Objects.requireNonNull(tasksByJob.get(job));
@@ -171,7 +190,8 @@ final class RunQueue<T> {
       job.interactiveQuantumCount--;
       chargedClass = INTERACTIVE;
     }
-    Job oldestJob = findFirstJob(chargedClass, BY_AGE, job);
+    job.groupTimes[chargedClass] += cpuNanos / job.share.weight();
+    Job oldestJob = findFirstJob(chargedClass, BY_AGE, job, true);
     oldestJob.creditNanos += (long) (cpuNanos * OLDEST_JOB_SHARES[chargedClass]);
     job.creditNanos = Math.max(job.creditNanos - cpuNanos, -MAX_JOB_DEBT_NANOS * threadCount);
     oldestJob.creditNanos = Math.min(oldestJob.creditNanos, MAX_JOB_CREDIT_NANOS * threadCount);
@@ -211,16 +231,39 @@ final class RunQueue<T> {
     return -1;
   }
 
+  /** Returns a waiting job of the group whose turn it is. */
+  private Job selectGroup(int classIndex) {
+    Job job =
+        findFirstJob(
+            classIndex,
+            Comparator.comparingLong(other -> other.groupTimes[classIndex]),
+            jobsByClass.get(classIndex).element(),
+            false);
+    job.groupTimes[classIndex] =
+        Math.max(
+            job.groupTimes[classIndex],
+            classTimes[classIndex] - MAX_GROUP_CREDIT_NANOS * threadCount / job.share.weight());
+    classTimes[classIndex] = Math.max(classTimes[classIndex], job.groupTimes[classIndex]);
+    return job;
+  }
+
   /** Returns the first of {@code candidate} and the jobs that wait for a turn of the class. */
-  private Job findFirstJob(int classIndex, Comparator<Job> order, Job candidate) {
+  private Job findFirstJob(
+      int classIndex, Comparator<Job> order, Job candidate, boolean staysInGroup) {
     Job first = candidate;
     for (Job job : jobsByClass.get(classIndex)) {
-      first = order.compare(job, first) < 0 ? job : first;
+      first =
+          (!staysInGroup || job.groupTimes == first.groupTimes) && order.compare(job, first) < 0
+              ? job
+              : first;
     }
     if (classIndex == INTERACTIVE) {
       for (Job job : jobsByClass.get(BATCH)) {
         if (job.cpuNanos < SHORT_BATCH_JOB_NANOS) {
-          first = order.compare(job, first) < 0 ? job : first;
+          first =
+              (!staysInGroup || job.groupTimes == first.groupTimes) && order.compare(job, first) < 0
+                  ? job
+                  : first;
         }
       }
     }

@@ -2,6 +2,7 @@ package io.crossdock.execution.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.plan.CpuShare;
 import io.crossdock.vector.WorkloadClass;
 import java.util.Arrays;
 import java.util.List;
@@ -166,8 +167,26 @@ class RunQueueTest {
         .containsExactly("started", "queued", null);
   }
 
+  @Test
+  void groupsShareByWeightWhateverTheirJobCountsAndIdleTimes() {
+    for (int i = 0; i < 20; i++) {
+      addJob(WorkloadClass.INTERACTIVE);
+    }
+    runQuanta(50_000);
+    RunQueue.Job job = addJob(WorkloadClass.INTERACTIVE, new CpuShare("finance", 3));
+    runQuanta(500);
+    assertThat(job.cpuNanos / QUANTUM_NANOS).as("the credit of an idle group").isEqualTo(500);
+    runQuanta(1000);
+    assertThat(job.cpuNanos / QUANTUM_NANOS - 500).isBetween(745L, 755L);
+  }
+
   private RunQueue.Job addJob(WorkloadClass workloadClass) {
+    return addJob(workloadClass, CpuShare.DEFAULT);
+  }
+
+  private RunQueue.Job addJob(WorkloadClass workloadClass, CpuShare share) {
     RunQueue.Job job = new RunQueue.Job(workloadClass);
+    job.share = share;
     queue.addTask(job, job, false);
     return job;
   }

@@ -15,6 +15,7 @@ import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.DurablePin;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.job.DurableJob;
@@ -174,6 +175,8 @@ final class RunExecution {
   }
 
   private void executeOnce(boolean retriesIoError) {
+    ResourceGroup.resolveGroup(log.getLocalSnapshot(), job.userName())
+        .applyTimeout(cancellation, Duration.ZERO);
     SqlTransaction transaction = new SqlTransaction(services.context(), Instant.now(), null);
     try {
       CancellationCheck.runCancellable(
@@ -319,6 +322,7 @@ final class RunExecution {
         services.jobs().requestResources(plan.job(), workloadClass, job.userName());
     demandPermit = requested;
     cancellation.waitFor(requested.getAdmission());
+    ResourceGroup group = ResourceGroup.resolveGroup(log.getLocalSnapshot(), job.userName());
     RunningJob started =
         scheduler.submitJob(
             new JobSpec(
@@ -331,7 +335,8 @@ final class RunExecution {
                     layouts,
                     isAdopted ? collectInventories() : Map.of()),
                 job.userName(),
-                Role.findId(log.getLocalSnapshot(), job.userName())));
+                Role.findId(log.getLocalSnapshot(), job.userName()),
+                group.getCpuShare()));
     running = started;
     transaction.getStatementPin().narrowTo(plan.listReadVersions());
     WriteResult result = cancellation.waitFor(started.getCompletion());

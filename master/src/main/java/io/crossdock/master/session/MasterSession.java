@@ -14,6 +14,7 @@ import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.system.SessionDirectory;
 import io.crossdock.metadata.Cancellation;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.settings.SessionSettings;
@@ -711,9 +712,8 @@ final class MasterSession implements Session {
   private Cancellation startCancellation() {
     Cancellation cancellation = new Cancellation();
     currentCancellation = cancellation;
-    if (!settings.getStatementTimeout().isZero()) {
-      cancellation.cancelAfter(settings.getStatementTimeout());
-    }
+    ResourceGroup.resolveGroup(services.context().log().getLocalSnapshot(), user.name())
+        .applyTimeout(cancellation, settings.getStatementTimeout());
     return cancellation;
   }
 

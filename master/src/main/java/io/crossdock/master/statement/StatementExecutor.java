@@ -16,6 +16,7 @@ import io.crossdock.master.statement.ddl.ColumnStatements;
 import io.crossdock.master.statement.ddl.CommentStatements;
 import io.crossdock.master.statement.ddl.FunctionStatements;
 import io.crossdock.master.statement.ddl.LayoutStatements;
+import io.crossdock.master.statement.ddl.ResourceGroupStatements;
 import io.crossdock.master.statement.ddl.RoleStatements;
 import io.crossdock.master.statement.ddl.SecretStatements;
 import io.crossdock.master.statement.ddl.TableReplacement;
@@ -649,6 +650,17 @@ public final class StatementExecutor {
               grant.isRevoke() ? "REVOKE" : "GRANT",
               scope,
               view -> RoleStatements.grantPrivileges(grant, view));
+      case Statement.DefineResourceGroup group ->
+          stageChange(
+              (group.isCreate() ? "CREATE" : "ALTER") + " RESOURCE GROUP",
+              scope,
+              view -> ResourceGroupStatements.defineGroup(group, view));
+      case Statement.DropResourceGroup drop ->
+          stageChange(
+              "DROP RESOURCE GROUP", scope, view -> ResourceGroupStatements.dropGroup(drop, view));
+      case Statement.AssignResourceGroup assignment ->
+          stageChange(
+              "ALTER ROLE", scope, view -> ResourceGroupStatements.assignGroup(assignment, view));
       case Statement.FinalizeUpgrade _ ->
           stageChange(
               "ALTER CLUSTER",

@@ -161,6 +161,7 @@ public record ClusterTables(
                           0,
                           0,
                           Map.of(),
+                          Map.of(),
                           List.of(),
                           new MasterGroup.MonitoringStatus(0, 0, List.of())));
           for (WorkerInfo worker : status.monitoring().lostWorkers()) {

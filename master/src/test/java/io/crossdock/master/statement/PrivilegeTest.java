@@ -85,6 +85,10 @@ class PrivilegeTest {
       DROP ROLE admin
       DROP SECRET p
       ALTER CLUSTER FINALIZE UPGRADE
+      CREATE RESOURCE GROUP x
+      ALTER RESOURCE GROUP default SET (cpu_weight = 9)
+      DROP RESOURCE GROUP x
+      ALTER ROLE admin RESOURCE GROUP NONE
       BACKUP TO 'relative'
       ALTER CLUSTER ADD MASTER x AT 'no port'
       ALTER CLUSTER DROP MASTER x

@@ -2,7 +2,12 @@ package io.crossdock.scheduler.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.scheduler.membership.JobLoad;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
@@ -21,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +42,15 @@ public final class AdmissionController implements Membership.Listener {
     private final ClassQueue queue;
     private final String userName;
     private final boolean canBeRefused;
+
+    /** The resource group whose limit applies, if any. */
+    private final @Nullable String groupName;
+
     private final CompletableFuture<Boolean> admission = new CompletableFuture<>();
 
-    private Permit(ClassQueue queue, String userName, boolean canBeRefused) {
+    private Permit(
+        ClassQueue queue, String userName, boolean canBeRefused, @Nullable String groupName) {
+      this.groupName = groupName;
       this.queue = queue;
       this.userName = userName;
       this.canBeRefused = canBeRefused;
@@ -52,7 +64,11 @@ public final class AdmissionController implements Membership.Listener {
     /** Returns why the job is queued, or null once it has left the queue. */
     public @Nullable String getQueueReason() {
       synchronized (AdmissionController.this) {
-        return admission.isDone() ? null : queue.describeWait(userName);
+        return admission.isDone()
+            ? null
+            : isGroupFull(groupName)
+                ? "resource group %s runs its max_running_queries".formatted(groupName)
+                : queue.describeWait(userName);
       }
     }
 
@@ -61,7 +77,7 @@ public final class AdmissionController implements Membership.Listener {
     public void close() {
       synchronized (AdmissionController.this) {
         queue.removePermit(this);
-        queue.admitJobs();
+        queues.values().forEach(ClassQueue::admitJobs);
       }
     }
   }
@@ -73,6 +89,10 @@ public final class AdmissionController implements Membership.Listener {
   private final Map<WorkloadClass, ClassQueue> queues = new EnumMap<>(WorkloadClass.class);
   private List<Map<WorkloadClass, JobLoad>> peerLoads = List.of();
   private ThrottleLevel throttleLevel = ThrottleLevel.NONE;
+  private final Multiset<String> runningCountsByGroup = HashMultiset.create();
+  private final Multiset<String> jobCountsByGroup = HashMultiset.create();
+  private List<Map<String, JobLoad>> peerGroupLoads = List.of();
+  private volatile Supplier<MetadataSnapshot> metadata = () -> MetadataSnapshot.EMPTY;
 
   public AdmissionController(MasterConfig.AdmissionLimits limits, BooleanSupplier hasWorkers) {
     this.limits = limits;
@@ -85,11 +105,25 @@ public final class AdmissionController implements Membership.Listener {
    * @param canBeRefused false for an acknowledged job, which must run whatever the queue's length
    * @throws QueryException with SQLSTATE 53000 if this job is refused
    */
-  public synchronized Permit requestAdmission(
+  public Permit requestAdmission(
       WorkloadClass workloadClass, String userName, boolean canBeRefused) {
+    return enqueuePermit(workloadClass, userName, canBeRefused, resolveGroup(userName).name());
+  }
+
+  /** Enqueues a query of an acknowledged job that already counts towards its resource group. */
+  public Permit requestNestedAdmission(WorkloadClass workloadClass, String userName) {
+    return enqueuePermit(workloadClass, userName, false, null);
+  }
+
+  private synchronized Permit enqueuePermit(
+      WorkloadClass workloadClass,
+      String userName,
+      boolean canBeRefused,
+      @Nullable String groupName) {
     ClassQueue queue = queues.computeIfAbsent(workloadClass, ClassQueue::new);
     Permit permit =
-        new Permit(queue, FeatureFlag.FAIR_QUEUES.isEnabled() ? userName : "*", canBeRefused);
+        new Permit(
+            queue, FeatureFlag.FAIR_QUEUES.isEnabled() ? userName : "*", canBeRefused, groupName);
     queue.addPermit(permit);
     queue.admitJobs();
     if (canBeRefused && !permit.admission.isDone() && queue.queuedCount > queue.getQueueLimit()) {
@@ -98,7 +132,7 @@ public final class AdmissionController implements Membership.Listener {
           new QueryException(
               SqlState.INSUFFICIENT_RESOURCES,
               "the queue is full with %d jobs: %s"
-                  .formatted(queue.queuedCount - 1, queue.describeWait(refused.userName)));
+                  .formatted(queue.queuedCount - 1, refused.getQueueReason()));
       queue.removePermit(refused);
       if (refused == permit) {
         throw error;
@@ -113,6 +147,64 @@ public final class AdmissionController implements Membership.Listener {
     queues.forEach((workloadClass, queue) ->
         loads.put(workloadClass, new JobLoad(queue.runningCount, queue.queuedCount)));
     return loads;
+  }
+
+  /** Sets the source of the resource groups. */
+  public void setMetadata(Supplier<MetadataSnapshot> supplier) {
+    metadata = supplier;
+  }
+
+  public ResourceGroup resolveGroup(String userName) {
+    return ResourceGroup.resolveGroup(metadata.get(), userName);
+  }
+
+  public synchronized Map<String, JobLoad> getGroupLoads() {
+    return Maps.toMap(
+        jobCountsByGroup.elementSet(),
+        name ->
+            new JobLoad(
+                runningCountsByGroup.count(name),
+                jobCountsByGroup.count(name) - runningCountsByGroup.count(name)));
+  }
+
+  /**
+   * Sets the {@link #getGroupLoads} of the other live masters, for the next {@link
+   * #updateClusterState}.
+   */
+  public synchronized void setPeerGroupLoads(List<Map<String, JobLoad>> loads) {
+    peerGroupLoads = loads;
+  }
+
+  private boolean isGroupFull(@Nullable String groupName) {
+    int limit =
+        groupName == null
+            ? 0
+            : ResourceGroup.findGroup(metadata.get(), groupName)
+                .map(ResourceGroup::maxRunningQueries)
+                .orElse(0);
+    return limit > 0
+        && runningCountsByGroup.count(groupName)
+            >= computeLocalLimit(
+                limit,
+                peerGroupLoads.stream()
+                    .map(loads -> loads.getOrDefault(groupName, JobLoad.ZERO))
+                    .toList());
+  }
+
+  /** Returns this master's max-min fair part of a limit, as far as its peers leave it free. */
+  private static int computeLocalLimit(int clusterLimit, List<JobLoad> peers) {
+    int unclaimedCount = clusterLimit;
+    int claimantCount = peers.size() + 1;
+    for (int demand :
+        peers.stream()
+            .mapToInt(peer -> peer.runningCount() + peer.queuedCount())
+            .sorted()
+            .toArray()) {
+      unclaimedCount -= Math.min(demand, unclaimedCount / claimantCount--);
+    }
+    int unusedCount = clusterLimit - peers.stream().mapToInt(JobLoad::runningCount).sum();
+    return Math.max(
+        Math.ceilDiv(clusterLimit, peers.size() + 1), Math.min(unclaimedCount, unusedCount));
   }
 
   /** Applies the loads of the other live masters and the throttle level. Running jobs continue. */
@@ -152,13 +244,22 @@ public final class AdmissionController implements Membership.Listener {
           .queued()
           .add(permit);
       queuedCount++;
+      if (permit.groupName != null) {
+        jobCountsByGroup.add(permit.groupName);
+      }
     }
 
     void removePermit(Permit permit) {
       UserJobs jobs = users.get(permit.userName);
       if (jobs != null) {
-        queuedCount -= jobs.queued().remove(permit) ? 1 : 0;
-        runningCount -= jobs.running().remove(permit) ? 1 : 0;
+        int queuedChange = jobs.queued().remove(permit) ? 1 : 0;
+        int runningChange = jobs.running().remove(permit) ? 1 : 0;
+        queuedCount -= queuedChange;
+        runningCount -= runningChange;
+        if (permit.groupName != null) {
+          jobCountsByGroup.remove(permit.groupName, queuedChange + runningChange);
+          runningCountsByGroup.remove(permit.groupName, runningChange);
+        }
         if (jobs.queued().isEmpty() && jobs.running().isEmpty()) {
           users.remove(permit.userName);
         }
@@ -170,10 +271,17 @@ public final class AdmissionController implements Membership.Listener {
       while (queuedCount > 0 && hasWorkers.getAsBoolean() && runningCount < getRunningLimit()) {
         UserJobs jobs =
             users.values().stream()
-                .filter(user -> !user.queued().isEmpty())
+                .filter(user ->
+                    !user.queued().isEmpty() && !isGroupFull(user.queued().getFirst().groupName))
                 .min(Comparator.comparingInt(user -> user.running().size()))
-                .orElseThrow();
+                .orElse(null);
+        if (jobs == null) {
+          return;
+        }
         Permit permit = jobs.queued().removeFirst();
+        if (permit.groupName != null) {
+          runningCountsByGroup.add(permit.groupName);
+        }
         jobs.running().add(permit);
         users.putLast(permit.userName, jobs);
         queuedCount--;
@@ -220,7 +328,6 @@ public final class AdmissionController implements Membership.Listener {
           : throttleLevel == ThrottleLevel.QUERIES;
     }
 
-    /** Returns this master's max-min fair part of the limit, as far as its peers leave it free. */
     private int getRunningLimit() {
       int clusterLimit =
           Math.ceilDiv(
@@ -228,18 +335,7 @@ public final class AdmissionController implements Membership.Listener {
                   ? limits.maxRunningBatchJobs()
                   : limits.maxRunningQueries(),
               isThrottled() ? THROTTLE_DIVISOR : 1);
-      List<JobLoad> peers = listPeerLoads();
-      int unclaimedCount = clusterLimit;
-      int claimantCount = peers.size() + 1;
-      for (int demand :
-          peers.stream()
-              .mapToInt(peer -> peer.runningCount() + peer.queuedCount())
-              .sorted()
-              .toArray()) {
-        unclaimedCount -= Math.min(demand, unclaimedCount / claimantCount--);
-      }
-      int unusedCount = clusterLimit - peers.stream().mapToInt(JobLoad::runningCount).sum();
-      return Math.max(getEqualShare(clusterLimit), Math.min(unclaimedCount, unusedCount));
+      return computeLocalLimit(clusterLimit, listPeerLoads());
     }
 
     int getQueueLimit() {

@@ -125,8 +125,9 @@ public final class JobRegistry {
               ? sql.substring(0, MAX_REMEMBERED_SQL_LENGTH)
               : sql;
       permit =
-          admission.requestAdmission(
-              workloadClass, userName, /* canBeRefused= */ !RunQueries.CURRENT.isBound());
+          RunQueries.CURRENT.isBound()
+              ? admission.requestNestedAdmission(workloadClass, userName)
+              : admission.requestAdmission(workloadClass, userName, /* canBeRefused= */ true);
     }
 
     /** Blocks until the job is admitted, then starts its tasks. */
@@ -173,7 +174,14 @@ public final class JobRegistry {
     private RunningJob submitJob(String executionId, JobPlan plan, DemandQueue.Permit granted) {
       RunningJob job =
           scheduler.submitJob(
-              new JobSpec(executionId, workloadClass, plan, null, userName, roleId));
+              new JobSpec(
+                  executionId,
+                  workloadClass,
+                  plan,
+                  null,
+                  userName,
+                  roleId,
+                  admission.resolveGroup(userName).getCpuShare()));
       running = job;
       this.plan = plan;
       cancellation.addListener(job::cancel);

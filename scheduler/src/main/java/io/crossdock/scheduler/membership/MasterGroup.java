@@ -61,6 +61,7 @@ public final class MasterGroup implements AutoCloseable {
       long memoryUsedBytes,
       long memoryLimitBytes,
       Map<WorkloadClass, JobLoad> jobLoads,
+      Map<String, JobLoad> groupLoads,
       @Nullable List<JobDemand> jobDemands,
       MonitoringStatus monitoring) {}
 
@@ -101,6 +102,7 @@ public final class MasterGroup implements AutoCloseable {
   private final PeriodicTask registrar = new PeriodicTask();
   private final CompletableFuture<Boolean> firstRegistration = new CompletableFuture<>();
   private volatile long incarnation;
+  private volatile Supplier<Map<String, JobLoad>> localGroupLoads = Map::of;
   private final Map<String, NodeAddress> knownAddresses = new ConcurrentHashMap<>();
   private long masterSetVersion = -1;
 
@@ -229,6 +231,17 @@ public final class MasterGroup implements AutoCloseable {
         .toList();
   }
 
+  public void setLocalGroupLoads(Supplier<Map<String, JobLoad>> supplier) {
+    localGroupLoads = supplier;
+  }
+
+  /** Like {@link #listPeerJobLoads}, by resource group. */
+  public List<Map<String, JobLoad>> listPeerGroupLoads() {
+    return streamLivePeerStatuses()
+        .map(status -> status.map(MasterStatus::groupLoads).orElse(Map.of()))
+        .toList();
+  }
+
   /** Returns the last reported demands of the running jobs of the other live masters. */
   public List<JobDemand> listPeerJobDemands() {
     return streamLivePeerStatuses()
@@ -277,6 +290,7 @@ public final class MasterGroup implements AutoCloseable {
         runtime.totalMemory() - runtime.freeMemory(),
         runtime.maxMemory(),
         localJobLoads.get(),
+        localGroupLoads.get(),
         localJobDemands.get(),
         localMonitoring.get());
   }

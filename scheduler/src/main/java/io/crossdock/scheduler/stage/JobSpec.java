@@ -1,6 +1,7 @@
 package io.crossdock.scheduler.stage;
 
 import io.crossdock.metastore.job.StageLayout;
+import io.crossdock.plan.CpuShare;
 import io.crossdock.protocol.MasterMessage.JobInventory;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.WorkloadClass;
@@ -20,11 +21,12 @@ public record JobSpec(
     JobPlan plan,
     @Nullable Durability durability,
     @Nullable String userName,
-    @Nullable String roleId) {
+    @Nullable String roleId,
+    CpuShare cpuShare) {
   /** Creates an internal job. */
   public JobSpec(
       String jobId, WorkloadClass workloadClass, JobPlan plan, @Nullable Durability durability) {
-    this(jobId, workloadClass, plan, durability, null, null);
+    this(jobId, workloadClass, plan, durability, null, null, CpuShare.DEFAULT);
   }
 
   /** Saves a layout, so that another master can reuse the tasks that ran with it. */

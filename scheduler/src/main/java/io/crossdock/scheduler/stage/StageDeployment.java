@@ -156,6 +156,7 @@ final class StageDeployment {
     }
     return new StartStage(
         job.jobId(),
+        job.cpuShare(),
         job.getEpoch(),
         job.durability() != null,
         job.workloadClass(),

@@ -47,6 +47,10 @@ final class AccessParser {
       }
       throw TokenCursor.createSyntaxError("expected ALTER ROLE name SET parameter = value");
     }
+    if (!isCreate && cursor.acceptTokens("resource", "group")) {
+      return new Statement.AssignResourceGroup(
+          name, cursor.acceptTokens("none") ? null : cursor.parseLabel());
+    }
     Integer connectionLimit = null;
     Boolean isSuperuser = null;
     Boolean canLogin = loginDefault;

@@ -58,6 +58,9 @@ final class DefinitionParser {
   }
 
   Statement parseCreate() throws ParseException {
+    if (cursor.acceptTokens("resource", "group")) {
+      return new Statement.DefineResourceGroup(cursor.parseIdentifier(), true, parseOptions());
+    }
     boolean orReplace = cursor.acceptTokens("or", "replace");
     if (cursor.acceptTokens("function")) {
       return new RoutineParser(cursor).parseCreate(orReplace);
@@ -153,6 +156,10 @@ final class DefinitionParser {
   }
 
   Statement parseDrop() throws ParseException {
+    if (cursor.acceptTokens("resource", "group")) {
+      boolean isOptional = cursor.acceptTokens("if", "exists");
+      return new Statement.DropResourceGroup(cursor.parseLabel(), isOptional);
+    }
     if (cursor.acceptTokens("function")) {
       return new RoutineParser(cursor).parseDrop();
     }
@@ -165,6 +172,17 @@ final class DefinitionParser {
   }
 
   Statement parseAlter() throws ParseException {
+    if (cursor.acceptTokens("resource", "group")) {
+      String groupName = cursor.parseLabel();
+      cursor.expectTokens("set");
+      return new Statement.DefineResourceGroup(
+          groupName,
+          false,
+          TokenCursor.collectOptions(
+              cursor.parseParenthesizedList(() -> parseOption(false)).stream()
+                  .map(option -> Map.entry(option.name(), option.value()))
+                  .toList()));
+    }
     if (cursor.acceptTokens("cluster", "finalize", "upgrade")) {
       return new Statement.FinalizeUpgrade();
     } else if (cursor.acceptTokens("cluster", "add", "master")) {

@@ -81,6 +81,10 @@ public final class StatementAuthorizer {
       case Statement.AddMaster _, Statement.DropMaster _ ->
           access.checkSuperuser("add or drop a master");
       case Statement.Backup _ -> access.checkSuperuser("write a backup");
+      case Statement.DefineResourceGroup _,
+          Statement.DropResourceGroup _,
+          Statement.AssignResourceGroup _ ->
+          access.checkSuperuser("change or assign a resource group");
       case Statement.FinalizeUpgrade _ -> access.checkSuperuser("finalize an upgrade");
       case Statement.AlterSecret _ -> access.checkSuperuser("change a secret");
       case Statement.Call call ->

@@ -7,6 +7,7 @@ import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.RoleOptions;
 import io.crossdock.metastore.catalog.ScramVerifier;
@@ -107,6 +108,7 @@ public final class RoleStatements {
       checkOwnsNothing(transaction, name);
       transaction.remove(Role.KEYSPACE, name);
       transaction.remove(RoleOptions.KEYSPACE, name);
+      transaction.remove(ResourceGroup.ASSIGNMENTS, name);
       // A later role of the same name must inherit neither members nor privileges.
       transaction
           .list(Role.KEYSPACE)
