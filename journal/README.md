@@ -29,6 +29,9 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Binding staged changes to objects](transaction-bindings.md)
 - [One cluster per warehouse](warehouse-ownership.md)
 - [One cluster version](cluster-version.md)
+- [Changing the masters, and restarting while one is down](master-changes.md)
+- [Online backup](online-backup.md)
+- [Query history, audit log and resource groups](history-and-resource-groups.md)
 - [The PostgreSQL frontend](postgres-frontend.md)
 - [One kernel per function, also for stored plans](stored-function-calls.md)
 - [Views that hide rows](view-barriers.md)

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The procedure of docs/deployment.md. Kafka keeps running, and is not restored. */
+/** The procedure of docs/backup.md. Kafka keeps running, and is not restored. */
 @Timeout(900)
 class BackupTest {
   private static final String[] NODE_NAMES = {

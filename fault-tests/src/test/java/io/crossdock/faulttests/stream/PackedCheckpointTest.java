@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -24,7 +26,8 @@ class PackedCheckpointTest {
   private static final int VIEW_COUNT = 64;
 
   @Test
-  void packedFilesSurviveAWorkerLossAndAreUnpackedForOtherEngines() throws Exception {
+  void packedFilesSurviveAWorkerLossAndAreUnpackedForOtherEngines(@TempDir Path backupDirectory)
+      throws Exception {
     try (StreamFixture fixture = new StreamFixture("stream-packs", "--masters=1", "--workers=2")) {
       fixture.createSource("events", 1, "v INTEGER");
       fixture.executeSql(
@@ -47,6 +50,7 @@ class PackedCheckpointTest {
       assertThat(StreamFixture.countFiles(List.of(warehouse), ".parquet")).isZero();
       assertThat(StreamFixture.countFiles(List.of(warehouse), ".segment")).isZero();
 
+      fixture.executeSql("BACKUP TO '%s'".formatted(backupDirectory));
       fixture.getCluster().destroyNode("worker-1");
       fixture.sendValues("events", 2, 3);
       fixture.waitUntilCommitted("view_0");
@@ -58,6 +62,21 @@ class PackedCheckpointTest {
           .hasSizeGreaterThan(1)
           .allMatch(location -> Files.exists(Path.of(location)));
       assertThat(StreamFixture.countFiles(List.of(warehouse), ".parquet")).isGreaterThan(1);
+
+      fixture.deleteRecordsBefore("events", 0, 2);
+      try (TestCluster restored =
+          TestCluster.start(
+              "restored-packs",
+              "--masters=1",
+              "--workers=1",
+              "--restore-from=" + backupDirectory)) {
+        TestCluster.waitUntil(
+            "the restored views have caught up",
+            () ->
+                restored
+                    .queryRows(summary + " ORDER BY v")
+                    .equals(List.of("1|1|1|64", "2|2|2|64", "3|1|1|64")));
+      }
     }
   }
 

@@ -1,0 +1,39 @@
+# Changing the masters, and restarting while one is down
+
+## Problem
+
+The masters were fixed for a cluster's life. With one down, a clean restart of a second stopped the cluster until an operator passed
+`trust_local_log`: the [guard](metadata-log.md) needs both peers, because a master cannot tell whether its own disk was rolled back.
+
+## Membership
+
+| Option | Verdict |
+| --- | --- |
+| The statement calls Ratis's `setConfiguration` | A crash leaves no record of the intent, and the workers need a second source for the set |
+| The statement logs the set, and the leader reconciles Raft with it | Chosen. Any later leader finishes the change, and the statement is idempotent |
+
+Three rules had assumed a fixed set:
+
+- A read counted a quorum of the reader's configuration, which can be several changes old. The leader's reply now names its voters, and both groups of a joint configuration count.
+- The guard takes the configuration of the most up-to-date log among the replies. If the replies intersect all its quorums, no later one was committed.
+- With five masters, three replies could include a second lost disk. A reply counts only if that replica covers its own bound, or if all have answered.
+
+A dropped name is never reused, so an old disk cannot return under it. Not covered with five masters: an acknowledgement that a leader still holds, uncommitted,
+while its sender restarts with a rolled-back disk and cannot reach that leader. The leader's step-down timeout is far shorter than a restart.
+
+## Evidence that a disk is complete
+
+| Evidence | Why it fails or holds |
+| --- | --- |
+| A clean-shutdown file on the disk | It is rolled back with the disk |
+| Boot id and inode | A volume snapshot keeps both |
+| The survivor's log | The two others can have elected a leader and committed while it was cut off |
+| The warehouse claim's generation | The first guess. It covers acknowledged statements, but not checkpoints, whose output is visible without a renewal |
+| Each term in the warehouse before a vote | Sound, but every election would depend on the blob store |
+| A restriction in the warehouse | Chosen |
+
+A master whose peer has been silent for 4 s stops exchanging Raft calls with it, and then records its position and its remaining partners. Each later quorum of this master
+contains a partner, so their logs and that position bound what it can have forgotten. A clean stop is the same record without partners. No clock is involved.
+
+The costs: a master revokes the record before it talks to the returning peer, and before it votes after any start, so both now need the warehouse.
+Two masters that crash within 4 s of each other still wait for each other. `RaftMetadataLogTest` starts an old disk with the wrong partner, and then with the right one.

@@ -1,0 +1,34 @@
+# Online backup
+
+## Problem
+
+A backup stopped every node, copied the whole warehouse, and could be restored only to its original paths.
+
+## Which files
+
+One log index is a consistent moment: a checkpoint commits its offsets, state and tables in one entry. A statement's ordinary pin keeps that index's files.
+
+| Option | Verdict |
+| --- | --- |
+| Copy a listing of the warehouse | It omits files inside checkpoint packs and races with their unpacking. It also copies later checkpoints' files, whose names a restored stream uses again |
+| One visitor per stored record type | Every new record that names a file would silently be missing from backups |
+| Every stored string that starts with the warehouse's location, and Iceberg's references from there | Chosen. The same traversal rewrites the locations in a restore |
+
+A missing file of a current table version fails the backup. Older versions can name expired snapshots, so their missing files are skipped.
+A backup also fails if its master was fenced meanwhile, because its pin may then have been ignored.
+
+## Another location
+
+| Option | Verdict |
+| --- | --- |
+| Map the old prefix to the new one in the blob store client | Spark and PyIceberg would read the original's files |
+| Rewrite the metadata | Chosen. Deletion vector footers go first, then manifests, then their lists, because each records the sizes of the former |
+
+A rewritten `metadata.json` loses the checksum in its name until the table's next commit. Keeping it would make each name depend on the rewritten names of all its restore points.
+
+## Filling the log
+
+Each master could write the same Raft snapshot to its disk. A master that later loses its disk would then restore the old catalog again, and one without the option would skip its part of the copy.
+Instead the leader logs the manifest's name, copies, and commits the catalog in one entry, which limits the catalog to a sixteenth of its heap.
+The backup's masters are restored as fenced, so that the ordinary recovery adopts their jobs and drops their temporary tables.
+The first restore by `cluster start` locked its user out, because it kept the admin's old password. The admin now gets the configured one.
