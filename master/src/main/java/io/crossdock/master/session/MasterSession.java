@@ -472,14 +472,8 @@ final class MasterSession implements Session {
       throw new QueryException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute a write in a read-only transaction");
     }
-    boolean isClusterCommand = parsed.statement() instanceof Statement.ClusterCommand;
-    if (isClusterCommand && (open.changes.isExplicit() || open.changes.hasChanges())) {
-      throw new QueryException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "this statement cannot run inside a transaction block, or after a write in one query");
-    }
     OpenResult result = new OpenResult();
-    if (isWait || isClusterCommand) {
+    if (isWait || parsed.statement() instanceof Statement.ClusterCommand) {
       // A wait reads no file, and must not hold back the deletion of files for hours.
       result.pin.close();
     }

@@ -167,6 +167,12 @@ public final class StatementExecutor {
       StatementScope scope,
       Cancellation cancellation) {
     StatementAuthorizer.authorizeStatement(parsed.statement(), scope);
+    if (parsed.statement() instanceof Statement.ClusterCommand
+        && (transaction.isExplicit() || transaction.hasChanges())) {
+      throw new QueryException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "this statement cannot run inside a transaction block, or after a write in one query");
+    }
     TableReplacement.stageDiscardCheck(parsed.statement(), scope, transaction);
     return switch (parsed.statement()) {
       case Statement.Query query ->
