@@ -121,6 +121,29 @@ def check_running_job() -> None:
                lambda: connection.execute("SELECT 1 FROM system.jobs WHERE name = %s AND task_count > 0", [name]).fetchall())
 
 
+def check_time_breakdown() -> None:
+    connection.execute("CREATE ROLE limited LOGIN PASSWORD 'secret' CONNECTION LIMIT 2; GRANT CREATE ON SCHEMA public TO limited")
+    with psycopg.connect(user="limited", password="secret", autocommit=True) as limited:
+        limited.execute("SELECT max(md5(md5(x::text))) AS slow_hash FROM generate_series(1, 500000) g(x)")
+        limited.execute("CREATE TABLE denominators AS SELECT 0 AS x; CREATE JOB ratio_job AS SELECT 1 / x FROM denominators")
+        with suppress(psycopg.errors.DivisionByZero):
+            limited.execute("WAIT FOR JOB ratio_job")
+        limited.execute("UPDATE denominators SET x = 1; EXECUTE JOB ratio_job")
+        limited.execute("WAIT FOR JOB ratio_job")
+    open_page("limited", "secret")
+    expand_job("slow_hash")
+    wait_for_text(".details .time", "Project:", "CPU")
+    wait_for_text(".details .time", "Slowest task", "worker-1")
+    wait_until("the latency chart has the query", lambda: any("p95" in text and "most 0 ms" not in text for text in get_texts("#load figure")))
+    open_page("limited", "secret")
+    assert any("p95" in text and "most 0 ms" not in text and "NaN" not in text for text in get_texts("#load figure"))
+    click_element("#failures")
+    expand_job("ratio_job")
+    wait_for_text("pre.failed", "division by zero")
+    assert connection.execute("SELECT kind FROM system.audit_log WHERE user_name = 'limited' AND sql IS NULL ORDER BY 1").fetchall() == [
+        ("http_login",), ("login",)]
+
+
 def check_other_role() -> None:
     connection.execute("CREATE ROLE visitor LOGIN PASSWORD 'secret'")
     connection.execute(f"CREATE JOB foreign_job AS CREATE TABLE confidential AS {ENDLESS_QUERY}")

@@ -2,6 +2,7 @@
 import {createElement, createState, updateChildren} from './dom.js';
 import {formatQuantity, formatTime} from './format.js';
 import {deriveJobState, getJobKey, isUnfinished, renderJobs} from './jobs.js';
+import {renderLoad} from './load.js';
 import {addCoreUsage, createNodeLink, getNodeState, listLiveWorkers, renderNodes, renderUsage} from './nodes.js';
 import {renderStreams, summarizeStreams} from './streams.js';
 
@@ -20,6 +21,7 @@ let snapshot = null;
 let refreshError = null;
 let pageIndex = 0;
 let refreshTimer;
+let previousRequest = Promise.resolve();
 let refreshController = new AbortController();
 
 const getElement = id => document.getElementById(id);
@@ -65,6 +67,7 @@ function renderPage() {
     formatQuantity(page.active_jobs.filter(isUnfinished).length, 'active job')].join(', '));
   getElement('failures').hidden = page.recent_failure_count === 0;
   updateElement('failures', `${formatQuantity(page.recent_failure_count, 'failure')} in the last hour`);
+  updateElement('load', ...renderLoad(snapshot.load_samples));
   updateElement('usage', renderUsage(snapshot.nodes));
   updateElement('nodes', renderNodes(snapshot.nodes));
   updateElement('streams', renderStreams(snapshot.streams));
@@ -74,7 +77,14 @@ function renderPage() {
   getElement('older').disabled = !page.has_next_page;
 }
 
-async function requestJson(path, options) {
+/** Sends one request at a time, because each is a session that counts towards its role's CONNECTION LIMIT. */
+function requestJson(path, options) {
+  const result = previousRequest.then(() => fetchJson(path, options));
+  previousRequest = result.catch(() => null);
+  return result;
+}
+
+async function fetchJson(path, options) {
   // An absolute URL, because fetch refuses a relative one if the page's URL contains credentials.
   const response = await fetch(`${location.origin}/api/${path}`, options);
   const body = await response.json();
@@ -106,7 +116,7 @@ async function loadSnapshot(signal) {
   const next = Object.assign({}, ...await Promise.all([
     loadJobs(signal),
     loadTable('nodes').then(table => ({...table, nodesMillis: performance.now()})),
-    ...['streams', 'checkpoints', 'source_offsets'].map(loadTable),
+    ...['streams', 'checkpoints', 'source_offsets', 'load_samples'].map(loadTable),
     snapshot ? {user: snapshot.user} : loadTable('user'),
   ]));
   addCoreUsage(next.nodes, snapshot?.nodes ?? [], next.nodesMillis - snapshot?.nodesMillis);

@@ -33,6 +33,7 @@ function formatTimes(job) {
   const submittedMillis = Date.parse(job.submitted_at);
   const parts = [`Job ${job.job_id}`, `submitted ${formatTime(submittedMillis)}`];
   if (job.kind !== 'stream' && job.state !== 'queued') {
+    parts.push(`queued for ${formatMillis(job.queue_ms)}`);
     if (job.queue_ms < job.elapsed_ms) parts.push(`started ${formatTime(submittedMillis + job.queue_ms)}`);
     if (job.state !== 'running') parts.push(`finished ${formatTime(submittedMillis + job.elapsed_ms)}`);
   }

@@ -38,7 +38,9 @@ function createUsageBar(usedBytes, limitBytes, parts) {
 function createCpuBar(node) {
   const usedCores = Math.min(node.core_count, WORKLOAD_CLASSES.reduce((sum, name) => sum + node[`${name}_cores`], 0));
   if (Number.isNaN(usedCores)) return '';
-  return createBar(WORKLOAD_CLASSES.map(name => [node[`${name}_cores`] / node.core_count, name]), `${usedCores.toFixed(1)} of ${node.core_count}`);
+  const bar = createBar(WORKLOAD_CLASSES.map(name => [node[`${name}_cores`] / node.core_count, name]), `${usedCores.toFixed(1)} of ${node.core_count}`);
+  bar.title = WORKLOAD_CLASSES.map(name => `${name}: ${node[`${name}_cores`].toFixed(1)} cores`).join('\n');
+  return bar;
 }
 
 export function renderUsage(nodes) {

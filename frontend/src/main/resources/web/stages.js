@@ -24,6 +24,19 @@ function formatSkew(stage) {
       ? (stage.max_task_input_row_count * stage.finished_task_count / stage.input_row_count).toFixed(1) : '';
 }
 
+function describeWait(operatorName) {
+  if (operatorName === 'TableScan') return 'storage';
+  return /Exchange|Remote/.test(operatorName) ? 'earlier stages or the network' : 'memory, disk or other drivers';
+}
+
+/** Lists where the finished tasks of a stage spent their time. */
+function renderTimes(stage) {
+  const lines = [...stage.operator_times.matchAll(/(\w+) cpu=(\d+)ms wait=(\d+)ms/g)].map(([, name, cpuMillis, waitMillis]) =>
+      `${name}: ${formatMillis(cpuMillis)} CPU${waitMillis > 0 ? `, ${formatMillis(waitMillis)} waiting for ${describeWait(name)}` : ''}`);
+  if (stage.slowest_worker) lines.push(`Slowest task: ${formatMillis(stage.slowest_task_ms)} on ${stage.slowest_worker}`);
+  return lines.map(line => createElement('div', {className: 'empty time'}, line));
+}
+
 /** Orders the stages depth first from the root, each with its depth. A shared input appears under each consumer. */
 function flattenStageGraph(stages) {
   const stagesById = new Map(stages.map(stage => [String(stage.stage_id), stage]));
@@ -50,7 +63,7 @@ export function renderStages(stageRows, tasks, runNumber) {
   return createTable(stages, stage => stage.index, [
     [runNumber > 0 ? `Stage of run ${runNumber}` : 'Stage', stage => `${'\u2002'.repeat(stage.depth)}${stage.depth > 0 ? '\u2514 ' : ''}${stage.stage_id}`],
     ['State', stage => createState(stage.state)],
-    ['Operators and tables', stage => createElement('div', {}, stage.operators, createElement('div', {className: 'tables'}, stage.table_names)), 'name operators'],
+    ['Operators and tables', stage => createElement('div', {}, stage.operators, createElement('div', {className: 'tables'}, stage.table_names), ...renderTimes(stage)), 'name operators'],
     ['Tasks', createTaskBar],
     ['Retried', stage => stage.retried_task_count, 'number'],
     ['Rows in', stage => formatCompactCount(sumWithTasks(stage, 'input_row_count')), 'number'],

@@ -194,7 +194,13 @@ class HttpEndpointsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"check_finished_jobs", "check_running_job", "check_other_role"})
+  @ValueSource(
+      strings = {
+        "check_finished_jobs",
+        "check_running_job",
+        "check_other_role",
+        "check_time_breakdown"
+      })
   void showsJobsInABrowser(String functionName) {
     runBrowserCheck(functionName);
   }

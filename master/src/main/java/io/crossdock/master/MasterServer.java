@@ -10,6 +10,7 @@ import io.crossdock.master.catalog.SnapshotExpirer;
 import io.crossdock.master.catalog.TableCompactor;
 import io.crossdock.master.catalog.TableMetadataBroadcast;
 import io.crossdock.master.history.ClusterHistory;
+import io.crossdock.master.history.LoadSampler;
 import io.crossdock.master.job.DurableJobManager;
 import io.crossdock.master.migration.CatalogUpgrade;
 import io.crossdock.master.migration.UuidFileUpgrade;
@@ -221,7 +222,16 @@ public final class MasterServer implements AutoCloseable {
             segments,
             derivedCatalog);
     TableCompactor compactor = new TableCompactor(services);
-    services.jobs().setFinishListener(history::recordJob);
+    LoadSampler loadSampler = new LoadSampler(config.name(), workers);
+    systemCatalog.addTable(
+        new SystemTable<>(
+            "load_samples", LoadSampler.LoadSample.class, true, loadSampler::listSamples));
+    services
+        .jobs()
+        .setFinishListener(job -> {
+          history.recordJob(job);
+          loadSampler.recordJob(job);
+        });
     DurableJobManager durableJobs = new DurableJobManager(services, scheduler, admission);
     sessionFactory = new MasterSessionFactory(services, this::waitForLeader);
 
@@ -251,6 +261,7 @@ public final class MasterServer implements AutoCloseable {
         new OverloadController(masters, workers, streams, admission, demandQueue, scheduler);
     UuidFileUpgrade uuidUpgrade = new UuidFileUpgrade(services);
     PeriodicTask warehouseClaim = new PeriodicTask();
+    PeriodicTask loadSampling = new PeriodicTask();
     PeriodicTask supervisor = new PeriodicTask();
     PeriodicTask initializer = new PeriodicTask();
     PeriodicTask schedulerTimer = new PeriodicTask();
@@ -258,6 +269,7 @@ public final class MasterServer implements AutoCloseable {
         List.of(
             warehouseClaim,
             history,
+            loadSampling,
             warehouse,
             supervisor,
             initializer,
@@ -297,6 +309,10 @@ public final class MasterServer implements AutoCloseable {
             collector.start(warehouse.getLease());
             expirer.start();
             history.start();
+            loadSampling.start(
+                "load-sampler",
+                LoadSampler.INTERVAL,
+                () -> loadSampler.addSample(overload.getMaxBacklog()));
             compactor.start();
             durableJobs.start();
             overload.start();

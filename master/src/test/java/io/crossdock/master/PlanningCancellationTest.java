@@ -6,6 +6,7 @@ import static io.crossdock.metadata.Polling.waitUntil;
 
 import io.crossdock.master.session.Session;
 import io.crossdock.metadata.MasterThreads;
+import io.crossdock.metadata.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,5 +96,27 @@ class PlanningCancellationTest {
   private static boolean hasJobThread() {
     return Thread.getAllStackTraces().keySet().stream()
         .anyMatch(thread -> thread.getName().equals("job-slow_plan"));
+  }
+
+  @Test
+  void cancelsARecursiveQueryByAFinishedIteration(@TempDir Path clusterDirectory) throws Exception {
+    try (InProcessCluster recursionCluster = new InProcessCluster(clusterDirectory, 1, 1);
+        Session admin = recursionCluster.openSession("master-1");
+        Session client = recursionCluster.openSession("master-1")) {
+      CompletableFuture<Void> query =
+          CompletableFuture.runAsync(
+              () ->
+                  InProcessCluster.assertSqlState(
+                      client,
+                      "WITH RECURSIVE r(n) AS (SELECT 1::bigint UNION ALL SELECT n + i FROM r, generate_series(1, 2000000) t(i) WHERE md5((n + i)::text) = md5((n + 1)::text)) SELECT max(n) FROM r",
+                      "57014"),
+              Thread::startVirtualThread);
+      String finishedJobs = "SELECT job_id FROM system.jobs WHERE state = 'succeeded'";
+      Polling.waitUntil(() -> !InProcessCluster.runSql(admin, finishedJobs).isEmpty());
+      InProcessCluster.runSql(
+          admin,
+          "CANCEL JOB \"%s\"".formatted(InProcessCluster.runSql(admin, finishedJobs).getFirst()));
+      query.get();
+    }
   }
 }

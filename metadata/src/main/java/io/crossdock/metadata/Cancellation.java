@@ -34,6 +34,11 @@ public final class Cancellation {
     reason.thenAccept(action);
   }
 
+  /** Runs {@code action} after a cancellation or {@link #close}. */
+  public void addEndListener(Runnable action) {
+    reason.whenComplete((_, _) -> action.run());
+  }
+
   public void throwIfCancelled() {
     if (reason.state() == Future.State.SUCCESS) {
       throw reason.resultNow();

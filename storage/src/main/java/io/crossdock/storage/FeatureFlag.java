@@ -142,6 +142,8 @@ public enum FeatureFlag {
   BUCKET_REPLICAS,
   /** Workers keep copies of table files sorted by the columns of frequent filters. */
   SORTED_COPIES,
+  /** Every task measures its operators, for system.stages. Otherwise only EXPLAIN ANALYZE does. */
+  OPERATOR_TIMES,
   /** Workers index the columns of frequent lookups. */
   KEY_INDEXES,
   /** Workers keep the hash tables of table data for later joins. */

@@ -55,6 +55,11 @@ public final class OverloadController implements AutoCloseable {
     }
   }
 
+  /** See {@link StreamLagMonitor#getMaxBacklog}. */
+  public long getMaxBacklog() {
+    return lagMonitor.getMaxBacklog();
+  }
+
   private void updateLimits() {
     ThrottleLevel level = lagMonitor.getLevel();
     admission.setPeerGroupLoads(masters.listPeerGroupLoads());

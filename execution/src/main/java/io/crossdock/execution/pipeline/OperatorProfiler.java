@@ -9,25 +9,38 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the rows and the time of each plan node of one task. Thread-safe. */
 final class OperatorProfiler {
-  private final Map<PlanNode, OperatorMetrics> metricsByNode =
+  private record Counters(
+      AtomicLong instanceCount, AtomicLong rowCount, AtomicLong busyNanos, AtomicLong waitNanos) {}
+
+  private final Map<PlanNode, Counters> countersByNode =
       Collections.synchronizedMap(new IdentityHashMap<>());
 
   /** Returns {@code source}, the operator of {@code node} above its inputs, with measurement. */
   SourceOperator measureSource(PlanNode node, SourceOperator source) {
-    addMetrics(node, new OperatorMetrics(1, 0, 0));
+    Counters counters = getCounters(node);
+    counters.instanceCount.incrementAndGet();
     return new SourceOperator() {
+      private long lastPollEndNanos = System.nanoTime();
+      private boolean wasBlocked;
+
       @Override
       public @Nullable RowBatch pollOutput() {
         long startNanos = System.nanoTime();
+        if (wasBlocked) {
+          wasBlocked = false;
+          counters.waitNanos.addAndGet(startNanos - lastPollEndNanos);
+        }
         RowBatch batch = source.pollOutput();
-        addMetrics(
-            node,
-            new OperatorMetrics(
-                0, batch == null ? 0 : batch.rowCount(), System.nanoTime() - startNanos));
+        lastPollEndNanos = System.nanoTime();
+        counters.busyNanos.addAndGet(lastPollEndNanos - startNanos);
+        if (batch != null) {
+          counters.rowCount.addAndGet(batch.rowCount());
+        }
         return batch;
       }
 
@@ -38,7 +51,9 @@ final class OperatorProfiler {
 
       @Override
       public @Nullable CompletableFuture<?> getBlockingFuture() {
-        return source.getBlockingFuture();
+        CompletableFuture<?> future = source.getBlockingFuture();
+        wasBlocked |= future != null && !future.isDone();
+        return future;
       }
 
       @Override
@@ -51,11 +66,19 @@ final class OperatorProfiler {
   /** Returns the metrics of the nodes below {@code root}, in pre-order. */
   List<OperatorMetrics> listMetrics(PlanNode root) {
     return root.findNodes(PlanNode.class).stream()
-        .map(node -> metricsByNode.getOrDefault(node, OperatorMetrics.ZERO))
+        .map(this::getCounters)
+        .map(counters ->
+            new OperatorMetrics(
+                counters.instanceCount.get(),
+                counters.rowCount.get(),
+                counters.busyNanos.get(),
+                counters.waitNanos.get()))
         .toList();
   }
 
-  private void addMetrics(PlanNode node, OperatorMetrics metrics) {
-    metricsByNode.merge(node, metrics, OperatorMetrics::addMetrics);
+  private Counters getCounters(PlanNode node) {
+    return countersByNode.computeIfAbsent(
+        node,
+        _ -> new Counters(new AtomicLong(), new AtomicLong(), new AtomicLong(), new AtomicLong()));
   }
 }

@@ -17,6 +17,7 @@ import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.operator.TopNBound;
 import io.crossdock.execution.sort.TopNOperator;
 import io.crossdock.execution.window.WindowOperator;
+import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.RankBound;
@@ -77,14 +78,12 @@ public final class PlanCompiler {
    * Returns the metrics of the nodes below {@code root} in pre-order, or none without profiling.
    */
   List<OperatorMetrics> listMetrics(PlanNode root) {
-    return context.getEvaluationContext().isProfiled() ? profiler.listMetrics(root) : List.of();
+    return measuresOperators() ? profiler.listMetrics(root) : List.of();
   }
 
   private SourceOperator createSource(PlanNode node, List<RuntimeFilter> filters) {
     SourceOperator source = factory.openNode(node, () -> compileNode(node, filters));
-    return context.getEvaluationContext().isProfiled()
-        ? profiler.measureSource(node, source)
-        : source;
+    return measuresOperators() ? profiler.measureSource(node, source) : source;
   }
 
   private SourceOperator compileNode(PlanNode node, List<RuntimeFilter> filters) {
@@ -214,5 +213,11 @@ public final class PlanCompiler {
             .withPreviousRowCount(Objects.requireNonNullElse(buildRowCounts.remove(join), 0))
             .withTableListener(
                 tableListener.andThen(table -> buildRowCounts.put(join, table.getRowCount())));
+  }
+
+  private boolean measuresOperators() {
+    EvaluationContext evaluation = context.getEvaluationContext();
+    return evaluation.isProfiled()
+        || (!evaluation.isStream() && FeatureFlag.OPERATOR_TIMES.isEnabled());
   }
 }

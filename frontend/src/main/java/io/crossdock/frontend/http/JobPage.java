@@ -35,6 +35,7 @@ final class JobPage {
       int pageIndex) {
     List<Map<String, @Nullable Object>> matches =
         jobs.stream()
+            .map(job -> state.equals("failed") ? selectFailedRun(job, runs) : job)
             .filter(job -> matchesFilter(job, state) && containsText(job, searchText))
             .toList();
     List<Map<String, @Nullable Object>> failures =
@@ -65,6 +66,34 @@ final class JobPage {
                         .map(run -> (Instant) requireNonNull(run.get("finished_at"))))
                 .filter(now.minus(RECENT_FAILURE_PERIOD)::isBefore)
                 .count());
+  }
+
+  /** Returns the row of a durable job's last failed run, if a later run has another state. */
+  private static Map<String, @Nullable Object> selectFailedRun(
+      Map<String, @Nullable Object> job, List<Map<String, @Nullable Object>> runs) {
+    Map<String, @Nullable Object> run =
+        job.get("name") == null || hasState(job, "failed")
+            ? null
+            : runs.reversed().stream()
+                .filter(other -> hasState(other, "failed") && getJobId(other).equals(getJobId(job)))
+                .findFirst()
+                .orElse(null);
+    if (run == null) {
+      return job;
+    }
+    Map<String, @Nullable Object> row = new HashMap<>(job);
+    row.replaceAll(run::getOrDefault);
+    Instant end = (Instant) requireNonNull(run.get("finished_at"));
+    Instant start = run.get("started_at") instanceof Instant time ? time : end;
+    row.putAll(
+        Map.of(
+            "submitted_at",
+            start,
+            "queue_ms",
+            0L,
+            "elapsed_ms",
+            Duration.between(start, end).toMillis()));
+    return row;
   }
 
   /** Returns, by job id, the number of the run that the row of a durable job describes. */

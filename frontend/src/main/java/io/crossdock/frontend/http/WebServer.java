@@ -162,6 +162,7 @@ public final class WebServer implements AutoCloseable {
           "/dom.js",
           "/format.js",
           "/jobs.js",
+          "/load.js",
           "/nodes.js",
           "/stages.js",
           "/streams.js" ->
@@ -178,6 +179,7 @@ public final class WebServer implements AutoCloseable {
       case "/api/user" -> Reply.ofJson(200, client.readUser());
       case "/api/nodes",
           "/api/stages",
+          "/api/load_samples",
           "/api/tasks",
           "/api/checkpoints",
           "/api/source_offsets",

@@ -31,7 +31,13 @@ public final class SystemTableReader {
 
   /** The tables whose rows belong to no role. */
   private static final Set<String> PUBLIC_TABLES =
-      Set.of("nodes", "node_versions", "resource_groups", "worker_counters", "source_offsets");
+      Set.of(
+          "nodes",
+          "node_versions",
+          "load_samples",
+          "resource_groups",
+          "worker_counters",
+          "source_offsets");
 
   private static final Map<String, Set<String>> PUBLIC_COLUMNS =
       Map.of(

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.job;
 
+import com.google.common.base.Ascii;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobState;
@@ -52,8 +53,12 @@ public final class JobRegistry {
    * Asks a master to cancel one of its session jobs, if it is of the role with {@code userName} and
    * {@code roleId}, or {@code userName} is null.
    */
-  public record CancelSessionJob(
-      String jobId, @Nullable String userName, @Nullable String roleId) {}
+  public record CancelSessionJob(String jobId, @Nullable String userName, @Nullable String roleId) {
+    boolean isAllowed(String ownerName, @Nullable String ownerRoleId) {
+      return userName == null
+          || (userName.equals(ownerName) && Objects.equals(roleId, ownerRoleId));
+    }
+  }
 
   /** The reply to {@link CancelSessionJob}. */
   public record CancelReply(boolean wasActive) {}
@@ -120,14 +125,15 @@ public final class JobRegistry {
       this.workloadClass = workloadClass;
       this.userName = userName;
       this.roleId = roleId;
-      this.sql =
-          sql.length() > MAX_REMEMBERED_SQL_LENGTH
-              ? sql.substring(0, MAX_REMEMBERED_SQL_LENGTH)
-              : sql;
+      this.sql = Ascii.truncate(sql, MAX_REMEMBERED_SQL_LENGTH, "...");
       permit =
           RunQueries.CURRENT.isBound()
               ? admission.requestNestedAdmission(workloadClass, userName)
               : admission.requestAdmission(workloadClass, userName, /* canBeRefused= */ true);
+    }
+
+    public String getJobId() {
+      return jobId;
     }
 
     /** Blocks until the job is admitted, then starts its tasks. */
@@ -292,6 +298,15 @@ public final class JobRegistry {
   private final DemandQueue demandQueue;
   private final QueryScheduler scheduler;
   private final RecentQueries recentQueries;
+
+  /**
+   * The finished jobs of statements that still run, such as the iterations of a recursive query.
+   */
+  private final Map<String, FinishedStep> finishedSteps = new ConcurrentHashMap<>();
+
+  private record FinishedStep(
+      String userName, @Nullable String roleId, Cancellation cancellation) {}
+
   private final Map<String, TrackedJob> activeJobs = new ConcurrentHashMap<>();
   private final BoundedHistory<JobSummary> history =
       new BoundedHistory<>(HISTORY_SIZE, job -> job.state() != JobState.SUCCEEDED);
@@ -330,15 +345,27 @@ public final class JobRegistry {
   }
 
   private boolean cancelLocalJob(CancelSessionJob request) {
+    QueryException error =
+        new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to CANCEL JOB");
     TrackedJob job = activeJobs.get(request.jobId());
-    if (job == null
-        || (request.userName() != null
-            && !(request.userName().equals(job.userName)
-                && Objects.equals(request.roleId(), job.roleId)))) {
+    if (job != null) {
+      return request.isAllowed(job.userName, job.roleId) && job.tryCancel(error);
+    }
+    FinishedStep step = finishedSteps.get(request.jobId());
+    if (step == null || !request.isAllowed(step.userName(), step.roleId())) {
       return false;
     }
-    return job.tryCancel(
-        new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to CANCEL JOB"));
+    step.cancellation().cancel(error);
+    return true;
+  }
+
+  /** Lets the id of an active job cancel its statement until that ends, also after the job has. */
+  public void retainCancellation(String jobId) {
+    TrackedJob job = activeJobs.get(jobId);
+    if (job != null && job.isListed) {
+      finishedSteps.put(jobId, new FinishedStep(job.userName, job.roleId, job.cancellation));
+      job.cancellation.addEndListener(() -> finishedSteps.remove(jobId));
+    }
   }
 
   /** Enqueues an admitted job for memory and disk space. The caller must close the permit. */

@@ -220,7 +220,7 @@ final class JobCoordinator {
     if (oldest.worker() != sender && oldest.isStalled()) {
       workers.excludeWorker(oldest.worker());
     }
-    statistics.recordMetrics(report.attempt(), report.metrics());
+    statistics.recordFinishedAttempt(report.attempt(), report.metrics(), sender.getWorker().name());
     StageRun stage = stages.get(report.attempt().stageId());
     int endTaskIndex = stage.getEndTaskIndex();
     boolean hadIsolatedTasks = stage.hasIsolatedTasks();

@@ -20,6 +20,7 @@ final class JobStatistics {
   private final List<StageRun> stages;
   private final List<StageMetrics> stageMetrics;
   private final long[] stageElapsedNanos;
+  private final Map<Integer, String> slowestWorkersByStage = new HashMap<>();
 
   /** From heartbeats. They count if the job ends before the attempt's own report. */
   private final Map<AttemptId, TaskMetrics> runningMetrics = new HashMap<>();
@@ -48,10 +49,17 @@ final class JobStatistics {
     runningMetrics.put(attempt, metrics);
   }
 
-  void recordMetrics(AttemptId attempt, TaskMetrics metrics) {
+  private void recordMetrics(AttemptId attempt, TaskMetrics metrics) {
     runningMetrics.remove(attempt);
     cpuNanos += metrics.cpuNanos();
     stageMetrics.set(attempt.stageId(), stageMetrics.get(attempt.stageId()).addAttempt(metrics));
+  }
+
+  void recordFinishedAttempt(AttemptId attempt, TaskMetrics metrics, String workerName) {
+    if (metrics.elapsedNanos() >= stageMetrics.get(attempt.stageId()).maxElapsedNanos()) {
+      slowestWorkersByStage.put(attempt.stageId(), workerName);
+    }
+    recordMetrics(attempt, metrics);
   }
 
   void recordFailedAttempt(TaskMetrics metrics) {
@@ -126,6 +134,10 @@ final class JobStatistics {
         spec.userName(),
         StageSummary.formatOperators(stage.stage),
         StageSummary.formatTableNames(stage.stage),
+        StageSummary.formatOperatorTimes(stage.stage, metrics.operators()),
+        TimeUnit.NANOSECONDS.toMillis(metrics.blockedNanos()),
+        TimeUnit.NANOSECONDS.toMillis(metrics.maxElapsedNanos()),
+        slowestWorkersByStage.get(stage.stage.id()),
         spec.roleId(),
         spec.plan().plan().hasHiddenCounters());
   }

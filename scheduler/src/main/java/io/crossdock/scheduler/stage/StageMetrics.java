@@ -36,9 +36,13 @@ public record StageMetrics(
         Math.max(maxInputRowCount, metrics.inputRowCount()),
         operators.isEmpty()
             ? metrics.operators()
-            : Streams.zip(
-                    operators.stream(), metrics.operators().stream(), OperatorMetrics::addMetrics)
-                .toList());
+            : metrics.operators().isEmpty()
+                ? operators
+                : Streams.zip(
+                        operators.stream(),
+                        metrics.operators().stream(),
+                        OperatorMetrics::addMetrics)
+                    .toList());
   }
 
   @Override

@@ -2,10 +2,13 @@ package io.crossdock.scheduler.stage;
 
 import io.crossdock.metastore.job.JobState;
 import io.crossdock.metastore.system.InternalColumn;
+import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Stage;
 import io.crossdock.sql.optimizer.PlanPrinter;
+import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,10 @@ public record StageSummary(
     @Nullable String userName,
     String operators,
     String tableNames,
+    String operatorTimes,
+    long blockedMs,
+    long slowestTaskMs,
+    @Nullable String slowestWorker,
     @InternalColumn @Nullable String roleId,
     @InternalColumn boolean hasHiddenRows) {
   /** Separates the names in {@code operators} and {@code tableNames}. */
@@ -44,6 +51,24 @@ public record StageSummary(
     return stage.root().findNodes(PlanNode.class).reversed().stream()
         .filter(node -> !(node instanceof PlanNode.Project))
         .map(node -> node.getClass().getSimpleName())
+        .collect(Collectors.joining(NAME_SEPARATOR));
+  }
+
+  /** Returns the operators that took at least 1 ms, the slowest first. */
+  static String formatOperatorTimes(Stage stage, List<OperatorMetrics> metrics) {
+    return OperatorMetrics.computeOwnMetrics(stage.root(), metrics).entrySet().stream()
+        .filter(entry ->
+            Math.max(entry.getValue().busyNanos(), entry.getValue().waitNanos()) >= 1_000_000)
+        .sorted(
+            Comparator.comparingLong(
+                entry -> -entry.getValue().busyNanos() - entry.getValue().waitNanos()))
+        .map(entry ->
+            entry.getKey().getClass().getSimpleName()
+                + " cpu="
+                + entry.getValue().busyNanos() / 1_000_000
+                + "ms wait="
+                + entry.getValue().waitNanos() / 1_000_000
+                + "ms")
         .collect(Collectors.joining(NAME_SEPARATOR));
   }
 

@@ -57,11 +57,9 @@ public final class AnalyzedPlanPrinter {
     List<StageMetrics> stageMetrics = job.getStageMetrics();
     AnalyzedPlanPrinter printer = new AnalyzedPlanPrinter();
     for (Stage stage : plan.stages()) {
-      List<PlanNode> nodes = stage.root().findNodes(PlanNode.class);
-      List<OperatorMetrics> operators = stageMetrics.get(stage.id()).operators();
-      for (int i = 0; i < operators.size(); i++) {
-        printer.metricsByNode.put(nodes.get(i), operators.get(i));
-      }
+      printer.metricsByNode.putAll(
+          OperatorMetrics.computeOwnMetrics(
+              stage.root(), stageMetrics.get(stage.id()).operators()));
     }
     List<String> lines = new ArrayList<>(PlanPrinter.formatPlan(plan, printer::formatMetrics));
     for (Stage stage : plan.stages().reversed()) {
@@ -136,15 +134,6 @@ public final class AnalyzedPlanPrinter {
             Locale.ROOT,
             "  (rows=%d time=%.1fms)",
             metrics.outputRowCount(),
-            Math.max(0, metrics.busyNanos() - sumInputNanos(node)) / 1e6);
-  }
-
-  private long sumInputNanos(PlanNode node) {
-    long nanos = 0;
-    for (PlanNode input : node.getInputs()) {
-      OperatorMetrics metrics = metricsByNode.getOrDefault(input, OperatorMetrics.ZERO);
-      nanos += metrics.instanceCount() == 0 ? sumInputNanos(input) : metrics.busyNanos();
-    }
-    return nanos;
+            metrics.busyNanos() / 1e6);
   }
 }

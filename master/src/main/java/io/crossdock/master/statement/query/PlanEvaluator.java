@@ -114,6 +114,7 @@ public final class PlanEvaluator {
     jobListener.accept(plan);
     try (QueryResult result =
         QueryResult.startQuery(sql, List.of(), plan, defaultClass, scope, cancellation)) {
+      scope.services().jobs().retainCancellation(result.getJobId());
       for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
         for (int row = 0; row < batch.rowCount(); row++) {
           int index = row;

@@ -219,4 +219,8 @@ public final class QueryResult implements StatementResult {
     tracked.finish(
         new QueryException(SqlState.QUERY_CANCELED, "the result was closed before its end"));
   }
+
+  String getJobId() {
+    return tracked.getJobId();
+  }
 }

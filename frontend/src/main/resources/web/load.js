@@ -1,0 +1,22 @@
+// Renders the charts of system.load_samples.
+import {createChart, createElement} from './dom.js';
+import {formatCompactCount, formatMillis, formatTime, sumColumn} from './format.js';
+
+const SAMPLE_INTERVAL_MS = 10_000;
+
+const findMaximum = (samples, column) => Math.max(...samples.map(sample => sample[column]));
+
+export function renderLoad(samples) {
+  const intervals = [...Map.groupBy(samples, sample => Math.floor(Date.parse(sample.sampled_at) / SAMPLE_INTERVAL_MS))]
+      .sort(([left], [right]) => left - right).map(([, masterSamples]) => masterSamples);
+  const createFigure = (title, getValue, formatValue) => createElement('figure', {},
+      createElement('figcaption', {}, title, createElement('div', {className: 'empty'},
+          `at most ${formatValue(Math.max(...intervals.map(getValue)))} since ${formatTime(intervals[0][0].sampled_at)}`)),
+      createChart(intervals.map(getValue), formatValue));
+  return intervals.length === 0 ? [] : [
+    createFigure('Queries per second', rows => sumColumn(rows, 'query_count') * 1000 / SAMPLE_INTERVAL_MS, rate => rate.toFixed(1)),
+    createFigure('Query p95 on the slowest master', rows => findMaximum(rows, 'query_p95_ms'), formatMillis),
+    createFigure('Busy cores', rows => findMaximum(rows, 'busy_cores'), cores => cores.toFixed(1)),
+    createFigure('Largest stream backlog, in events', rows => findMaximum(rows, 'stream_backlog'), formatCompactCount),
+  ];
+}
