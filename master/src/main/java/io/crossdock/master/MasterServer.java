@@ -28,6 +28,7 @@ import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metadata.raft.RaftMetadataLog;
 import io.crossdock.metastore.backup.BackupRestorer;
+import io.crossdock.metastore.catalog.DefaultGrant;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
@@ -255,6 +256,12 @@ public final class MasterServer implements AutoCloseable {
             ResourceGroup.GroupRow.class,
             false,
             () -> ResourceGroup.listRows(log.getLocalSnapshot())));
+    systemCatalog.addTable(
+        new SystemTable<>(
+            "default_privileges",
+            DefaultGrant.class,
+            false,
+            () -> List.copyOf(log.getLocalSnapshot().list(DefaultGrant.KEYSPACE).values())));
     streams.getSystemTables().forEach(systemCatalog::addTable);
 
     OverloadController overload =

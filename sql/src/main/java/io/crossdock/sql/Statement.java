@@ -314,6 +314,18 @@ public sealed interface Statement {
   /** ALTER ROLE ... RESOURCE GROUP; {@code groupName} is null for NONE. */
   record AssignResourceGroup(String roleName, @Nullable String groupName) implements Statement {}
 
+  /** ALTER TABLE, VIEW or SCHEMA ... OWNER TO. */
+  record ChangeOwner(ObjectKind kind, QualifiedName name, String ownerName) implements Statement {}
+
+  /** ALTER DEFAULT PRIVILEGES. The first two components are null without FOR ROLE and IN SCHEMA. */
+  record AlterDefaultPrivileges(
+      @Nullable String ownerName,
+      @Nullable String schemaName,
+      boolean isRevoke,
+      Set<Privilege> privileges,
+      List<String> roleNames)
+      implements Statement {}
+
   /** BACKUP TO. */
   record Backup(String location) implements Statement, ClusterCommand {}
 

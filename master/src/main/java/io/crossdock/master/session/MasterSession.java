@@ -14,6 +14,8 @@ import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.system.SessionDirectory;
 import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.garbage.SnapshotPins;
@@ -38,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -297,7 +300,20 @@ final class MasterSession implements Session {
       }
       case Statement.UnlistenAll _ -> MaterializedResult.ofCommand("UNLISTEN");
       case Statement.SetVariable set -> {
+        Optional<String> previousRoleName = settings.findRoleName();
+        boolean isRoleLocal =
+            !previousRoleName.equals(getTransaction().settingsAfterCommit.findRoleName());
         setVariable(set);
+        if (set.name().equals("all")) {
+          // As in PostgreSQL, RESET ALL keeps the role.
+          previousRoleName.ifPresent(
+              name -> setVariable(new Statement.SetVariable("role", name, isRoleLocal)));
+        } else if (set.name().equals("role")) {
+          services.context().log().readSnapshot();
+          var _ =
+              audit.auditStatement(
+                  parsed, true, createdSavepointCount, () -> resolveRoleName(settings));
+        }
         yield MaterializedResult.ofCommand(set.value() == null ? "RESET" : "SET");
       }
       case Statement.SetTransaction set -> {
@@ -506,20 +522,38 @@ final class MasterSession implements Session {
       changes.setRepeatableRead(settings.isRepeatableRead());
     }
     changes.startStatement(statement, isExecution);
+    String roleName = resolveRoleName(settings);
     if (isExecution) {
-      temporaryTables.prepareSchema(statement, changes, user.name());
+      temporaryTables.prepareSchema(statement, changes, roleName);
     }
     StatementScope scope =
         new StatementScope(
             services,
             changes.getView(),
-            user.name(),
+            roleName,
             settings,
             changes.getStartTime(),
             changes.getStartTime(),
             notices::add);
     return temporaryTables.extendScope(
         changes.isExplicit() ? scope.withStatementTime(Instant.now()) : scope, statement);
+  }
+
+  /** Returns the role whose privileges apply. Each statement checks the membership again. */
+  private String resolveRoleName(SessionSettings current) {
+    current
+        .findRoleName()
+        .ifPresent(name -> {
+          MetadataSnapshot snapshot = services.context().log().getLocalSnapshot();
+          user.checkNotDropped(snapshot);
+          AccessControl access = new AccessControl(snapshot, user.name());
+          access.checkAssumable(name);
+          if (!ResourceGroup.resolveGroup(snapshot, name)
+              .equals(ResourceGroup.resolveGroup(snapshot, user.name()))) {
+            access.checkSuperuser("set a role of another resource group");
+          }
+        });
+    return current.findRoleName().orElse(user.name());
   }
 
   private void setVariable(Statement.SetVariable set) {
@@ -653,6 +687,7 @@ final class MasterSession implements Session {
         || open.changes.hasChanges()
         || open.changes.holdsResources()
         || temporaryTables.hasSchema()
+        || settings.findRoleName().isPresent()
         || !FeatureFlag.GROUP_COMMIT.isEnabled()) {
       singleCommit.run();
       return;

@@ -16,6 +16,7 @@ import io.crossdock.master.statement.ddl.ColumnStatements;
 import io.crossdock.master.statement.ddl.CommentStatements;
 import io.crossdock.master.statement.ddl.FunctionStatements;
 import io.crossdock.master.statement.ddl.LayoutStatements;
+import io.crossdock.master.statement.ddl.OwnerStatements;
 import io.crossdock.master.statement.ddl.ResourceGroupStatements;
 import io.crossdock.master.statement.ddl.RoleStatements;
 import io.crossdock.master.statement.ddl.SecretStatements;
@@ -667,6 +668,14 @@ public final class StatementExecutor {
       case Statement.AssignResourceGroup assignment ->
           stageChange(
               "ALTER ROLE", scope, view -> ResourceGroupStatements.assignGroup(assignment, view));
+      case Statement.ChangeOwner change ->
+          stageChange(
+              "ALTER " + change.kind(), scope, view -> OwnerStatements.changeOwner(change, view));
+      case Statement.AlterDefaultPrivileges change ->
+          stageChange(
+              "ALTER DEFAULT PRIVILEGES",
+              scope,
+              view -> OwnerStatements.changeDefaults(change, view));
       case Statement.FinalizeUpgrade _ ->
           stageChange(
               "ALTER CLUSTER",

@@ -34,6 +34,7 @@ public final class SystemTableReader {
       Set.of(
           "nodes",
           "node_versions",
+          "default_privileges",
           "load_samples",
           "resource_groups",
           "worker_counters",

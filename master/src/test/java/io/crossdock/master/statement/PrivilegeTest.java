@@ -85,6 +85,9 @@ class PrivilegeTest {
       DROP ROLE admin
       DROP SECRET p
       ALTER CLUSTER FINALIZE UPGRADE
+      ALTER TABLE t OWNER TO admin
+      ALTER SCHEMA public OWNER TO admin
+      ALTER DEFAULT PRIVILEGES FOR ROLE admin GRANT SELECT ON TABLES TO public
       CREATE RESOURCE GROUP x
       ALTER RESOURCE GROUP default SET (cpu_weight = 9)
       DROP RESOURCE GROUP x

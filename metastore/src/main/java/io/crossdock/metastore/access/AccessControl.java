@@ -55,6 +55,18 @@ public final class AccessControl {
     }
   }
 
+  /**
+   * Requires membership in {@code roleName}. That is not enough for a superuser role, because a
+   * member does not get that attribute.
+   */
+  public void checkAssumable(String roleName) {
+    if (Role.getRole(view, roleName).isSuperuser()) {
+      checkSuperuser("act as the superuser " + roleName);
+    } else if (!canActAs(roleName)) {
+      throw createDenied("must be a member of role \"%s\"".formatted(roleName));
+    }
+  }
+
   public void checkOwner(String ownerName, String kindName, String objectName) {
     if (!canActAs(ownerName)) {
       throw createDenied("must be owner of %s \"%s\"".formatted(kindName, objectName));

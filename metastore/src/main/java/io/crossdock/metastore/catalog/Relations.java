@@ -87,6 +87,7 @@ public final class Relations {
   public static void createRelation(MetadataTransaction transaction, Relation relation) {
     checkNameAvailable(transaction, relation.schemaName(), relation.name());
     putRelation(transaction, relation);
+    DefaultGrant.applyGrants(transaction, relation);
   }
 
   /**
@@ -122,7 +123,8 @@ public final class Relations {
   /** Moves a relation that {@code transaction} has read to an unused name in its schema. */
   public static void renameRelation(
       MetadataTransaction transaction, Relation relation, String newName) {
-    createRelation(transaction, relation.withName(newName));
+    checkNameAvailable(transaction, relation.schemaName(), newName);
+    putRelation(transaction, relation.withName(newName));
     transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
   }
 

@@ -57,6 +57,7 @@ public record SessionSettings(Map<String, String> values) {
   private static final Map<String, Definition> DEFINITIONS =
       indexByName(
           new Definition("application_name", "", true, value -> value),
+          new Definition("role", "none", false, value -> value),
           new Definition(
               "disabled_rewrites",
               "",
@@ -231,6 +232,11 @@ public record SessionSettings(Map<String, String> values) {
       }
     }
     return result;
+  }
+
+  /** Returns the role of SET ROLE. */
+  public Optional<String> findRoleName() {
+    return Optional.of(getValue("role")).filter(name -> !name.equals("none"));
   }
 
   public ZoneId getTimeZone() {

@@ -56,8 +56,13 @@ final class SessionFunctions {
           throw QueryException.createUnsupported(
               name + " other than as a select item of a plain SELECT, before any *");
       case "pg_typeof/1" -> Literal.ofText(TypeName.formatType(arguments.getFirst().type()));
-      case "current_role/0", "session_user/0", "user/0" ->
-          context.coercions.createCall("current_user", arguments);
+      case "session_user/0" -> {
+        if (!context.resolver.findSetting("role").orElse("none").equals("none")) {
+          throw QueryException.createUnsupported("session_user after SET ROLE");
+        }
+        yield context.coercions.createCall("current_user", arguments);
+      }
+      case "current_role/0", "user/0" -> context.coercions.createCall("current_user", arguments);
       case "current_timestamp/0" -> context.coercions.createCall("now", arguments);
       case "statement_timestamp/0" ->
           context

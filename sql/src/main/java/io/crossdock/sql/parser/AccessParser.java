@@ -139,6 +139,35 @@ final class AccessParser {
         isRevoke, convertPrivileges(words, target), target, names, parseGrantees(isRevoke));
   }
 
+  /** Parses what follows ALTER DEFAULT PRIVILEGES. */
+  Statement parseDefaultPrivileges() throws ParseException {
+    String ownerName =
+        cursor.acceptTokens("for", "role") || cursor.acceptTokens("for", "user")
+            ? cursor.parseIdentifier()
+            : null;
+    String schemaName = cursor.acceptTokens("in", "schema") ? cursor.parseIdentifier() : null;
+    if (cursor.isAt(",")) {
+      throw QueryException.createUnsupported(
+          "default privileges of several roles or schemas in one statement");
+    }
+    boolean isRevoke = cursor.acceptTokens("revoke");
+    if (!isRevoke) {
+      cursor.expectTokens("grant");
+    }
+    List<String> words = cursor.parseList(cursor::parseLabel);
+    cursor.acceptTokens("privileges");
+    cursor.expectTokens("on");
+    if (!cursor.acceptTokens("tables")) {
+      throw QueryException.createUnsupported("default privileges on objects other than TABLES");
+    }
+    return new Statement.AlterDefaultPrivileges(
+        ownerName,
+        schemaName,
+        isRevoke,
+        convertPrivileges(words, GrantTarget.TABLE),
+        parseGrantees(isRevoke));
+  }
+
   private GrantTarget parseTarget() {
     if (cursor.acceptTokens("schema")) {
       return GrantTarget.SCHEMA;

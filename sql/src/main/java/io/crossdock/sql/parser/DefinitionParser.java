@@ -172,6 +172,9 @@ final class DefinitionParser {
   }
 
   Statement parseAlter() throws ParseException {
+    if (cursor.acceptTokens("default", "privileges")) {
+      return new AccessParser(cursor).parseDefaultPrivileges();
+    }
     if (cursor.acceptTokens("resource", "group")) {
       String groupName = cursor.parseLabel();
       cursor.expectTokens("set");
@@ -201,6 +204,9 @@ final class DefinitionParser {
       return new Statement.AlterSecret(name.name(), new AccessParser(cursor).parseSecretValue());
     } else if (kind == ObjectKind.JOB && (cursor.isAt("schedule") || cursor.isAt("after"))) {
       return new Statement.AlterJob(name.name(), parseJobTrigger());
+    } else if (EnumSet.of(ObjectKind.TABLE, ObjectKind.VIEW, ObjectKind.SCHEMA).contains(kind)
+        && cursor.acceptTokens("owner", "to")) {
+      return new Statement.ChangeOwner(kind, name, cursor.parseIdentifier());
     } else if (cursor.acceptTokens("rename", "to")) {
       return new Statement.Rename(kind, name, cursor.parseIdentifier());
     } else if (kind == ObjectKind.TABLE && !cursor.isAt("set", "(")) {

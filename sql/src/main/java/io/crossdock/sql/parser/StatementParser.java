@@ -359,7 +359,13 @@ final class StatementParser {
       return new Statement.SetTransaction(parseTransactionModes(true));
     }
     boolean isLocal = !cursor.acceptTokens("session") && cursor.acceptTokens("local");
-    cursor.refuseTokens("role");
+    if (cursor.acceptTokens("role")) {
+      if (!cursor.acceptTokens("=")) {
+        cursor.acceptTokens("to");
+      }
+      return new Statement.SetVariable(
+          "role", cursor.acceptTokens("default") ? null : parseValue(), isLocal);
+    }
     cursor.refuseTokens("authorization");
     cursor.refuseTokens("time", "zone", "interval");
     boolean isTimeZone = cursor.isAt("time", "zone");

@@ -85,6 +85,9 @@ public final class StatementAuthorizer {
           Statement.DropResourceGroup _,
           Statement.AssignResourceGroup _ ->
           access.checkSuperuser("change or assign a resource group");
+      case Statement.ChangeOwner change -> checkOwner(change.kind(), change.name());
+      case Statement.AlterDefaultPrivileges _ ->
+          access.checkAnyPrivilege("alter default privileges");
       case Statement.FinalizeUpgrade _ -> access.checkSuperuser("finalize an upgrade");
       case Statement.AlterSecret _ -> access.checkSuperuser("change a secret");
       case Statement.Call call ->

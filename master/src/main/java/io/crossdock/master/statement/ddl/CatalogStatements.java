@@ -10,6 +10,7 @@ import io.crossdock.master.system.SystemCatalog;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.catalog.Comments;
+import io.crossdock.metastore.catalog.DefaultGrant;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -176,7 +177,11 @@ public final class CatalogStatements {
           .storeAs(scope.transaction(), view.id());
       Relations.dropRelation(scope.transaction(), existing);
     });
-    Relations.createRelation(scope.transaction(), view);
+    if (replaced.isPresent()) {
+      Relations.putRelation(scope.transaction(), view);
+    } else {
+      Relations.createRelation(scope.transaction(), view);
+    }
     scope.transaction().put(ViewBinding.KEYSPACE, view.id(), resolved.binding());
   }
 
@@ -259,6 +264,7 @@ public final class CatalogStatements {
       }
       FunctionStatements.dropFunctionsOfSchema(name.name(), drop.isCascade(), transaction);
       transaction.remove(Relations.SCHEMAS, name.name());
+      DefaultGrant.removeGrants(transaction, grant -> name.name().equals(grant.schemaName()));
       transaction.remove(Grants.KEYSPACE, Grants.buildSchemaKey(name.name()));
       transaction.remove(Comments.KEYSPACE, Grants.buildSchemaKey(name.name()));
     }

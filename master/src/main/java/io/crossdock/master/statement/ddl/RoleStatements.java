@@ -4,6 +4,7 @@ import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.access.AccessControl;
+import io.crossdock.metastore.catalog.DefaultGrant;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -108,6 +109,8 @@ public final class RoleStatements {
       checkOwnsNothing(transaction, name);
       transaction.remove(Role.KEYSPACE, name);
       transaction.remove(RoleOptions.KEYSPACE, name);
+      DefaultGrant.removeGrants(
+          transaction, grant -> grant.ownerName().equals(name) || grant.roleName().equals(name));
       transaction.remove(ResourceGroup.ASSIGNMENTS, name);
       // A later role of the same name must inherit neither members nor privileges.
       transaction

@@ -14,6 +14,7 @@ import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.catalog.DefaultGrant;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.transaction.FileWrites;
@@ -351,6 +352,9 @@ public record WritePlan(
       }
       if (createsTable()) {
         Relations.checkNameAvailable(transaction, table.schemaName(), table.name());
+        if (current.isEmpty()) {
+          DefaultGrant.applyGrants(transaction, table);
+        }
       } else {
         IcebergTable version = tableStore.loadTable(requireNonNull(target.metadataLocation()));
         checkColumnsExist(filledColumns, version);
