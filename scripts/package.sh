@@ -8,7 +8,7 @@ staging_directory=target/package
 distribution_directory=$staging_directory/crossdock
 rm -rf "$staging_directory"
 mkdir -p "$distribution_directory"
-cp -R bin docs journal CHANGELOG.md LICENSE README.md "$distribution_directory"
+cp -R bin docs journal systemd CHANGELOG.md LICENSE README.md "$distribution_directory"
 
 for jar in "$build_directory"/*/*.jar; do
   target=$distribution_directory/lib/${jar#"$build_directory"/}
