@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import io.crossdock.master.session.LdapDirectory;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param restoreLocation the backup with which a new cluster starts; null for none
  */
 public record MasterOptions(
-    @Nullable String restoreLocation, Duration queryHistoryRetention, Duration auditLogRetention) {
+    @Nullable String restoreLocation,
+    Duration queryHistoryRetention,
+    Duration auditLogRetention,
+    @Nullable LdapDirectory ldapDirectory) {
   public static final MasterOptions DEFAULT =
-      new MasterOptions(null, Duration.ofDays(7), Duration.ofDays(90));
+      new MasterOptions(null, Duration.ofDays(7), Duration.ofDays(90), null);
 
   public MasterOptions withRestoreLocation(String location) {
-    return new MasterOptions(location, queryHistoryRetention, auditLogRetention);
+    return new MasterOptions(location, queryHistoryRetention, auditLogRetention, ldapDirectory);
   }
 }

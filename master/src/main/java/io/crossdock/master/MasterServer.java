@@ -234,7 +234,8 @@ public final class MasterServer implements AutoCloseable {
           loadSampler.recordJob(job);
         });
     DurableJobManager durableJobs = new DurableJobManager(services, scheduler, admission);
-    sessionFactory = new MasterSessionFactory(services, this::waitForLeader);
+    sessionFactory =
+        new MasterSessionFactory(services, this::waitForLeader, options.ldapDirectory());
 
     new NodeVersions(context, masters).addTo(systemCatalog);
     new ClusterTables(config, log, masters, workers).addTo(systemCatalog);

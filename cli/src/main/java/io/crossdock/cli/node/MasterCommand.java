@@ -32,6 +32,7 @@ import picocli.CommandLine.Option;
     defaultValueProvider = NodeSettingsProvider.class)
 public final class MasterCommand implements Callable<Integer> {
   @Mixin private NodeOptions node;
+  @Mixin private LdapOptions ldap;
 
   @Option(
       names = "--warehouse",
@@ -176,7 +177,8 @@ public final class MasterCommand implements Callable<Integer> {
             new MasterOptions(
                 restoreLocation == null ? null : resolveLocation(restoreLocation),
                 Duration.ofDays(queryHistoryDays),
-                Duration.ofDays(auditLogDays)));
+                Duration.ofDays(auditLogDays),
+                ldap.createDirectory(node)));
     PostgresServer postgresServer =
         PostgresServer.start(
             new InetSocketAddress(listenHost, sqlPort),

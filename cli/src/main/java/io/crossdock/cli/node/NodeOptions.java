@@ -100,15 +100,17 @@ final class NodeOptions {
 
   /** Returns {@code host}, unless listening on it would expose unencrypted traffic by default. */
   String checkListenHost(String host) throws IOException {
-    if (!allowsPlaintext
-        && !tls.isEnabled()
-        && !Arrays.stream(InetAddress.getAllByName(host))
-            .allMatch(InetAddress::isLoopbackAddress)) {
+    if (!tls.isEnabled() && !allowsPlaintextTo(host)) {
       throw new CommandException(
           host
               + " is not a loopback address and traffic is not encrypted; pass --tls-keystore-file or, on a trusted network, --allow-plaintext");
     }
     return host;
+  }
+
+  boolean allowsPlaintextTo(String host) throws IOException {
+    return allowsPlaintext
+        || Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
   }
 
   /** Returns the data directory. A missing one is created with mode 0700. */

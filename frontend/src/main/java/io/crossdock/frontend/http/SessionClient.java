@@ -9,6 +9,7 @@ import com.ongres.scram.common.StringPreparation;
 import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.result.StatementResult;
+import io.crossdock.master.session.LdapDirectory;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.metastore.catalog.ScramVerifier;
@@ -71,14 +72,10 @@ final class SessionClient implements AutoCloseable {
                   Base64.getDecoder().decode(authorization.substring(BASIC_PREFIX.length())), UTF_8)
               .split(":", 2);
       Optional<SessionClient> client =
-          sessionFactory
-              .findScramVerifier(credentials[0])
-              .filter(
-                  verifier -> credentials.length == 2 && matchesPassword(verifier, credentials[1]))
-              .map(verifier ->
-                  new SessionClient(
-                      credentials[0],
-                      sessionFactory.openSession(credentials[0], verifier, SESSION_SETTINGS)));
+          credentials.length == 2
+              ? openSession(sessionFactory, credentials[0], credentials[1])
+                  .map(session -> new SessionClient(credentials[0], session))
+              : Optional.empty();
       sessionFactory.recordLogin(
           AuditEvent.Kind.HTTP_LOGIN,
           credentials.length == 2 ? credentials[0] : "",
@@ -88,6 +85,19 @@ final class SessionClient implements AutoCloseable {
     } catch (IllegalArgumentException exception) {
       return Optional.empty(); // The header is not Base64, or the password is empty.
     }
+  }
+
+  private static Optional<Session> openSession(
+      SessionFactory sessionFactory, String userName, String password) {
+    Optional<LdapDirectory> directory = sessionFactory.findDirectory(userName);
+    return directory.isPresent()
+        ? directory
+            .filter(server -> server.acceptsPassword(userName, password))
+            .map(_ -> sessionFactory.openSession(userName, null, SESSION_SETTINGS))
+        : sessionFactory
+            .findScramVerifier(userName)
+            .filter(verifier -> matchesPassword(verifier, password))
+            .map(verifier -> sessionFactory.openSession(userName, verifier, SESSION_SETTINGS));
   }
 
   private static boolean matchesPassword(ScramVerifier verifier, String password) {

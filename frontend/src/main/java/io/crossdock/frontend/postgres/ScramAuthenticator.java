@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
+import io.crossdock.master.session.LdapDirectory;
 import io.crossdock.master.session.SessionFactory;
 import io.crossdock.metastore.catalog.ScramVerifier;
 import io.crossdock.vector.QueryException;
@@ -14,11 +15,13 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The server side of SCRAM-SHA-256 (RFC 5802 and 7677), without channel binding. Thread-safe. */
 final class ScramAuthenticator {
   private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int AUTHENTICATION_CLEARTEXT = 3;
   private static final int AUTHENTICATION_SASL = 10;
   private static final int AUTHENTICATION_SASL_CONTINUE = 11;
   private static final int AUTHENTICATION_SASL_FINAL = 12;
@@ -41,11 +44,20 @@ final class ScramAuthenticator {
   }
 
   /**
-   * Runs the exchange up to, but without, AuthenticationOk, and returns the verifier that it used.
-   * Throws 28P01 for a wrong password.
+   * Runs the exchange up to, but without, AuthenticationOk, and returns the verifier that it used,
+   * or null for a user of the LDAP directory. Throws 28P01 for a wrong password.
    */
-  ScramVerifier authenticateUser(String userName, MessageReader reader, MessageWriter writer)
-      throws IOException {
+  @Nullable ScramVerifier authenticateUser(
+      String userName, MessageReader reader, MessageWriter writer) throws IOException {
+    LdapDirectory directory = sessionFactory.findDirectory(userName).orElse(null);
+    if (directory != null) {
+      writer.beginMessage('R').putInt(AUTHENTICATION_CLEARTEXT).endMessage();
+      writer.flush();
+      if (!directory.acceptsPassword(userName, readResponse(reader).readString())) {
+        throw createRefusal(userName);
+      }
+      return null;
+    }
     writer
         .beginMessage('R')
         .putInt(AUTHENTICATION_SASL)
@@ -80,9 +92,7 @@ final class ScramAuthenticator {
     if (!clientFinal.group(2).equals(encodeBase64(clientFirst.group(1).getBytes(UTF_8)))
         || !clientFinal.group(3).equals(nonce)
         || !ScramFunctions.verifyClientProof(MECHANISM, proof, verifier.storedKey(), authMessage)) {
-      throw new QueryException(
-          SqlState.INVALID_PASSWORD,
-          "password authentication failed for user \"" + userName + "\"");
+      throw createRefusal(userName);
     }
     String serverFinal =
         "v="
@@ -127,5 +137,10 @@ final class ScramAuthenticator {
 
   private static String encodeBase64(byte[] bytes) {
     return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  private static QueryException createRefusal(String userName) {
+    return new QueryException(
+        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + userName + "\"");
   }
 }

@@ -6,6 +6,8 @@ import com.google.common.collect.SetMultimap;
 import io.crossdock.master.catalog.ExternalCatalog;
 import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.RoleOptions;
 import io.crossdock.metastore.catalog.ScramVerifier;
@@ -23,11 +25,14 @@ import org.jspecify.annotations.Nullable;
 public final class MasterSessionFactory implements SessionFactory {
   private final StatementServices services;
   private final BooleanSupplier isReady;
+  private final @Nullable LdapDirectory directory;
   private final GroupCommitter groupCommitter;
   private final SetMultimap<String, Session> sessionsByUserName =
       Multimaps.synchronizedSetMultimap(HashMultimap.create());
 
-  public MasterSessionFactory(StatementServices services, BooleanSupplier isReady) {
+  public MasterSessionFactory(
+      StatementServices services, BooleanSupplier isReady, @Nullable LdapDirectory directory) {
+    this.directory = directory;
     this.services = services;
     this.isReady = isReady;
     groupCommitter = new GroupCommitter(services);
@@ -51,8 +56,21 @@ public final class MasterSessionFactory implements SessionFactory {
   }
 
   @Override
+  public Optional<LdapDirectory> findDirectory(String userName) {
+    return Optional.ofNullable(directory)
+        .filter(_ ->
+            isReady.getAsBoolean()
+                && usesDirectory(services.context().log().readSnapshot(), userName));
+  }
+
+  private static boolean usesDirectory(MetadataView view, String userName) {
+    return view.get(Role.KEYSPACE, userName).filter(Role::canLogin).isPresent()
+        && new AccessControl(view, userName).isMemberOf(LdapDirectory.ROLE_NAME);
+  }
+
+  @Override
   public Session openSession(
-      String userName, ScramVerifier verifier, Map<String, String> startupParameters) {
+      String userName, @Nullable ScramVerifier verifier, Map<String, String> startupParameters) {
     String database = startupParameters.getOrDefault("database", DATABASE_NAME);
     if (!database.equals(DATABASE_NAME)) {
       throw new QueryException(
@@ -67,9 +85,11 @@ public final class MasterSessionFactory implements SessionFactory {
             .getLocalSnapshot()
             .get(Role.KEYSPACE, userName)
             .filter(role ->
-                role.canLogin()
-                    && role.verifier() != null
-                    && Arrays.equals(role.verifier().storedKey(), verifier.storedKey()))
+                verifier == null
+                    ? usesDirectory(services.context().log().getLocalSnapshot(), userName)
+                    : role.canLogin()
+                        && role.verifier() != null
+                        && Arrays.equals(role.verifier().storedKey(), verifier.storedKey()))
             .orElseThrow(() ->
                 new QueryException(
                     SqlState.INVALID_PASSWORD,

@@ -18,15 +18,21 @@ public interface SessionFactory {
   /** Returns the verifier of a role that exists, may log in and has a password. */
   Optional<ScramVerifier> findScramVerifier(String userName);
 
+  /** Returns the directory that verifies the password of a role, instead of its verifier. */
+  default Optional<LdapDirectory> findDirectory(String userName) {
+    return Optional.empty();
+  }
+
   /**
    * Opens a session for an authenticated user.
    *
-   * @param verifier what the client was authenticated with; 28P01 if the role no longer has it
+   * @param verifier what the client was authenticated with, or null for the directory; 28P01 if the
+   *     role no longer has it
    * @param startupParameters settings from the startup message, such as {@code application_name};
    *     {@code user} and {@code database} may be among them
    */
   Session openSession(
-      String userName, ScramVerifier verifier, Map<String, String> startupParameters);
+      String userName, @Nullable ScramVerifier verifier, Map<String, String> startupParameters);
 
   /** Adds a login to the audit log; {@code failure} is null for a success. Does not block. */
   void recordLogin(
