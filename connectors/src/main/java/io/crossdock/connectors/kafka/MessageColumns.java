@@ -20,7 +20,6 @@ final class MessageColumns {
   private final List<String> columnNames;
   private final DataType rowType;
   private final JsonDecoder decoder;
-  private final MessageJson formatter;
   private final BytesVector messages = new BytesVector(DataType.BYTEA);
   private final int[] rowIndexes = new int[RowBatch.MAX_ROW_COUNT];
   private final @Nullable String[] errors = new String[RowBatch.MAX_ROW_COUNT];
@@ -32,9 +31,7 @@ final class MessageColumns {
   MessageColumns(
       SourceDefinition source,
       List<DataType.Field> columns,
-      Predicate<String> isKept,
-      MessageJson formatter) {
-    this.formatter = formatter;
+      Predicate<String> isKept) {
     List<String> names = columns.stream().map(DataType.Field::name).toList();
     columnNames = names.stream().filter(isKept).toList();
     rowType = DataType.ofRow(columns);
@@ -71,7 +68,7 @@ final class MessageColumns {
   }
 
   /** Like {@link #setJson}, for a {@linkplain MessageJson message value}. */
-  void setValue(int recordIndex, Object value) {
+  void setValue(int recordIndex, Object value, MessageJson formatter) {
     if (!(value instanceof Map)) {
       throw MessageJson.createInvalid("the row is not an object or record with fields");
     }

@@ -78,7 +78,7 @@ record MetadataColumn(DataType.Field column, RecordField field, boolean isRequir
     if (!(output instanceof ArrayVector maps)) {
       Map<String, @Nullable String> texts = new LinkedHashMap<>();
       headers.forEach((name, value) -> texts.put(name, value == null ? null : toText(value)));
-      byte[] json = new MessageJson(false).formatValue(texts, output.getType());
+      byte[] json = new MessageJson(false, false).formatValue(texts, output.getType());
       ValueText.appendParsed(json, 0, json.length, ZoneOffset.UTC, output);
       return;
     }

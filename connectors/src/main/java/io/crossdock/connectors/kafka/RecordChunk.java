@@ -28,7 +28,7 @@ public final class RecordChunk {
 
   /** What the chunks of a source contain. {@code registry} has the schemas of their records. */
   record Layout(
-      boolean hasKeys, boolean hasHeaders, int maxRecordCount, @Nullable SchemaRegistry registry) {
+      boolean hasKeys, boolean hasHeaders, int maxRecordCount, SourceEncoding encoding, @Nullable SchemaRegistry registry) {
     static Layout ofSource(SourceDefinition source) {
       SourceEncoding encoding = SourceEncoding.parseOptions(source.options());
       return new Layout(
@@ -37,6 +37,7 @@ public final class RecordChunk {
           // An update of a primary key has two rows.
           RowBatch.MAX_ROW_COUNT
               / (encoding.envelope() == SourceEncoding.Envelope.DEBEZIUM ? 2 : 1),
+ encoding,
           encoding.registryUrl() == null
               ? null
               : new SchemaRegistry(encoding.registryUrl(), source));
@@ -49,7 +50,7 @@ public final class RecordChunk {
   private final long[] timestamps = new long[RowBatch.MAX_ROW_COUNT];
   private final List<byte @Nullable []> keys = new ArrayList<>();
   private final List<Map<String, byte @Nullable []>> headers = new ArrayList<>();
-  private Layout layout = new Layout(false, false, 0, null);
+  private Layout layout = new Layout(false, false, 0, SourceEncoding.parseOptions(Map.of()), null);
   private long metadataBytes;
   private int partitionId;
   private LogPosition nextPosition = new LogPosition(0, -1);
@@ -108,6 +109,11 @@ public final class RecordChunk {
   /** The last header of each name counts. */
   Map<String, byte @Nullable []> getHeaders(int recordIndex) {
     return headers.get(recordIndex);
+  }
+
+  /** Returns the source's current options, which can be newer than those of an output's plan. */
+  SourceEncoding getEncoding() {
+    return layout.encoding();
   }
 
   @Nullable SchemaRegistry getRegistry() {

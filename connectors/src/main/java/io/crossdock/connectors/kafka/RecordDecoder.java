@@ -1,5 +1,8 @@
 package io.crossdock.connectors.kafka;
 
+import io.crossdock.connectors.schema.UnsupportedChangeException;
+import java.util.Optional;
+import io.crossdock.vector.QueryException;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -111,6 +114,22 @@ public final class RecordDecoder {
       }
     }
     return new DecodedChunk(new RowBatch(outputs, rowCount), recordIndexes, errors);
+  }
+
+  /**
+   * Returns the error that stops a reader of the latest decoded {@code chunk}, if a change at or after
+   * {@code firstOffset} cannot be applied.
+   */
+  public Optional<QueryException> findFatalError(RecordChunk chunk, long firstOffset) {
+    if (chunk.getEncoding().skipsUnsupportedChanges()) {
+      return Optional.empty();
+    }
+    return messages.getUnsupportedChanges().entrySet().stream()
+        .filter(change -> chunk.getOffset(change.getKey()) >= firstOffset)
+        .findFirst()
+        .map(change -> new UnsupportedChangeException(
+            "cannot apply offset %d of partition %d of topic \"%s\": %s. To omit the change and keep stale rows, set %s = 'skip' on the source"
+                .formatted(chunk.getOffset(change.getKey()), chunk.getPartitionId(), KafkaSettings.getTopic(source), change.getValue(), SourceEncoding.ON_UNSUPPORTED_CHANGE)));
   }
 
   private @Nullable String findError(RecordChunk chunk, int recordIndex) {

@@ -1,5 +1,8 @@
 package io.crossdock.connectors.kafka;
 
+import io.crossdock.connectors.schema.UnsupportedChangeException;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.connectors.schema.ConnectJson;
@@ -28,11 +31,14 @@ final class RecordMessages {
   private final ConnectJson valueJson = new ConnectJson();
   private final ConnectJson keyJson = new ConnectJson();
   private final BitSet tombstones = new BitSet();
+  private final NavigableMap<Integer, String> unsupportedChanges = new TreeMap<>();
+  private final MessageJson formatter;
+  private final MessageJson base64Formatter = new MessageJson(true, true);
 
   RecordMessages(SourceDefinition source, List<String> columnNames) {
     envelope = SourceEncoding.parseOptions(source.options()).envelope();
     hasSingleKeyColumn = source.primaryKey().size() == 1;
-    MessageJson formatter = new MessageJson(envelope == Envelope.DEBEZIUM);
+    formatter = new MessageJson(envelope == Envelope.DEBEZIUM, false);
     List<DataType.Field> columns =
         source.columns().stream()
             .filter(column -> !source.metadataColumns().containsKey(column.name()))
@@ -43,10 +49,9 @@ final class RecordMessages {
         new MessageColumns(
             source,
             columns,
-            name -> columnNames.contains(name) || source.primaryKey().contains(name),
-            formatter);
-    keys = new MessageColumns(source, keyColumns, _ -> true, formatter);
-    oldKeys = new MessageColumns(source, keyColumns, _ -> true, formatter);
+            name -> columnNames.contains(name) || source.primaryKey().contains(name));
+    keys = new MessageColumns(source, keyColumns, _ -> true);
+    oldKeys = new MessageColumns(source, keyColumns, _ -> true);
   }
 
   /** A record that has neither a new row nor an error here is a deletion. */
@@ -69,9 +74,15 @@ final class RecordMessages {
     return envelope == Envelope.DEBEZIUM && tombstones.get(recordIndex);
   }
 
+  /** Returns the message of each {@link UnsupportedChangeException}, by record index. */
+  NavigableMap<Integer, String> getUnsupportedChanges() {
+    return unsupportedChanges;
+  }
+
   void decodeChunk(RecordChunk chunk) {
     List.of(newRows, keys, oldKeys).forEach(MessageColumns::clearMessages);
     tombstones.clear();
+    unsupportedChanges.clear();
     if (envelope == Envelope.NONE && chunk.getRegistry() == null) {
       newRows.decodeJson(chunk.getPayloads(), chunk.getRecordCount());
       return;
@@ -81,15 +92,31 @@ final class RecordMessages {
         readValue(chunk, i);
       } catch (QueryException e) {
         newRows.setError(i, e);
+ recordFailure(i, e);
       }
       try {
         readKey(chunk, i);
       } catch (QueryException e) {
         keys.setError(i, e);
+ recordFailure(i, e);
       }
     }
     List.of(newRows, keys, oldKeys)
         .forEach(columns -> columns.decodeMessages(chunk.getRecordCount()));
+  }
+
+  private void recordFailure(int recordIndex, QueryException failure) {
+    if (failure instanceof UnsupportedChangeException) {
+      newRows.setError(recordIndex, failure);
+      unsupportedChanges.put(recordIndex, failure.getMessage());
+    }
+  }
+
+  /** Returns the formatter for the latest message of {@code json} or of the registry. */
+  private MessageJson selectFormatter(RecordChunk chunk, ConnectJson json) {
+    boolean hasSchema = chunk.getRegistry() != null || json.hasAppliedSchema();
+    return envelope != Envelope.DEBEZIUM || hasSchema || chunk.getEncoding().hasTextDecimals()
+        ? formatter : base64Formatter;
   }
 
   private void readValue(RecordChunk chunk, int recordIndex) {
@@ -107,18 +134,18 @@ final class RecordMessages {
     if (value == null) {
       tombstones.set(recordIndex);
     } else if (envelope != Envelope.DEBEZIUM) {
-      newRows.setValue(recordIndex, value);
+      newRows.setValue(recordIndex, value, formatter);
     } else if (value instanceof Map<?, ?> change && change.get("op") instanceof String operation) {
-      readChange(recordIndex, operation, change);
+      readChange(recordIndex, operation, change, selectFormatter(chunk, valueJson));
     } else {
       throw MessageJson.createInvalid(
           "the value is not a Debezium envelope, because it has no field \"op\"");
     }
   }
 
-  private void readChange(int recordIndex, String operation, Map<?, ?> change) {
+  private void readChange(int recordIndex, String operation, Map<?, ?> change, MessageJson rowFormatter) {
     if (change.get("before") instanceof Map<?, ?> oldRow) {
-      oldKeys.setValue(recordIndex, oldRow);
+      oldKeys.setValue(recordIndex, oldRow, rowFormatter);
     }
     switch (operation) {
       case "c", "r", "u" -> {
@@ -127,16 +154,25 @@ final class RecordMessages {
           throw MessageJson.createInvalid(
               "the Debezium operation \"%s\" has no row in \"after\"".formatted(operation));
         }
-        newRows.setValue(recordIndex, newRow);
+        newRows.setValue(recordIndex, newRow, rowFormatter);
       }
       case "d" -> {}
       case "t" ->
-          throw MessageJson.createInvalid(
-              "the table was truncated, which deletes no row of the source");
+          throw new UnsupportedChangeException(
+              "the table was truncated; create the source again, with a startup_mode that starts after this record");
       default ->
           throw MessageJson.createInvalid(
               "the Debezium operation \"%s\" is not c, r, u or d".formatted(operation));
     }
+  }
+
+  /** Returns false for text in braces, such as a GUID. */
+  private static boolean startsObject(byte[] key) {
+    int index = 1;
+    while (index < key.length && Character.isWhitespace(key[index])) {
+      index++;
+    }
+    return index < key.length && key[0] == '{' && (key[index] == '"' || key[index] == '}');
   }
 
   /** A key has fields, or is the value of the primary key's only column. */
@@ -148,13 +184,14 @@ final class RecordMessages {
     SchemaRegistry registry = chunk.getRegistry();
     boolean hasPrefix = SchemaRegistry.findSchemaId(ByteBuffer.wrap(key)) > 0;
     int firstByte = key.length == 0 ? -1 : key[0];
+    boolean isObject = startsObject(key);
     Object value;
     if (hasPrefix && registry != null) {
       value = registry.decodeMessage(key);
-    } else if (firstByte == '{' && envelope == Envelope.UPSERT && !keyJson.isWrapped(key)) {
+    } else if (isObject && envelope == Envelope.UPSERT && !keyJson.isWrapped(key)) {
       keys.setJson(recordIndex, key);
       return;
-    } else if (hasPrefix || firstByte == '{' || firstByte == '"') {
+    } else if (hasPrefix || isObject || firstByte == '"') {
       value = keyJson.decodeMessage(key);
     } else if (MetadataColumn.isText(key)) {
       value = new String(key, UTF_8);
@@ -164,9 +201,9 @@ final class RecordMessages {
     }
 
     if (value instanceof Map) {
-      keys.setValue(recordIndex, value);
+      keys.setValue(recordIndex, value, selectFormatter(chunk, keyJson));
     } else if (value != null && hasSingleKeyColumn) {
-      keys.setValue(recordIndex, Map.of(keys.getColumnNames().getFirst(), value));
+      keys.setValue(recordIndex, Map.of(keys.getColumnNames().getFirst(), value), firstByte == '"' ? selectFormatter(chunk, keyJson) : formatter);
     }
   }
 }

@@ -29,12 +29,20 @@ public final class ConnectJson {
   private JsonNode schema = MissingNode.getInstance();
   private int payloadStart;
   private int payloadEnd;
+  private boolean hasAppliedSchema;
 
   /** Returns the {@linkplain MessageJson message value}, without any wrapper. */
   public @Nullable Object decodeMessage(byte[] message) {
-    return isWrapped(message)
+    boolean isWrapped = isWrapped(message);
+    hasAppliedSchema = isWrapped && !schema.isNull();
+    return isWrapped
         ? applySchema(schema, MessageJson.parseJson(message, payloadStart, payloadEnd))
         : MessageJson.parseJson(message, findStart(message), message.length);
+  }
+
+  /** Returns true if the message of the latest {@link #decodeMessage} had a schema. */
+  public boolean hasAppliedSchema() {
+    return hasAppliedSchema;
   }
 
   /** Returns true if {@code message} is an object with only a schema and a payload. */

@@ -2,7 +2,6 @@ package io.crossdock.connectors.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import io.crossdock.connectors.json.FieldNames;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -11,7 +10,6 @@ import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.JsonScanner;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -31,11 +29,6 @@ public final class MessageJson {
   static final JsonMapper MAPPER =
       JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
 
-  private static final String UNAVAILABLE_TEXT = "__debezium_unavailable_value";
-  private static final byte[] UNAVAILABLE_BYTES = UNAVAILABLE_TEXT.getBytes(UTF_8);
-  private static final List<String> UNAVAILABLE_NUMBERS =
-      UNAVAILABLE_TEXT.chars().mapToObj(Integer::toString).toList();
-
   /** A string that contains a JSON document. */
   record JsonText(String text) {}
 
@@ -43,15 +36,17 @@ public final class MessageJson {
   record UnreadableValue(String reason) {}
 
   private final boolean isDebezium;
+  private final boolean hasBase64Decimals;
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private final IdentityHashMap<DataType, FieldNames> namesByRowType = new IdentityHashMap<>();
 
   /**
    * With {@code isDebezium}, a value without a logical type has the encoding that Debezium uses for
-   * its column's type.
+   * its column's type. With {@code hasBase64Decimals}, a string can be an undecoded decimal.
    */
-  public MessageJson(boolean isDebezium) {
+  public MessageJson(boolean isDebezium, boolean hasBase64Decimals) {
     this.isDebezium = isDebezium;
+    this.hasBase64Decimals = hasBase64Decimals;
   }
 
   /** Returns the error of a record that goes to the error table. */
@@ -84,10 +79,11 @@ public final class MessageJson {
   }
 
   private void writeValue(JsonGenerator json, @Nullable Object value, DataType type) {
-    if (isDebezium && isUnavailable(value)) {
-      throw createInvalid(
-          "the change lacks an unchanged large value (%s); set REPLICA IDENTITY FULL on the table"
-              .formatted(UNAVAILABLE_TEXT));
+    if (isDebezium) {
+      DebeziumValues.checkAvailable(value);
+    }
+    if (hasBase64Decimals && type.isNumber() && value instanceof String text) {
+      DebeziumValues.checkNotBase64(text);
     }
     switch (value) {
       case null -> json.writeNull();
@@ -160,16 +156,5 @@ public final class MessageJson {
       }
     });
     json.writeEndObject();
-  }
-
-  private static boolean isUnavailable(@Nullable Object value) {
-    return switch (value) {
-      case String text -> text.equals(UNAVAILABLE_TEXT);
-      case JsonText(String text) -> text.equals(UNAVAILABLE_TEXT);
-      case byte[] bytes -> Arrays.equals(bytes, UNAVAILABLE_BYTES);
-      case List<?> elements ->
-          Lists.transform(elements, String::valueOf).equals(UNAVAILABLE_NUMBERS);
-      case null, default -> false;
-    };
   }
 }

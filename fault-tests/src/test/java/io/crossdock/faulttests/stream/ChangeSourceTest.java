@@ -106,6 +106,15 @@ class ChangeSourceTest {
   }
 
   @Test
+  void textKeyCanStartWithABrace() throws Exception {
+    MirroredSource source = new MirroredSource(fixture, "guids", "id TEXT PRIMARY KEY", UPSERT);
+    source.sendChange("{3F25}", "{'id': '{3F25}'}");
+    source.sendChange("{4E36}", "{'id': '{4E36}'}");
+    source.sendChange("{3F25}", null);
+    source.assertRows("*", "{4E36}");
+  }
+
+  @Test
   void debeziumSourceAppliesSnapshotsDuplicatesAndKeyChanges() throws Exception {
     MirroredSource source =
         new MirroredSource(
@@ -122,12 +131,22 @@ class ChangeSourceTest {
     }
     source.sendChange("{'other': 1}", "{'op': 'd', 'before': {'id': 4}}");
     source.sendChange("{'other': 1}", null);
-    source.sendChange(null, "{'op': 't'}");
     source.sendChange("{'id': 1}", "{'id': 1}");
-    source.sendChange(
-        "{'id': 1}", "{'op': 'u', 'after': {'id': 1, 'day': '__debezium_unavailable_value'}}");
     source.assertRows("*", "1|1970-01-03");
-    source.assertErrors("truncated", "not a Debezium envelope", "REPLICA IDENTITY FULL");
+    source.assertErrors("not a Debezium envelope");
+  }
+
+  @Test
+  void changeThatCannotBeAppliedStopsItsReaders() throws Exception {
+    MirroredSource source = new MirroredSource(fixture, "stopped", "id BIGINT PRIMARY KEY, price NUMERIC(10, 2)", DEBEZIUM);
+    source.sendChange("1000", "{'op': 'c', 'after': {'price': '1234'}}");
+    source.assertFailureAndResume("Base64", "decimal_handling_mode = 'string'");
+    source.assertRows("*", "1000|1234.00");
+
+    source.sendChange(null, "{'op': 't'}");
+    source.assertFailureAndResume("offset 1 of partition 0", "on_unsupported_change = 'skip'");
+    source.assertRows("*", "1000|1234.00");
+    source.assertErrors("truncated");
   }
 
   @Test

@@ -110,7 +110,7 @@ public final class StreamOptions {
         changes,
         Sets.union(
             EventFormat.listUnitOptionNames(source.columns()),
-            Set.of(PARALLELISM, CHECKPOINT_INTERVAL)));
+            Set.of(PARALLELISM, CHECKPOINT_INTERVAL, SourceEncoding.DECIMAL_HANDLING_MODE, SourceEncoding.ON_UNSUPPORTED_CHANGE)));
     Map<String, String> options = new TreeMap<>(source.options());
     options.putAll(EventFormat.addUnitCheck(changes));
     SourceDefinition changed = source.withOptions(options);
@@ -120,6 +120,7 @@ public final class StreamOptions {
 
   private static void checkAlterableOptions(SourceDefinition source) {
     var _ = EventFormat.parseOptions(source.options());
+    var _ = SourceEncoding.parseOptions(source.options());
     getParallelism(source);
     if (getCheckpointInterval(source).compareTo(MIN_CHECKPOINT_INTERVAL) < 0) {
       throw createInvalid(

@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import java.util.SequencedMap;
+import io.crossdock.vector.QueryException;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.connectors.json.JsonDecoder;
@@ -200,6 +202,18 @@ final class SharedReader implements AutoCloseable {
       memory.forceResize(bufferBytes);
     }
     return groups.stream().map(group -> decodeChunk(group, chunk)).toList();
+  }
+
+  /** Returns, by output id, the errors of the outputs that the latest {@code chunk} stops. */
+  SequencedMap<String, QueryException> findFatalErrors(RecordChunk chunk) {
+    SequencedMap<String, QueryException> errors = new LinkedHashMap<>();
+    for (DecodingGroup group : groups) {
+      for (EventPipeline pipeline : group.pipelines()) {
+        group.decoder().findFatalError(chunk, pipeline.getPosition(chunk.getPartitionId()).nextOffset())
+            .ifPresent(error -> errors.put(pipeline.getOutputId(), error));
+      }
+    }
+    return errors;
   }
 
   private Events decodeChunk(DecodingGroup group, RecordChunk chunk) {

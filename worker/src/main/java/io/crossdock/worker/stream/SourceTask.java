@@ -1,5 +1,7 @@
 package io.crossdock.worker.stream;
 
+import java.util.SequencedMap;
+import io.crossdock.vector.QueryException;
 import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.Step;
@@ -129,6 +131,11 @@ final class SourceTask extends StreamTask {
     }
     if (decoded.isEmpty()) {
       return !addBlocker(reader.getBlockingFuture(), blockers);
+    }
+    SequencedMap<String, QueryException> errors = reader.findFatalErrors(decoded.getFirst().chunk());
+    if (!errors.isEmpty()) {
+      setActiveOutputIds(List.copyOf(errors.keySet()));
+      throw errors.sequencedValues().getFirst();
     }
     eventCount += decoded.getFirst().rows().rowCount();
     recordMillis = Math.max(recordMillis, decoded.getFirst().chunk().getLastTimestampMillis());

@@ -1,0 +1,69 @@
+package io.crossdock.connectors.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.crossdock.plan.SourceEncoding;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Rejects the {@linkplain MessageJson message values} of Debezium that a column would misread. */
+final class DebeziumValues {
+  private static final String UNAVAILABLE_TEXT = "__debezium_unavailable_value";
+  private static final byte[] UNAVAILABLE_BYTES = UNAVAILABLE_TEXT.getBytes(UTF_8);
+
+  /** The placeholders for text, for the element of a {@code uuid[]}, and for an {@code hstore}. */
+  private static final List<String> UNAVAILABLE_STRINGS =
+      List.of(
+          UNAVAILABLE_TEXT,
+          UUID.nameUUIDFromBytes(UNAVAILABLE_BYTES).toString(),
+          "{\"%1$s\":\"%1$s\"}".formatted(UNAVAILABLE_TEXT));
+
+  /** The characters of the strings that are both Base64 and a number, such as 12e3 and 0x1F. */
+  private static final Pattern BASE64_NUMBER = Pattern.compile("[0-9+][0-9A-Za-z+]*");
+
+  private DebeziumValues() {}
+
+  /** Rejects the placeholder for a TOAST value that an update has not changed. */
+  static void checkAvailable(@Nullable Object value) {
+    boolean isUnavailable =
+        switch (value) {
+          case String text -> UNAVAILABLE_STRINGS.contains(text);
+          case MessageJson.JsonText(String text) -> UNAVAILABLE_STRINGS.contains(text);
+          case byte[] bytes -> Arrays.equals(bytes, UNAVAILABLE_BYTES);
+          case List<?> elements ->
+              elements.size() == UNAVAILABLE_BYTES.length
+                  && IntStream.range(0, elements.size())
+                      .allMatch(i -> equalsInteger(elements.get(i), UNAVAILABLE_BYTES[i]));
+          case null, default -> false;
+        };
+    if (isUnavailable) {
+      throw new UnsupportedChangeException(
+          "the change lacks an unchanged large value (%s); set REPLICA IDENTITY FULL on the table"
+              .formatted(UNAVAILABLE_TEXT));
+    }
+  }
+
+  /** Rejects the {@code text} of a number column if it can be the Base64 of an unscaled decimal. */
+  static void checkNotBase64(String text) {
+    if (text.length() % 4 != 0 || !BASE64_NUMBER.matcher(text).matches()) {
+      return;
+    }
+    String reason =
+        "a number in a string without a schema can be a decimal in Base64; set decimal.handling.mode=string in Debezium, and %s = 'string' on the source"
+            .formatted(SourceEncoding.DECIMAL_HANDLING_MODE);
+    // Debezium's text has no plus sign, exponent or radix.
+    throw text.chars().allMatch(Character::isDigit)
+        ? new UnsupportedChangeException(reason)
+        : MessageJson.createInvalid(reason);
+  }
+
+  private static boolean equalsInteger(@Nullable Object element, int expected) {
+    return element instanceof TemporalValue time
+        ? time.count() == expected
+        : String.valueOf(element).matches(expected + "(\\.0+)?");
+  }
+}

@@ -1,0 +1,64 @@
+package io.crossdock.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.text.ValueText;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+
+class RecordDecoderTest {
+  private static final String PLACEHOLDER = "__debezium_unavailable_value";
+
+  @Test
+  void neverReadsBase64AsNumber() {
+    assertThat(decodeValue(DataType.BIGINT, "'1234'")).startsWith("fatal").contains("Base64");
+    for (String text : List.of("'12e3'", "'+123'", "'1E+2'", "'+inf'")) {
+      assertThat(decodeValue(DataType.DOUBLE, text)).startsWith("invalid").contains("Base64");
+    }
+    for (String text : List.of("'12.5'", "'-123'", "'12345'", "'Infinity'", "1234")) {
+      assertThat(decodeValue(DataType.DOUBLE, text)).isEqualTo(text.replace("'", ""));
+    }
+    assertThat(decodeValue(DataType.TEXT, "'1234'")).isEqualTo("1234");
+  }
+
+  @Test
+  void placeholderOfEachTypeIsFatal() {
+    Map.of(
+            DataType.TEXT, "'%s'".formatted(PLACEHOLDER),
+            DataType.JSONB, "'{\\'%1$s\\':\\'%1$s\\'}'".formatted(PLACEHOLDER),
+            DataType.ofArray(DataType.TEXT), "['%s']".formatted(PLACEHOLDER),
+            DataType.ofArray(DataType.UUID), "['%s']".formatted(UUID.nameUUIDFromBytes(PLACEHOLDER.getBytes(UTF_8))),
+            DataType.ofArray(DataType.BIGINT), formatPlaceholderBytes("%d"),
+            DataType.ofArray(DataType.DOUBLE), formatPlaceholderBytes("%d.0"),
+            DataType.ofArray(DataType.REAL), formatPlaceholderBytes("'%d.00'"))
+        .forEach((type, json) -> assertThat(decodeValue(type, json)).startsWith("fatal").contains("REPLICA IDENTITY FULL"));
+  }
+
+  private static String formatPlaceholderBytes(String elementFormat) {
+    return PLACEHOLDER.chars().mapToObj(elementFormat::formatted).collect(joining(",", "[", "]"));
+  }
+
+  /** Returns the value or the error of a Debezium update. {@code json} has single quotes. */
+  private static String decodeValue(DataType type, String json) {
+    SourceDefinition source =
+        new SourceDefinition("s", List.of(new DataType.Field("id", DataType.BIGINT), new DataType.Field("v", type)),
+            null, 0, Map.of("topic", "t", "envelope", "debezium"), List.of(), Map.of(), List.of("id"));
+    String change = "{'op': 'u', 'after': {'v': %s, 'undeclared': '%s'}}".formatted(json, PLACEHOLDER);
+    RecordChunk chunk = new RecordChunk();
+    chunk.reset(RecordChunk.Layout.ofSource(source), 0, 1);
+    chunk.appendRecord(new ConsumerRecord<>("t", 0, 0, UTF_8.encode("1"), UTF_8.encode(change.replace('\'', '"'))));
+    RecordDecoder decoder = new RecordDecoder(source, List.of("v"));
+    RecordDecoder.DecodedChunk decoded = decoder.decodeChunk(chunk);
+    return decoded.errors().isEmpty()
+        ? ValueText.format(decoded.rows().getColumn(0), 0, ZoneOffset.UTC)
+        : (decoder.findFatalError(chunk, 0).isPresent() ? "fatal: " : "invalid: ") + decoded.errors().getFirst().reason();
+  }
+}
