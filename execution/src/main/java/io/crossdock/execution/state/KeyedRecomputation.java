@@ -56,18 +56,17 @@ final class KeyedRecomputation extends BufferedOperator {
       OperatorContext operatorContext,
       List<StateFileManifest> manifests,
       long checkpointId,
-      long nowMicros) {
+      long nowMicros,
+ long firstUnreadMicros) {
     super(context, checkpointId, nowMicros);
     this.function = function;
 
     inputColumns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
     KeyedFunction.Locality locality = function.locality();
-    store =
-        addStore(
-            new RowStore(
-                shared,
-                createLayout(inputColumns, -1, locality == null ? null : locality.order()),
-                manifests));
+    RowLayout layout = createLayout(inputColumns, -1, locality == null ? null : locality.order());
+    store = addStore(LastChangeStore.storesLastChanges(context, inputColumns)
+        ? new LastChangeStore(shared, layout, manifests, inputColumns, firstUnreadMicros)
+        : new RowStore(shared, layout, manifests));
     // With the sort, and the results before and after, a key takes about 6 times its size.
     store.limitLoads(operatorContext.getDirectTableBytes());
     plan = new RecomputedPlan(function.plan(), operatorContext, store);

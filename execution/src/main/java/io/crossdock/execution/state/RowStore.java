@@ -127,7 +127,7 @@ class RowStore extends SortedStore {
 
   @Override
   final void addChunkWriteSteps(StateFileWriter output, List<StateRun> inputs) {
-    addChunkSteps(() -> addWriteStep(output, chunk, chunk.getSortedRows()));
+    addChunkSteps(() -> addWriteStep(output, chunk, selectMergedRows(chunk)));
   }
 
   @Override
@@ -143,6 +143,11 @@ class RowStore extends SortedStore {
   /** Adds the steps that order the rows of a merge. */
   void addOrderSteps(WeightedRows rows) {
     rows.addConsolidationSteps(steps);
+  }
+
+  /** Returns the sorted rows of {@code rows} that a merge writes. */
+  int[] selectMergedRows(WeightedRows rows) {
+    return rows.getSortedRows();
   }
 
   /** Returns the location of each of {@code rows}, whose leading columns are the values. */

@@ -47,7 +47,7 @@ abstract class SortedStore implements AutoCloseable {
     rewriter = new RunRewriter(context, this, layout, runs, reader);
     merges = new MergeScheduler(context, runs, rewriter);
     runs.listFiles().forEach(shared.cache()::addRestoredFile);
-    if (runs.listRuns().size() > 1 && runs.listFiles().stream().allMatch(StateFile::hasStaleRows)) {
+    if (hasOnlyStaleFiles()) {
       rewriter.addFullMergeSteps();
     } else {
       for (StateFile file : runs.listFiles()) {
@@ -59,6 +59,12 @@ abstract class SortedStore implements AutoCloseable {
       }
     }
     shared.cache().prefetchNewestFiles(runs.listFiles());
+  }
+
+  /** Returns true if the restore merges all files. */
+  final boolean hasOnlyStaleFiles() {
+    List<StateFile> files = runs.listFiles();
+    return !files.isEmpty() && files.stream().allMatch(StateFile::hasStaleRows);
   }
 
   /**

@@ -122,6 +122,25 @@ class ErasureTest {
   }
 
   @Test
+  void erasesADeletedPrimaryKey() throws Exception {
+    String key = "Jv4#Qz8!Wy";
+    fixture.createTopic("accounts", 2);
+    fixture.executeSql(
+        fixture.formatCreateSource("accounts", "accounts", "email TEXT PRIMARY KEY, v INTEGER", "envelope = 'upsert'"),
+        "CREATE MATERIALIZED VIEW balances AS SELECT v FROM accounts");
+    fixture.sendChange("accounts", 0, key, "{'v': 1}");
+    fixture.sendChange("accounts", 0, key, null);
+    fixture.waitUntilCommitted("balances");
+    fixture.sendChange("accounts", 0, "other", "{'v': 2}");
+    fixture.waitUntilCommitted("balances");
+
+    eraseValue("balances", key);
+    fixture.sendChange("accounts", 0, key, "{'v': 3}");
+    fixture.waitUntilCommitted("balances");
+    fixture.assertRows("SELECT sum(v) FROM balances", "5");
+  }
+
+  @Test
   void erasesTheValuesOfDroppedColumnsWithOneRewrite() throws Exception {
     fixture.executeSql(
         "CREATE TABLE \"Customers\" WITH (compression = 'uncompressed') AS SELECT 'first secret' AS ssn, 1 AS \"Id\", ARRAY['second secret'] AS notes",

@@ -67,7 +67,7 @@ class IncrementalViewTest {
   }
 
   private static List<List<Object>> generateEvents(
-      SimulatedJob job, String name, List<List<Object>> rows, int step, Random random) {
+      SimulatedJob job, String name, List<List<Object>> rows, int step, long nowMicros, Random random) {
     List<List<Object>> events = new ArrayList<>();
     for (List<Object> row : rows) {
       List<Object> event = new ArrayList<>(row);
@@ -80,7 +80,7 @@ class IncrementalViewTest {
             List.of(
                 random.nextLong(3),
                 step * 10_000L + events.size(),
-                step + random.nextLong(3),
+                nowMicros + TimeUnit.SECONDS.toMicros(30 * random.nextLong(3)),
                 random.nextInt(4) == 0));
       }
       events.add(event);
@@ -127,6 +127,7 @@ class IncrementalViewTest {
                             .limit(random.nextInt(random.nextBoolean() ? 4 : maxEventCount))
                             .toList(),
                         stepIndex,
+ time.nowMicros(),
                         random));
         String description = "seed %d, step %d: %s".formatted(seed, step, queries);
         assertThatCode(

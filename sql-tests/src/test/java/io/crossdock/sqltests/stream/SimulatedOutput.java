@@ -288,7 +288,7 @@ final class SimulatedOutput implements AutoCloseable {
             new StepQueue(),
             () -> budgetBytes);
     return KeyedOperators.createOperator(
-        stateContext, context, files, checkpointId, time.nowMicros());
+        stateContext, context, files, checkpointId, time.nowMicros(), time.nowMicros());
   }
 
   private List<RowBatch> combineRows(ChannelFormat format, List<RowBatch> batches) {

@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -133,12 +134,24 @@ final class KeyedTask extends StreamTask {
             context,
             stored.files(),
             interval.checkpointId(),
-            interval.getNowMicros(id.outputId()));
+            interval.getNowMicros(id.outputId()), findFirstUnreadMicros());
     if (!stored.ranges().isEmpty()) {
       migration = new RangeMigration(stateContext, (KeyedAggregation) operator);
       stored.ranges().forEach(migration::addMigrationSteps);
     }
     return operator;
+  }
+
+  /** Returns the record timestamp up to which the output has read all sources with a primary key. */
+  private long findFirstUnreadMicros() {
+    OutputSpec spec = node.getSpec();
+    return IntStream.range(0, spec.sourceIds().size())
+        .filter(index -> !spec.plan().listSources().get(index).primaryKey().isEmpty())
+        .mapToObj(index -> requireNonNull(node.output().offsets().get(spec.sourceIds().get(index))))
+        .flatMap(offsets -> offsets.positions().values().stream())
+        .mapToLong(position -> TimeUnit.MILLISECONDS.toMicros(position.timeMillis()))
+        .min()
+        .orElse(Long.MIN_VALUE);
   }
 
   @Override

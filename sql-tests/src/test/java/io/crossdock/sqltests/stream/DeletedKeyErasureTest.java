@@ -1,0 +1,48 @@
+package io.crossdock.sqltests.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An erasure removes the deleted keys of an upsert source from the state, without changing the result. */
+class DeletedKeyErasureTest {
+  private static final StepTime TIME = new StepTime(100, Long.MIN_VALUE);
+  private static final String QUERY = "SELECT count(*), sum(v) FROM upserts";
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void retainsOnlyCurrentRowsAndRecentChanges(int seed, @TempDir Path directory) throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(seed))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 9000, 0, 10, false);
+      commitChanges(job, 0, 6000, 1, 20, false);
+      commitChanges(job, 0, 3000, 2, 30, true);
+      commitChanges(job, 8000, 9000, 0, 200, true);
+
+      view.restoreCheckpoint(1 + seed % 3, false, true, TIME);
+      job.commitStep(Map.of(), TIME);
+      // The current rows, the deletions after TIME, and the aggregate.
+      assertThat(view.countStoredRows()).isEqualTo(5000 + 1000 + 1);
+
+      commitChanges(job, 2000, 9000, 1, 150, false);
+      assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
+      assertThat(view.readRows().getFirst().getFirst()).isEqualTo(6000L);
+    }
+  }
+
+  private static void commitChanges(SimulatedJob job, long firstKey, long endKey, long partitionId, long timestamp, boolean isDeleted) throws IOException {
+    List<List<Object>> changes = LongStream.range(firstKey, endKey)
+        .mapToObj(key -> List.<Object>of(0L, key, "", timestamp, 0.0, partitionId, timestamp * 10_000 + key, timestamp, isDeleted))
+        .toList();
+    job.commitStep(Map.of("upserts", changes), TIME);
+  }
+}
