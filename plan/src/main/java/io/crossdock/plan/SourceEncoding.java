@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param hasTextDecimals whether Debezium writes decimals as text, and not as Base64
  * @param skipsUnsupportedChanges whether a change that cannot be applied is only an invalid event
  */
-public record SourceEncoding(Envelope envelope, @Nullable String registryUrl, boolean hasTextDecimals, boolean skipsUnsupportedChanges) {
+public record SourceEncoding(
+    Envelope envelope,
+    @Nullable String registryUrl,
+    boolean hasTextDecimals,
+    boolean skipsUnsupportedChanges) {
   public static final String FORMAT = "format";
   public static final String ENVELOPE = "envelope";
   public static final String REGISTRY_URL = "schema_registry_url";
@@ -25,7 +29,14 @@ public record SourceEncoding(Envelope envelope, @Nullable String registryUrl, bo
   public static final String DECIMAL_HANDLING_MODE = "decimal_handling_mode";
   public static final String ON_UNSUPPORTED_CHANGE = "on_unsupported_change";
   public static final Set<String> OPTION_NAMES =
-      Set.of(FORMAT, ENVELOPE, REGISTRY_URL, REGISTRY_USERNAME, REGISTRY_PASSWORD, DECIMAL_HANDLING_MODE, ON_UNSUPPORTED_CHANGE);
+      Set.of(
+          FORMAT,
+          ENVELOPE,
+          REGISTRY_URL,
+          REGISTRY_USERNAME,
+          REGISTRY_PASSWORD,
+          DECIMAL_HANDLING_MODE,
+          ON_UNSUPPORTED_CHANGE);
 
   /** What a record's value is. */
   public enum Envelope {
@@ -38,9 +49,16 @@ public record SourceEncoding(Envelope envelope, @Nullable String registryUrl, bo
   }
 
   /** The values of Debezium's {@code decimal.handling.mode}. */
-  private enum DecimalMode { PRECISE, DOUBLE, STRING }
+  private enum DecimalMode {
+    PRECISE,
+    DOUBLE,
+    STRING
+  }
 
-  private enum FailureAction { FAIL, SKIP }
+  private enum FailureAction {
+    FAIL,
+    SKIP
+  }
 
   /** Validates and reads the options of a source. */
   public static SourceEncoding parseOptions(Map<String, String> options) {
@@ -62,8 +80,10 @@ public record SourceEncoding(Envelope envelope, @Nullable String registryUrl, bo
     return new SourceEncoding(
         TextFormat.parseChoice(options, ENVELOPE, Envelope.NONE),
         format.equals("json") ? null : url,
-        TextFormat.parseChoice(options, DECIMAL_HANDLING_MODE, DecimalMode.PRECISE) == DecimalMode.STRING,
-        TextFormat.parseChoice(options, ON_UNSUPPORTED_CHANGE, FailureAction.FAIL) == FailureAction.SKIP);
+        TextFormat.parseChoice(options, DECIMAL_HANDLING_MODE, DecimalMode.PRECISE)
+            == DecimalMode.STRING,
+        TextFormat.parseChoice(options, ON_UNSUPPORTED_CHANGE, FailureAction.FAIL)
+            == FailureAction.SKIP);
   }
 
   /** The error does not quote {@code url}, which can contain a password. */

@@ -83,7 +83,11 @@ public final class KafkaScanOperator implements SourceOperator {
       openRanges.put(range.partitionId(), range.withRange(nextOffset, range.endOffset()));
     }
     RowBatch batch = decoder.decodeChunk(chunk).rows();
-    decoder.findFatalError(chunk, range.startOffset()).ifPresent(error -> { throw error; });
+    decoder
+        .findFatalError(chunk, range.startOffset())
+        .ifPresent(error -> {
+          throw error;
+        });
     if (openRanges.isEmpty()) {
       close();
     }

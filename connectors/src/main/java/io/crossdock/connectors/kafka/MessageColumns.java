@@ -28,10 +28,7 @@ final class MessageColumns {
   /**
    * Validates {@code columns}, and keeps the values of those that {@code isKept} accepts by name.
    */
-  MessageColumns(
-      SourceDefinition source,
-      List<DataType.Field> columns,
-      Predicate<String> isKept) {
+  MessageColumns(SourceDefinition source, List<DataType.Field> columns, Predicate<String> isKept) {
     List<String> names = columns.stream().map(DataType.Field::name).toList();
     columnNames = names.stream().filter(isKept).toList();
     rowType = DataType.ofRow(columns);

@@ -28,7 +28,11 @@ public final class RecordChunk {
 
   /** What the chunks of a source contain. {@code registry} has the schemas of their records. */
   record Layout(
-      boolean hasKeys, boolean hasHeaders, int maxRecordCount, SourceEncoding encoding, @Nullable SchemaRegistry registry) {
+      boolean hasKeys,
+      boolean hasHeaders,
+      int maxRecordCount,
+      SourceEncoding encoding,
+      @Nullable SchemaRegistry registry) {
     static Layout ofSource(SourceDefinition source) {
       SourceEncoding encoding = SourceEncoding.parseOptions(source.options());
       return new Layout(
@@ -37,7 +41,7 @@ public final class RecordChunk {
           // An update of a primary key has two rows.
           RowBatch.MAX_ROW_COUNT
               / (encoding.envelope() == SourceEncoding.Envelope.DEBEZIUM ? 2 : 1),
- encoding,
+          encoding,
           encoding.registryUrl() == null
               ? null
               : new SchemaRegistry(encoding.registryUrl(), source));

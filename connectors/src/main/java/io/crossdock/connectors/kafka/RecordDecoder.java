@@ -1,14 +1,12 @@
 package io.crossdock.connectors.kafka;
 
-import io.crossdock.connectors.schema.UnsupportedChangeException;
-import java.util.Optional;
-import io.crossdock.vector.QueryException;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
 import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.json.JsonDecoder.RecordError;
+import io.crossdock.connectors.schema.UnsupportedChangeException;
 import io.crossdock.plan.RecordField;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.SourceEncoding;
@@ -16,11 +14,13 @@ import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,8 +117,8 @@ public final class RecordDecoder {
   }
 
   /**
-   * Returns the error that stops a reader of the latest decoded {@code chunk}, if a change at or after
-   * {@code firstOffset} cannot be applied.
+   * Returns the error that stops a reader of the latest decoded {@code chunk}, if a change at or
+   * after {@code firstOffset} cannot be applied.
    */
   public Optional<QueryException> findFatalError(RecordChunk chunk, long firstOffset) {
     if (chunk.getEncoding().skipsUnsupportedChanges()) {
@@ -127,9 +127,15 @@ public final class RecordDecoder {
     return messages.getUnsupportedChanges().entrySet().stream()
         .filter(change -> chunk.getOffset(change.getKey()) >= firstOffset)
         .findFirst()
-        .map(change -> new UnsupportedChangeException(
-            "cannot apply offset %d of partition %d of topic \"%s\": %s. To omit the change and keep stale rows, set %s = 'skip' on the source"
-                .formatted(chunk.getOffset(change.getKey()), chunk.getPartitionId(), KafkaSettings.getTopic(source), change.getValue(), SourceEncoding.ON_UNSUPPORTED_CHANGE)));
+        .map(change ->
+            new UnsupportedChangeException(
+                "cannot apply offset %d of partition %d of topic \"%s\": %s. To omit the change and keep stale rows, set %s = 'skip' on the source"
+                    .formatted(
+                        chunk.getOffset(change.getKey()),
+                        chunk.getPartitionId(),
+                        KafkaSettings.getTopic(source),
+                        change.getValue(),
+                        SourceEncoding.ON_UNSUPPORTED_CHANGE)));
   }
 
   private @Nullable String findError(RecordChunk chunk, int recordIndex) {

@@ -1,13 +1,11 @@
 package io.crossdock.connectors.kafka;
 
-import io.crossdock.connectors.schema.UnsupportedChangeException;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.connectors.schema.ConnectJson;
 import io.crossdock.connectors.schema.MessageJson;
 import io.crossdock.connectors.schema.SchemaRegistry;
+import io.crossdock.connectors.schema.UnsupportedChangeException;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.SourceEncoding;
 import io.crossdock.plan.SourceEncoding.Envelope;
@@ -17,6 +15,8 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Splits each record of a chunk into its key, its new row and its old row, by the source's format
@@ -92,13 +92,13 @@ final class RecordMessages {
         readValue(chunk, i);
       } catch (QueryException e) {
         newRows.setError(i, e);
- recordFailure(i, e);
+        recordFailure(i, e);
       }
       try {
         readKey(chunk, i);
       } catch (QueryException e) {
         keys.setError(i, e);
- recordFailure(i, e);
+        recordFailure(i, e);
       }
     }
     List.of(newRows, keys, oldKeys)
@@ -116,7 +116,8 @@ final class RecordMessages {
   private MessageJson selectFormatter(RecordChunk chunk, ConnectJson json) {
     boolean hasSchema = chunk.getRegistry() != null || json.hasAppliedSchema();
     return envelope != Envelope.DEBEZIUM || hasSchema || chunk.getEncoding().hasTextDecimals()
-        ? formatter : base64Formatter;
+        ? formatter
+        : base64Formatter;
   }
 
   private void readValue(RecordChunk chunk, int recordIndex) {
@@ -143,7 +144,8 @@ final class RecordMessages {
     }
   }
 
-  private void readChange(int recordIndex, String operation, Map<?, ?> change, MessageJson rowFormatter) {
+  private void readChange(
+      int recordIndex, String operation, Map<?, ?> change, MessageJson rowFormatter) {
     if (change.get("before") instanceof Map<?, ?> oldRow) {
       oldKeys.setValue(recordIndex, oldRow, rowFormatter);
     }
@@ -203,7 +205,10 @@ final class RecordMessages {
     if (value instanceof Map) {
       keys.setValue(recordIndex, value, selectFormatter(chunk, keyJson));
     } else if (value != null && hasSingleKeyColumn) {
-      keys.setValue(recordIndex, Map.of(keys.getColumnNames().getFirst(), value), firstByte == '"' ? selectFormatter(chunk, keyJson) : formatter);
+      keys.setValue(
+          recordIndex,
+          Map.of(keys.getColumnNames().getFirst(), value),
+          firstByte == '"' ? selectFormatter(chunk, keyJson) : formatter);
     }
   }
 }

@@ -32,14 +32,24 @@ class RecordDecoderTest {
   @Test
   void placeholderOfEachTypeIsFatal() {
     Map.of(
-            DataType.TEXT, "'%s'".formatted(PLACEHOLDER),
-            DataType.JSONB, "'{\\'%1$s\\':\\'%1$s\\'}'".formatted(PLACEHOLDER),
-            DataType.ofArray(DataType.TEXT), "['%s']".formatted(PLACEHOLDER),
-            DataType.ofArray(DataType.UUID), "['%s']".formatted(UUID.nameUUIDFromBytes(PLACEHOLDER.getBytes(UTF_8))),
-            DataType.ofArray(DataType.BIGINT), formatPlaceholderBytes("%d"),
-            DataType.ofArray(DataType.DOUBLE), formatPlaceholderBytes("%d.0"),
-            DataType.ofArray(DataType.REAL), formatPlaceholderBytes("'%d.00'"))
-        .forEach((type, json) -> assertThat(decodeValue(type, json)).startsWith("fatal").contains("REPLICA IDENTITY FULL"));
+            DataType.TEXT,
+            "'%s'".formatted(PLACEHOLDER),
+            DataType.JSONB,
+            "'{\\'%1$s\\':\\'%1$s\\'}'".formatted(PLACEHOLDER),
+            DataType.ofArray(DataType.TEXT),
+            "['%s']".formatted(PLACEHOLDER),
+            DataType.ofArray(DataType.UUID),
+            "['%s']".formatted(UUID.nameUUIDFromBytes(PLACEHOLDER.getBytes(UTF_8))),
+            DataType.ofArray(DataType.BIGINT),
+            formatPlaceholderBytes("%d"),
+            DataType.ofArray(DataType.DOUBLE),
+            formatPlaceholderBytes("%d.0"),
+            DataType.ofArray(DataType.REAL),
+            formatPlaceholderBytes("'%d.00'"))
+        .forEach((type, json) ->
+            assertThat(decodeValue(type, json))
+                .startsWith("fatal")
+                .contains("REPLICA IDENTITY FULL"));
   }
 
   private static String formatPlaceholderBytes(String elementFormat) {
@@ -49,16 +59,27 @@ class RecordDecoderTest {
   /** Returns the value or the error of a Debezium update. {@code json} has single quotes. */
   private static String decodeValue(DataType type, String json) {
     SourceDefinition source =
-        new SourceDefinition("s", List.of(new DataType.Field("id", DataType.BIGINT), new DataType.Field("v", type)),
-            null, 0, Map.of("topic", "t", "envelope", "debezium"), List.of(), Map.of(), List.of("id"));
-    String change = "{'op': 'u', 'after': {'v': %s, 'undeclared': '%s'}}".formatted(json, PLACEHOLDER);
+        new SourceDefinition(
+            "s",
+            List.of(new DataType.Field("id", DataType.BIGINT), new DataType.Field("v", type)),
+            null,
+            0,
+            Map.of("topic", "t", "envelope", "debezium"),
+            List.of(),
+            Map.of(),
+            List.of("id"));
+    String change =
+        "{'op': 'u', 'after': {'v': %s, 'undeclared': '%s'}}".formatted(json, PLACEHOLDER);
     RecordChunk chunk = new RecordChunk();
     chunk.reset(RecordChunk.Layout.ofSource(source), 0, 1);
-    chunk.appendRecord(new ConsumerRecord<>("t", 0, 0, UTF_8.encode("1"), UTF_8.encode(change.replace('\'', '"'))));
+    chunk.appendRecord(
+        new ConsumerRecord<>(
+            "t", 0, 0, UTF_8.encode("1"), UTF_8.encode(change.replace('\'', '"'))));
     RecordDecoder decoder = new RecordDecoder(source, List.of("v"));
     RecordDecoder.DecodedChunk decoded = decoder.decodeChunk(chunk);
     return decoded.errors().isEmpty()
         ? ValueText.format(decoded.rows().getColumn(0), 0, ZoneOffset.UTC)
-        : (decoder.findFatalError(chunk, 0).isPresent() ? "fatal: " : "invalid: ") + decoded.errors().getFirst().reason();
+        : (decoder.findFatalError(chunk, 0).isPresent() ? "fatal: " : "invalid: ")
+            + decoded.errors().getFirst().reason();
   }
 }

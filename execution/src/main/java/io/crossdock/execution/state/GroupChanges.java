@@ -128,8 +128,8 @@ final class GroupChanges implements StateStore.FlushListener {
 
           @Override
           public void onError(int groupId, String keys, String reason) {
-            if (weight > 0 && !context.maintainsTable()) {
-              context.sink().addRowError(keys, reason);
+            if (!context.maintainsTable()) {
+              context.sink().addRowError(keys, reason, weight);
             }
           }
         });

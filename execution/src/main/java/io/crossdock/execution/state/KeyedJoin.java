@@ -238,10 +238,9 @@ final class KeyedJoin extends BufferedOperator {
 
     @Override
     public void onError(int probeRow, int otherRow, String values, String reason) {
-      if (isChange
-          && source.getWeights()[probeRow] > 0
-          && other.loadedRows.getWeights()[otherRow] > 0) {
-        context.sink().addRowError(values, reason);
+      if (isChange) {
+        long weight = source.getWeights()[probeRow] * other.loadedRows.getWeights()[otherRow];
+        context.sink().addRowError(values, reason, weight);
       }
     }
 

@@ -25,7 +25,8 @@ public final class KeyedOperators {
    *
    * @param manifests the stage's files that can have keys of the key group
    * @param checkpointId the next checkpoint; the ids of later ones are consecutive
-   * @param firstUnreadMicros the record timestamp up to which all sources with a primary key are read
+   * @param firstUnreadMicros the record timestamp up to which all sources with a primary key are
+   *     read
    */
   public static KeyedOperator createOperator(
       StateContext context,
@@ -33,7 +34,7 @@ public final class KeyedOperators {
       List<StateFileManifest> manifests,
       long checkpointId,
       long nowMicros,
- long firstUnreadMicros) {
+      long firstUnreadMicros) {
     return switch (getFunction(context.stage())) {
       case KeyedFunction.Aggregation _ ->
           new KeyedAggregation(context, operatorContext, manifests, checkpointId, nowMicros);
@@ -41,7 +42,13 @@ public final class KeyedOperators {
           new KeyedMaterialization(context, function, manifests, checkpointId, nowMicros);
       case KeyedFunction.Recomputation function ->
           new KeyedRecomputation(
-              context, function, operatorContext, manifests, checkpointId, nowMicros, firstUnreadMicros);
+              context,
+              function,
+              operatorContext,
+              manifests,
+              checkpointId,
+              nowMicros,
+              firstUnreadMicros);
       case KeyedFunction.Join function ->
           new KeyedJoin(context, function, operatorContext, manifests, checkpointId, nowMicros);
       case KeyedFunction.TimeFilter function ->

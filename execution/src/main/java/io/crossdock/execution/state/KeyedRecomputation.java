@@ -57,16 +57,18 @@ final class KeyedRecomputation extends BufferedOperator {
       List<StateFileManifest> manifests,
       long checkpointId,
       long nowMicros,
- long firstUnreadMicros) {
+      long firstUnreadMicros) {
     super(context, checkpointId, nowMicros);
     this.function = function;
 
     inputColumns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
     KeyedFunction.Locality locality = function.locality();
     RowLayout layout = createLayout(inputColumns, -1, locality == null ? null : locality.order());
-    store = addStore(LastChangeStore.storesLastChanges(context, inputColumns)
-        ? new LastChangeStore(shared, layout, manifests, inputColumns, firstUnreadMicros)
-        : new RowStore(shared, layout, manifests));
+    store =
+        addStore(
+            LastChangeStore.storesLastChanges(context, inputColumns)
+                ? new LastChangeStore(shared, layout, manifests, inputColumns, firstUnreadMicros)
+                : new RowStore(shared, layout, manifests));
     // With the sort, and the results before and after, a key takes about 6 times its size.
     store.limitLoads(operatorContext.getDirectTableBytes());
     plan = new RecomputedPlan(function.plan(), operatorContext, store);
@@ -288,7 +290,7 @@ final class KeyedRecomputation extends BufferedOperator {
             int middle = starts[starts.length / 2];
             addRunSteps(input, Arrays.copyOf(present, middle), weight);
             addRunSteps(input, Arrays.copyOfRange(present, middle, present.length), weight);
-          } else if (weight > 0) {
+          } else {
             List<Integer> keyIndexes = store.layout.keyIndexes();
             context
                 .sink()
@@ -297,7 +299,8 @@ final class KeyedRecomputation extends BufferedOperator {
                         keyIndexes.stream().map(inputColumns::get).toList(),
                         keyIndexes.stream().map(input::getColumn).toList(),
                         rows.length == 0 ? 0 : rows[0]),
-                    failure.getMessage());
+                    failure.getMessage(),
+                    weight);
           }
         });
   }

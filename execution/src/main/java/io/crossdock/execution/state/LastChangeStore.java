@@ -1,22 +1,22 @@
 package io.crossdock.execution.state;
 
-import java.util.stream.IntStream;
-import io.crossdock.plan.stream.KeyedInput;
-import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.KeyedInput;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.ValueOrder;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The last change of each primary key in each partition of a source. Deletions, and the changes in a
- * key's earlier partitions, are stored because another partition can deliver an older change. An
+ * The last change of each primary key in each partition of a source. Deletions, and the changes in
+ * a key's earlier partitions, are stored because another partition can deliver an older change. An
  * erasure removes those for which that is no longer possible. Not thread-safe.
  */
 final class LastChangeStore extends RowStore {
@@ -31,7 +31,12 @@ final class LastChangeStore extends RowStore {
   private boolean isErasing;
 
   /** {@code firstUnreadMicros} is the least timestamp that an unread record is expected to have. */
-  LastChangeStore(SharedResources shared, RowLayout layout, List<StateFileManifest> manifests, List<Column> columns, long firstUnreadMicros) {
+  LastChangeStore(
+      SharedResources shared,
+      RowLayout layout,
+      List<StateFileManifest> manifests,
+      List<Column> columns,
+      long firstUnreadMicros) {
     super(shared, layout, manifests);
     this.firstUnreadMicros = firstUnreadMicros;
     List<String> names = columns.stream().map(Column::name).toList();
@@ -45,13 +50,18 @@ final class LastChangeStore extends RowStore {
     steps.addAction(() -> isErasing = false);
   }
 
-  /** Returns true if the stage of {@code context} selects a source's last changes, of all partitions. */
+  /**
+   * Returns true if the stage of {@code context} selects a source's last changes, of all
+   * partitions.
+   */
   static boolean storesLastChanges(StateContext context, List<Column> columns) {
     KeyedInput input = context.stage().getInputs().getFirst();
     StreamStage sender = context.spec().plan().getStage(input.stageIds().getFirst());
     return sender.head() instanceof StageHead.SourceEvents
         && !StreamPlan.getSource(sender).primaryKey().isEmpty()
-        && input.keyIndexes().stream().noneMatch(index -> columns.get(index).name().equals(SourceDefinition.PARTITION.name()));
+        && input.keyIndexes().stream()
+            .noneMatch(
+                index -> columns.get(index).name().equals(SourceDefinition.PARTITION.name()));
   }
 
   @Override
@@ -86,21 +96,29 @@ final class LastChangeStore extends RowStore {
   }
 
   private boolean hasUnmergedRows(long keyHash) {
-    return runs.listFiles().stream().anyMatch(file -> RowLayout.getKeyHash(layout.getHash(file.getFirstKey())) == keyHash);
+    return runs.listFiles().stream()
+        .anyMatch(file -> RowLayout.getKeyHash(layout.getHash(file.getFirstKey())) == keyHash);
   }
 
   /** {@code keyRows} are all rows with the key hash of {@code row}. */
   private boolean isRetained(WeightedRows chunk, int row, int[] keyRows) {
-    int lastRow = Arrays.stream(keyRows).filter(other -> hasSameKey(chunk, row, other)).boxed()
-        .max(Comparator.<Integer>comparingLong(other -> getTimestamp(chunk, other)).thenComparingInt(chunk.getColumn(partitionIndex)::getInt))
-        .orElseThrow();
+    int lastRow =
+        Arrays.stream(keyRows)
+            .filter(other -> hasSameKey(chunk, row, other))
+            .boxed()
+            .max(
+                Comparator.<Integer>comparingLong(other -> getTimestamp(chunk, other))
+                    .thenComparingInt(chunk.getColumn(partitionIndex)::getInt))
+            .orElseThrow();
     return getTimestamp(chunk, lastRow) >= firstUnreadMicros
         || (row == lastRow && !chunk.getColumn(isDeletedIndex).getBoolean(row));
   }
 
   private boolean hasSameKey(WeightedRows chunk, int row, int otherRow) {
-    return row == otherRow || layout.keyIndexes().stream().map(chunk::getColumn)
-        .allMatch(key -> ValueOrder.compareRows(key, row, key, otherRow) == 0);
+    return row == otherRow
+        || layout.keyIndexes().stream()
+            .map(chunk::getColumn)
+            .allMatch(key -> ValueOrder.compareRows(key, row, key, otherRow) == 0);
   }
 
   private long getTimestamp(WeightedRows chunk, int row) {

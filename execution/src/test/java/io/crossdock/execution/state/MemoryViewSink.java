@@ -110,7 +110,10 @@ public final class MemoryViewSink implements ViewSink {
   }
 
   @Override
-  public void addRowError(String payload, String reason) {
+  public void addRowError(String payload, String reason, long weight) {
+    if (weight < 0) {
+      return;
+    }
     RowBuffer rows =
         new RowBuffer(OutputSpec.ERROR_FIELDS.stream().map(DataType.Field::type).toList());
     rows.appendValues(buildErrorRow(payload, reason));

@@ -138,7 +138,9 @@ class ChangeSourceTest {
 
   @Test
   void changeThatCannotBeAppliedStopsItsReaders() throws Exception {
-    MirroredSource source = new MirroredSource(fixture, "stopped", "id BIGINT PRIMARY KEY, price NUMERIC(10, 2)", DEBEZIUM);
+    MirroredSource source =
+        new MirroredSource(
+            fixture, "stopped", "id BIGINT PRIMARY KEY, price NUMERIC(10, 2)", DEBEZIUM);
     source.sendChange("1000", "{'op': 'c', 'after': {'price': '1234'}}");
     source.assertFailureAndResume("Base64", "decimal_handling_mode = 'string'");
     source.assertRows("*", "1000|1234.00");

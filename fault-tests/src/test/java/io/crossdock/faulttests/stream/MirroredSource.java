@@ -41,13 +41,14 @@ final class MirroredSource {
   }
 
   /**
-   * Checks that the source and the view fail with {@code expectedPart} in their errors, and continues
-   * the view after setting {@code option}.
+   * Checks that the source and the view fail with {@code expectedPart} in their errors, and
+   * continues the view after setting {@code option}.
    */
   void assertFailureAndResume(String expectedPart, String option) throws Exception {
     assertThat(fixture.waitForFailure(name + "_view")).contains(expectedPart);
     fixture.assertRefused("TABLE " + name, "55000");
-    fixture.executeSql("ALTER SOURCE %s SET (%s)".formatted(name, option), "RESUME JOB %s_view".formatted(name));
+    fixture.executeSql(
+        "ALTER SOURCE %s SET (%s)".formatted(name, option), "RESUME JOB %s_view".formatted(name));
   }
 
   /** Checks a part of each reason in the error table, in the order of the offsets. */

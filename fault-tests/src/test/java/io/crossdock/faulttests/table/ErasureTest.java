@@ -126,7 +126,8 @@ class ErasureTest {
     String key = "Jv4#Qz8!Wy";
     fixture.createTopic("accounts", 2);
     fixture.executeSql(
-        fixture.formatCreateSource("accounts", "accounts", "email TEXT PRIMARY KEY, v INTEGER", "envelope = 'upsert'"),
+        fixture.formatCreateSource(
+            "accounts", "accounts", "email TEXT PRIMARY KEY, v INTEGER", "envelope = 'upsert'"),
         "CREATE MATERIALIZED VIEW balances AS SELECT v FROM accounts");
     fixture.sendChange("accounts", 0, key, "{'v': 1}");
     fixture.sendChange("accounts", 0, key, null);

@@ -110,7 +110,11 @@ public final class StreamOptions {
         changes,
         Sets.union(
             EventFormat.listUnitOptionNames(source.columns()),
-            Set.of(PARALLELISM, CHECKPOINT_INTERVAL, SourceEncoding.DECIMAL_HANDLING_MODE, SourceEncoding.ON_UNSUPPORTED_CHANGE)));
+            Set.of(
+                PARALLELISM,
+                CHECKPOINT_INTERVAL,
+                SourceEncoding.DECIMAL_HANDLING_MODE,
+                SourceEncoding.ON_UNSUPPORTED_CHANGE)));
     Map<String, String> options = new TreeMap<>(source.options());
     options.putAll(EventFormat.addUnitCheck(changes));
     SourceDefinition changed = source.withOptions(options);

@@ -13,14 +13,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An erasure removes the deleted keys of an upsert source from the state, without changing the result. */
+/**
+ * An erasure removes the deleted keys of an upsert source from the state, without changing the
+ * result.
+ */
 class DeletedKeyErasureTest {
   private static final StepTime TIME = new StepTime(100, Long.MIN_VALUE);
   private static final String QUERY = "SELECT count(*), sum(v) FROM upserts";
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void retainsOnlyCurrentRowsAndRecentChanges(int seed, @TempDir Path directory) throws IOException {
+  void retainsOnlyCurrentRowsAndRecentChanges(int seed, @TempDir Path directory)
+      throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(seed))) {
       SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
       commitChanges(job, 0, 9000, 0, 10, false);
@@ -39,10 +43,28 @@ class DeletedKeyErasureTest {
     }
   }
 
-  private static void commitChanges(SimulatedJob job, long firstKey, long endKey, long partitionId, long timestamp, boolean isDeleted) throws IOException {
-    List<List<Object>> changes = LongStream.range(firstKey, endKey)
-        .mapToObj(key -> List.<Object>of(0L, key, "", timestamp, 0.0, partitionId, timestamp * 10_000 + key, timestamp, isDeleted))
-        .toList();
+  private static void commitChanges(
+      SimulatedJob job,
+      long firstKey,
+      long endKey,
+      long partitionId,
+      long timestamp,
+      boolean isDeleted)
+      throws IOException {
+    List<List<Object>> changes =
+        LongStream.range(firstKey, endKey)
+            .mapToObj(key ->
+                List.<Object>of(
+                    0L,
+                    key,
+                    "",
+                    timestamp,
+                    0.0,
+                    partitionId,
+                    timestamp * 10_000 + key,
+                    timestamp,
+                    isDeleted))
+            .toList();
     job.commitStep(Map.of("upserts", changes), TIME);
   }
 }

@@ -67,7 +67,12 @@ class IncrementalViewTest {
   }
 
   private static List<List<Object>> generateEvents(
-      SimulatedJob job, String name, List<List<Object>> rows, int step, long nowMicros, Random random) {
+      SimulatedJob job,
+      String name,
+      List<List<Object>> rows,
+      int step,
+      long nowMicros,
+      Random random) {
     List<List<Object>> events = new ArrayList<>();
     for (List<Object> row : rows) {
       List<Object> event = new ArrayList<>(row);
@@ -127,7 +132,7 @@ class IncrementalViewTest {
                             .limit(random.nextInt(random.nextBoolean() ? 4 : maxEventCount))
                             .toList(),
                         stepIndex,
- time.nowMicros(),
+                        time.nowMicros(),
                         random));
         String description = "seed %d, step %d: %s".formatted(seed, step, queries);
         assertThatCode(

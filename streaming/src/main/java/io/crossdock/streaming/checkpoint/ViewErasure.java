@@ -45,8 +45,11 @@ public final class ViewErasure {
     Map<String, StateFileManifest> files =
         StreamCatalog.listState(
             transaction.getSnapshot(), StreamCatalog.STATE_FILES, output.getId());
-    boolean storesDeletedKeys = output.spec().plan().listSources().stream().anyMatch(source -> !source.primaryKey().isEmpty());
-    boolean needsFullMerge = storesDeletedKeys || (canRejectGroups(output) && hasSeveralRuns(files.values()));
+    boolean storesDeletedKeys =
+        output.spec().plan().listSources().stream()
+            .anyMatch(source -> !source.primaryKey().isEmpty());
+    boolean needsFullMerge =
+        storesDeletedKeys || (canRejectGroups(output) && hasSeveralRuns(files.values()));
     if (needsFullMerge) {
       // The read makes a checkpoint a conflict, so that no file stays unmarked.
       var _ = transaction.get(StreamCatalog.PROGRESS, output.spec().jobId());

@@ -26,11 +26,15 @@ final class ErrorAppender implements AutoCloseable {
   private static final String HEX_PREFIX = "\\x";
 
   private final FileAppender files;
+  private final PendingRowErrors rowErrors;
   private final RowBuffer rows =
       new RowBuffer(OutputSpec.ERROR_FIELDS.stream().map(DataType.Field::type).toList());
   private long bufferedBytes;
 
-  ErrorAppender(WorkerContext worker, WriteTarget target) {
+  ErrorAppender(WorkerContext worker, OutputSpec spec, WriteTarget target) {
+    rowErrors =
+        new PendingRowErrors((values, reason) ->
+            addRow(buildGroupRow(spec, values, reason), values.length() + reason.length()));
     files = new FileAppender(worker, target);
   }
 
@@ -47,8 +51,9 @@ final class ErrorAppender implements AutoCloseable {
         (payload == null ? 0 : payload.length()) + reason.length());
   }
 
-  void addRowError(OutputSpec spec, String values, String reason) {
-    addRow(buildGroupRow(spec, values, reason), values.length() + reason.length());
+  /** See {@link PendingRowErrors#addError}. */
+  void addRowError(String values, String reason, long weight) {
+    rowErrors.addError(values, reason, weight);
   }
 
   /** Returns the error of a group or a derived row. It has a topic if the output has one source. */
@@ -68,6 +73,7 @@ final class ErrorAppender implements AutoCloseable {
 
   /** See {@link FileAppender#finish}. */
   CompletableFuture<List<WrittenFile>> finish() {
+    rowErrors.flushErrors();
     flushRows();
     return files.finish();
   }

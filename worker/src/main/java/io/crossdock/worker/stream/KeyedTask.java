@@ -1,6 +1,5 @@
 package io.crossdock.worker.stream;
 
-import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -33,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +134,8 @@ final class KeyedTask extends StreamTask {
             context,
             stored.files(),
             interval.checkpointId(),
-            interval.getNowMicros(id.outputId()), findFirstUnreadMicros());
+            interval.getNowMicros(id.outputId()),
+            findFirstUnreadMicros());
     if (!stored.ranges().isEmpty()) {
       migration = new RangeMigration(stateContext, (KeyedAggregation) operator);
       stored.ranges().forEach(migration::addMigrationSteps);
@@ -142,7 +143,9 @@ final class KeyedTask extends StreamTask {
     return operator;
   }
 
-  /** Returns the record timestamp up to which the output has read all sources with a primary key. */
+  /**
+   * Returns the record timestamp up to which the output has read all sources with a primary key.
+   */
   private long findFirstUnreadMicros() {
     OutputSpec spec = node.getSpec();
     return IntStream.range(0, spec.sourceIds().size())

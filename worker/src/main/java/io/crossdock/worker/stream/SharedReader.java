@@ -1,7 +1,5 @@
 package io.crossdock.worker.stream;
 
-import java.util.SequencedMap;
-import io.crossdock.vector.QueryException;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.connectors.json.JsonDecoder;
@@ -13,6 +11,7 @@ import io.crossdock.execution.operator.Resources;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -209,7 +209,9 @@ final class SharedReader implements AutoCloseable {
     SequencedMap<String, QueryException> errors = new LinkedHashMap<>();
     for (DecodingGroup group : groups) {
       for (EventPipeline pipeline : group.pipelines()) {
-        group.decoder().findFatalError(chunk, pipeline.getPosition(chunk.getPartitionId()).nextOffset())
+        group
+            .decoder()
+            .findFatalError(chunk, pipeline.getPosition(chunk.getPartitionId()).nextOffset())
             .ifPresent(error -> errors.put(pipeline.getOutputId(), error));
       }
     }

@@ -1,7 +1,5 @@
 package io.crossdock.worker.stream;
 
-import java.util.SequencedMap;
-import io.crossdock.vector.QueryException;
 import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.Step;
@@ -9,12 +7,14 @@ import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -132,7 +132,8 @@ final class SourceTask extends StreamTask {
     if (decoded.isEmpty()) {
       return !addBlocker(reader.getBlockingFuture(), blockers);
     }
-    SequencedMap<String, QueryException> errors = reader.findFatalErrors(decoded.getFirst().chunk());
+    SequencedMap<String, QueryException> errors =
+        reader.findFatalErrors(decoded.getFirst().chunk());
     if (!errors.isEmpty()) {
       setActiveOutputIds(List.copyOf(errors.keySet()));
       throw errors.sequencedValues().getFirst();

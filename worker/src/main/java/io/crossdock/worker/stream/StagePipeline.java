@@ -124,7 +124,7 @@ final class StagePipeline implements AutoCloseable {
     files =
         new IntervalFiles(
             new SinkAppender(job.getWorker(), getIntervalTarget(spec.table()), context),
-            new ErrorAppender(job.getWorker(), getIntervalTarget(spec.errorTable())));
+            new ErrorAppender(job.getWorker(), spec, getIntervalTarget(spec.errorTable())));
     List<CheckpointInterval.JoinedTable> tables =
         next.changedTables().stream()
             .filter(table -> table.outputId().equals(getOutputId()))
@@ -149,11 +149,12 @@ final class StagePipeline implements AutoCloseable {
     addRows(
         rows,
         0,
-        (row, reason) -> {
-          if (!isWeighted || rows.columns().getLast().getLong(row) > 0) {
-            getErrors().addRowError(spec, describeRow(rows, row), reason);
-          }
-        });
+        (row, reason) ->
+            getErrors()
+                .addRowError(
+                    describeRow(rows, row),
+                    reason,
+                    isWeighted ? rows.columns().getLast().getLong(row) : 1));
   }
 
   /** Processes the rows from {@code firstRow} on. {@link #addFlushSteps} must follow. */

@@ -89,8 +89,8 @@ final class ViewWriter implements ViewSink {
   }
 
   @Override
-  public void addRowError(String payload, String reason) {
-    errors.get().addRowError(spec, payload, reason);
+  public void addRowError(String payload, String reason, long weight) {
+    errors.get().addRowError(payload, reason, weight);
   }
 
   @Override
