@@ -9,6 +9,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 
 - [The baseline commit](baseline.md)
 - [Measurements of earlier versions](earlier-measurements.md)
+- [Measurements up to the release `20858241`](third-release-measurements.md)
 - [How the benchmarks know that a result is right](benchmark-oracles.md)
 - [First runs on separate machines](separate-machines.md)
 - [From 20 to 200 workers](scaling.md)
@@ -99,6 +100,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Reuse of partial aggregates](aggregate-reuse.md)
 - [Top-N bounds in scans](top-n-pruning.md)
 - [Preparing and ordering table commits](table-commits.md)
+- [Group commit of small inserts](group-commit.md)
 - [Fewer bytes in large writes](table-write-bytes.md)
 - [UPDATE, DELETE and MERGE](row-changes.md)
 - [Retained snapshots, column changes and conflicts of rewrites](table-history.md)
@@ -106,6 +108,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Readers outside the cluster](external-readers.md)
 - [Files and tables of other systems](foreign-files.md)
 - [COPY and CSV files](text-files.md)
+- [Reading and writing one text file in parallel](parallel-text-files.md)
 
 ## Streams
 

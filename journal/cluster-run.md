@@ -64,7 +64,7 @@ back. A script deleted unreferenced blocks early whenever a disk had less than 5
 
 ## Full size
 
-32 workers and scale 40, one run each. [Performance](../docs/performance.md#the-cluster-run) has the runs of 42b183e5.
+32 workers and scale 40, one run each. [Performance](third-release-measurements.md#the-cluster-run) has the runs of 42b183e5.
 
 | Commit | Run | p50, s | p95, s | Freshness p99, s | Kill to checkpoint, s | Nightly join, s |
 | --- | --- | ---: | ---: | ---: | ---: | --- |

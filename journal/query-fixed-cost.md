@@ -45,3 +45,24 @@ The warm-up after a start now includes the optimizer and the encoding of plans. 
 - A plan cache keyed by the text without its literals. Literals decide constant folding, pruning and estimates, so only
   Calcite's 18% could be skipped.
 - The last stage on the master. It saves one round trip, but moves work to the process that can least afford it.
+
+## Repeated lookups
+
+pgbench looked up random keys in 5 million rows on 32 connections, on 4 vCPUs of a shared machine. The guess was that planning dominated. It had 28% of the
+master's samples. The other cause was that the master selected only files, so every row group of the file was a split, and a lookup had several tasks.
+
+| | Before | After |
+| --- | ---: | ---: |
+| Master CPU per lookup after 25 to 30 s, ms | 2.46 | 1.66 |
+| Of that, name resolution by Calcite or its reuse | 0.46 | 0.08 |
+| Workers' CPU per lookup, which only row group selection changes | 1.27 | 0.86 |
+| Master; workers after 5 minutes | Not measured | 1.30; 0.47 |
+
+- **`AnalysisCache`** keeps Calcite's algebra per session. It has no types and no parameter values, so conversion, folding and pruning still see the real
+  literals, and no setting can invalidate it. Each use resolves the relations again, which repeats the privilege check. Caching the optimized plan would save
+  another 12%, but needs a proof that no rewrite used a value. Queries of views and of SQL functions are not cached.
+- **`RowGroupSelector`** reads a footer in the background after 20 scans of a file, and then removes splits on the master. Reading it at once would add
+  a blob store request to each ad-hoc query.
+
+In six alternating rounds at a load average above 100, prepared lookups ran at 0.5 to 4.2 times DuckDB's rate, with a median of 1.5, against 0.6 to 0.7 before. The
+remaining profile is flat: message codecs have about 12% of the master's samples, job scheduling 10%, the optimizer 7% and the linearizable read 5%.

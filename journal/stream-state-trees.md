@@ -95,7 +95,7 @@ its file count in one of two runs; the files were not preserved, so that cause i
 
 ## CPU time by thread
 
-Seconds of CPU time in 25 s of `bench stream`, from `/proc`, in the side-by-side runs of [performance](../docs/performance.md#streams-alone).
+Seconds of CPU time in 25 s of `bench stream`, from `/proc`, in the side-by-side runs of [performance](third-release-measurements.md#streams-alone).
 The first run of the trees lacked the merging of idle stores.
 
 | Threads | After about 60 s: ranges | Trees | After about 220 s: ranges | Trees |

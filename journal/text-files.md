@@ -17,7 +17,7 @@ the same scan. Apache Commons CSV splits the records; it can tell a quoted empty
 allocates per field and blocks on its input, so it runs on a virtual thread outside the CPU scheduler. A file is one
 split, because a quoted line break makes an offset ambiguous and errors must name a line. On a machine with a load average
 above 100, one file of 3 million rows and 132 MB took 9.4 to 9.8 s on local disk. After a fast path for plain numbers, a
-count of it took 5.4 s, and a `COPY FROM STDIN` with a Garage blob store 17.4 and 18.4 s. Parquet remains the format for bulk data.
+count of it took 5.4 s, and a `COPY FROM STDIN` with a Garage blob store 17.4 and 18.4 s. Files have since been [divided and parsed from bytes](parallel-text-files.md).
 
 ## What testing changed
 

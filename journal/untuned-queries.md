@@ -79,3 +79,19 @@ RE2/J only simulates an NFA, and the JDK's engine is neither linear nor leftmost
 The geometric mean of wall times against DuckDB fell from 1.29 to 0.73 on `clickstream`, and from 1.28 to 0.63 on `claims`. The
 earlier means omit three statements that took over 10 s or would have tested 10^11 pairs. The later build also has the partition cache and
 other changes to shuffles. The target, 0.5 with no statement above 1.5, is not met.
+
+## After the redesign of tasks
+
+Two more workloads were written, and each was [recorded at its first run](../docs/performance.md#queries-that-nobody-tuned-for). In `music`, joins took 0.2 to 0.6 times
+DuckDB's time. The slowest statements were decimal division with sums of mixed scales (2.57), `count(DISTINCT)` of text beside other aggregates (1.43), and
+millions of groups with a text key (1.0 to 1.06). One answer differed, because DuckDB rounds `coalesce` of `DECIMAL(38, 2)` and `DECIMAL(38, 4)` to two
+digits. With a cast, it gives Crossdock's answer.
+
+| Change | Result, on a heavily loaded machine |
+| --- | --- |
+| Division without branches, still row by row | 53 against 55 ns per quotient: no gain, not adopted |
+| `NarrowQuotients`: scales from tables, and a floating-point estimate corrected by the remainder | 24 to 36 against 40 to 52 ns |
+| That, and `NarrowDecimals` for casts, sums and products of mixed scales | `11_net_revenue` from 2.57 to 1.79 times DuckDB |
+| No comparison after finding a one-byte delimiter, with other changes to aggregation | `06_context_types` from 1.43 to 1.01 |
+
+An exact quotient needs an estimated 70 instructions, where DuckDB has one floating-point division. Statistical aggregates were not changed.

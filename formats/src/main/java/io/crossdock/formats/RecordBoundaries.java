@@ -12,7 +12,7 @@ import java.io.InputStream;
 /**
  * Moves the offsets at which a file is divided to the starts of records. The result depends only on
  * the file and the offset, so the readers of adjacent parts agree. It is exact for a valid file; in
- * any other, the first part with a wrong end fails. See journal/text-files.md.
+ * any other, the first part with a wrong end fails. See journal/parallel-text-files.md.
  */
 final class RecordBoundaries {
   private static final int FIRST_BLOCK_BYTES = 1 << 16;
