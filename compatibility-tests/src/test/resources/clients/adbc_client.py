@@ -19,7 +19,7 @@ with adbc_driver_postgresql.dbapi.connect('postgresql://') as connection, connec
 
 TYPES = ['bool', 'int2', 'numeric', 'bytea', 'uuid', 'date', 'timestamptz', 'interval', 'text[]', 'jsonb']
 ROW = (True, -2, decimal.Decimal('-1.50'), b'\0\\\xff', uuid.UUID(int=7), datetime.date(1999, 12, 31),
-       datetime.datetime(2026, 3, 15, 1, 2, 3, 4, datetime.UTC), datetime.timedelta(2, 3), ['a"b', None], {'a': '\n'})
+       datetime.datetime.fromisoformat('2026-03-15 01:02:03.000004+02:00'), datetime.timedelta(2, 3), ['a"b', None], {'a': '\n'})
 with psycopg.connect(autocommit=True) as connection, connection.cursor() as cursor, tempfile.TemporaryDirectory() as directory:
     cursor.execute(f"CREATE TABLE binary_rows ({', '.join(f'c{index} {name}' for index, name in enumerate(TYPES))})")
     with cursor.copy('COPY binary_rows FROM STDIN (FORMAT binary)') as copy:

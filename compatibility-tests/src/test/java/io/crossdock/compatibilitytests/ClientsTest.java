@@ -474,17 +474,22 @@ class ClientsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "sqlalchemy2_client.py",
-        "asyncpg_client.py",
-        "session_client.py",
-        "adbc_client.py"
-      })
+  @ValueSource(strings = {"sqlalchemy2_client.py", "asyncpg_client.py", "session_client.py"})
   void servesCurrentPythonClients(String scriptName) {
     CommandResult result =
         cluster.runClient(
             SqlResources.readText("clients/" + scriptName), requireCurrentClient("python"), "-");
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  @Test
+  void transfersRowsByBinaryCopyAndAsParquet() {
+    Prerequisites.requireProgram("test -x \"${CROSSDOCK_ADBC_PYTHON:?}\"", "ADBC as .ci/run does");
+    CommandResult result =
+        cluster.runClient(
+            SqlResources.readText("clients/adbc_client.py"),
+            System.getenv("CROSSDOCK_ADBC_PYTHON"),
+            "-");
     assertThat(result.exitCode()).as(result.errorOutput()).isZero();
   }
 

@@ -39,9 +39,9 @@ final class BinaryCopyFormat {
         throw createFormatError("the header has an unknown signature or flag");
       }
       input.skipNBytes(input.readInt());
-      for (int fieldCount = input.readShort();
+      for (int fieldCount = readFieldCount(input);
           fieldCount != TRAILER;
-          fieldCount = input.readShort()) {
+          fieldCount = readFieldCount(input)) {
         if (fieldCount != types.size()) {
           throw createFormatError(
               "a row has %d fields instead of %d".formatted(fieldCount, types.size()));
@@ -56,8 +56,14 @@ final class BinaryCopyFormat {
         throw createFormatError("data follows the trailer");
       }
     } catch (EOFException _) {
-      throw createFormatError("the data ends before the trailer");
+      throw createFormatError("the data ends within a row");
     }
+  }
+
+  /** As in PostgreSQL, the trailer is optional. */
+  private static int readFieldCount(DataInputStream input) throws IOException {
+    int highByte = input.read();
+    return highByte < 0 ? TRAILER : (short) ((highByte << 8) | input.readUnsignedByte());
   }
 
   private static String convertField(DataInputStream input, DataType type) throws IOException {

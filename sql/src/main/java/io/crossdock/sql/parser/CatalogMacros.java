@@ -7,6 +7,7 @@ import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,20 @@ final class CatalogMacros {
             objectKind.equals("table") ? "normalize_relation_name" : "",
             objectNumber,
             objectNumber + requiredArgumentCount - 1);
+  }
+
+  /**
+   * The regproc columns of pg_type are text here. Drivers compare them with 0, which means no
+   * function.
+   */
+  static SqlNode createOperatorCall(String operator, SqlNode left, SqlNode right) {
+    return Set.of("=", "<>", "!=").contains(operator)
+            && left instanceof SqlIdentifier column
+            && Set.of("typinput", "typreceive").contains(column.names.getLast())
+            && new Construct.Constant(Construct.ConstantKind.NUMBER, "0", null)
+                .equals(SyntaxNodes.findConstruct(right))
+        ? TextParser.parseMacro("$1::text %s '0'".formatted(operator), _ -> left)
+        : SyntaxNodes.createCall(new Construct.Operator(operator), left, right);
   }
 
   static boolean isOidAlias(String typeName) {

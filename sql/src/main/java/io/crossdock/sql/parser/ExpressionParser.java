@@ -156,7 +156,7 @@ final class ExpressionParser {
     if (isAtQuantifier()) {
       return parseQuantified(left, operator, false);
     }
-    SqlNode call = createCall(new Construct.Operator(operator), left, parseAbove(precedence));
+    SqlNode call = CatalogMacros.createOperatorCall(operator, left, parseAbove(precedence));
     if (precedence == Precedence.COMPARISON && getInfixPrecedence() == precedence) {
       throw new ParseException();
     }
