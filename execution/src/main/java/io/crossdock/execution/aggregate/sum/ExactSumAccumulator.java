@@ -42,7 +42,6 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
   /** The high and low word of each group's carry, which is 0 beyond the array. */
   private long[] carries = new long[0];
 
-  private final RunTotals runs = new RunTotals();
   private long[] scratch = new long[0];
   private long[] wideGroupIds = new long[0];
 
@@ -82,6 +81,7 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
   void addValues(int[] groupIds, long[] values, int count) {
     sumBound += Decimals.computeMagnitudeBound(values, count) * count;
     long[] totals = store.getWords();
+    int stride = store.getStride();
     if (sumBound >= (double) (1L << CARRY_SHIFT)) {
       addLargeValues(groupIds, values, count);
     } else if (store.getGroupCount() == 1 && count > 0) {
@@ -92,20 +92,11 @@ public final class ExactSumAccumulator extends WordAccumulator implements SumAcc
       totals[offset] = (totals[offset] + 2 * sum) | 1;
     } else if (FewGroups.isFaster(store.getGroupCount(), count)) {
       addToFewGroups(groupIds, values, count);
-    } else if (RunTotals.hasRuns(groupIds, count)) {
-      int runCount = runs.computeTotals(groupIds, values, count);
-      addEachValue(runs.getGroupIds(), runs.getTotals(), runCount);
     } else {
-      addEachValue(groupIds, values, count);
-    }
-  }
-
-  private void addEachValue(int[] groupIds, long[] values, int count) {
-    long[] totals = store.getWords();
-    int stride = store.getStride();
-    for (int row = 0; row < count; row++) {
-      int index = groupIds[row] * stride + offset;
-      totals[index] = (totals[index] + 2 * values[row]) | 1;
+      for (int row = 0; row < count; row++) {
+        int index = groupIds[row] * stride + offset;
+        totals[index] = (totals[index] + 2 * values[row]) | 1;
+      }
     }
   }
 
