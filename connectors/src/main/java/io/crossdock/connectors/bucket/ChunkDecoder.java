@@ -96,7 +96,7 @@ final class ChunkDecoder {
     ByteBuffer input = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).position(1);
     int length = input.getInt();
     strings.clear();
-    FixedLengthStrings.decompressStrings(input, bytes, length, count, reserveWords(), strings);
+    FixedLengthStrings.decompressStrings(input, bytes, length, count, strings);
     int[] starts = vector.getStarts();
     for (int i = 0; i < count; i++) {
       starts[i] = i * length;

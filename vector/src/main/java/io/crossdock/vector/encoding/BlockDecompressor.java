@@ -32,7 +32,7 @@ final class BlockDecompressor {
         }
         case FIXED_LENGTH_STRINGS -> {
           int count = readValueCount(input);
-          FixedLengthStrings.decompressStrings(input, bytes, input.getInt(), count, values, block);
+          FixedLengthStrings.decompressStrings(input, bytes, input.getInt(), count, block);
         }
         case ZSTD -> {
           int length = input.getInt();

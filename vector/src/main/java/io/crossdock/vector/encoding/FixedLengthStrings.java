@@ -1,5 +1,6 @@
 package io.crossdock.vector.encoding;
 
+import java.util.Arrays;
 import static io.crossdock.vector.encoding.ByteSink.LONGS;
 
 import java.nio.ByteBuffer;
@@ -40,23 +41,31 @@ public final class FixedLengthStrings {
 
   /** Consumes {@code count} strings of {@code input}, which wraps all of {@code inputBytes}. */
   public static void decompressStrings(
-      ByteBuffer input, byte[] inputBytes, int length, int count, long[] scratch, ByteSink sink) {
+      ByteBuffer input, byte[] inputBytes, int length, int count, ByteSink sink) {
     int start = sink.allocate((long) length * count);
     byte[] output = sink.getBytes();
     for (int offset = 0; offset < length; offset += SLICE_BYTES) {
       long firstValue = input.getLong();
       long mask = input.getLong();
-      if (mask != 0) {
-        input.position(
-            BitPacking.unpackValues(
-                inputBytes, input.position(), Long.bitCount(mask), scratch, 0, count));
+      int inputStart = input.position();
+      input.position(inputStart + Math.ceilDiv(Long.bitCount(mask) * count, Byte.SIZE));
+      byte[] packed = inputBytes;
+      if (input.position() > packed.length - Long.BYTES) {
+        packed = Arrays.copyOfRange(packed, inputStart, input.position() + Long.BYTES);
+        inputStart = 0;
       }
-      long keptBits = ~getSliceMask(length - offset);
-      for (int i = 0; i < count; i++) {
-        int position = start + offset + i * length;
-        long kept = (long) LONGS.get(output, position) & keptBits;
-        LONGS.set(output, position, kept | (firstValue ^ Long.expand(scratch[i], mask)));
-      }
+      // The next slice overwrites the eighth byte, but the last one reaches into the next string.
+      long keptBits = length - offset > SLICE_BYTES ? 0 : ~getSliceMask(length - offset);
+      expandSlices(packed, inputStart, firstValue, mask, keptBits, output, start + offset, length, count);
+    }
+  }
+
+  private static void expandSlices(byte[] input, int inputStart, long firstValue, long mask, long keptBits, byte[] output, int start, int length, int count) {
+    int bitWidth = Long.bitCount(mask);
+    for (int i = 0, bit = 0, position = start; i < count; i++, bit += bitWidth, position += length) {
+      long bits = (long) LONGS.get(input, inputStart + (bit >>> 3)) >>> (bit & 7);
+      long kept = keptBits == 0 ? 0 : (long) LONGS.get(output, position) & keptBits;
+      LONGS.set(output, position, kept | (firstValue ^ Long.expand(bits, mask)));
     }
   }
 
