@@ -49,6 +49,7 @@ public final class BranchedAggregationOperator implements Operator {
     return switch (input) {
       case PlanNode.Expand expand -> expand.projections().size();
       case PlanNode.Filter filter -> countBranches(filter.input());
+      case PlanNode.Project project -> countBranches(project.input());
       default -> 1;
     };
   }

@@ -21,6 +21,9 @@ public final class PartialAggregationOperator implements Operator {
    */
   private static final double MIN_REDUCTION = 0.3;
 
+  /** To reach that mean, this fraction of a table's last rows must repeat a key. */
+  private static final double MIN_FINAL_REPEAT_FRACTION = 0.5;
+
   private static final int BYPASS_ROWS_PER_SAMPLED_ROW = 16;
 
   /** The table's counts at one time, and the fraction of repeats since the previous sample. */
@@ -107,9 +110,10 @@ public final class PartialAggregationOperator implements Operator {
                 / (tableRowCount - lastSample.rowCount());
     double growth = Math.clamp(repeatFraction / (lastSample.repeatFraction() + 1e-9), 1, 2);
     lastSample = new Sample(groupCount, tableRowCount, repeatFraction);
-    double doublingCount = Math.log((double) maxGroupCount / groupCount) / Math.log(2);
+    double maxGrowth = Math.min((double) maxGroupCount / groupCount, (double) maxTableBytes / aggregator.getHashTableBytes());
+    double doublingCount = Math.log(maxGrowth) / Math.log(2);
     return groupCount >= SAMPLE_GROUP_COUNT / 2
-        && repeatFraction * Math.pow(growth, doublingCount) < MIN_REDUCTION;
+        && repeatFraction * Math.pow(growth, doublingCount) < MIN_FINAL_REPEAT_FRACTION;
   }
 
   /** Makes the operator return all groups before it needs input again. */

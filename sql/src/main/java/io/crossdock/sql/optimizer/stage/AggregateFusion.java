@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer.stage;
 
+import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -73,7 +74,7 @@ final class AggregateFusion {
     Expand expand =
         new Expand(input, List.copyOf(outputs), projections.stream().map(List::copyOf).toList());
     return new Aggregate(
-        new Filter(expand, outputs.getFirst()),
+        Plans.selectColumns(new Filter(expand, outputs.getFirst()), List.copyOf(outputs.subList(1, outputs.size()))),
         List.copyOf(keys),
         List.copyOf(calls),
         AggregateStep.SINGLE);

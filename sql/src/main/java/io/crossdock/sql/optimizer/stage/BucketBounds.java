@@ -56,10 +56,14 @@ final class BucketBounds {
     bucket = addColumn("bucket", bucketFunction);
     if (measure.name().equals("sum")) {
       Expression value = measure.arguments().getFirst();
-      Expression clamped =
-          FunctionRegistry.createCall("greatest", List.of(value, createZero(value.type())));
-      calls.add(createCall(idAllocator, "sum", addColumn("weight", clamped), null));
-      if (mayRankNullFirst && !isNeverNull(input, value)) {
+      Column weight =
+          value instanceof Column column && isNeverNegative(findDefinition(input, column))
+              ? column
+              : addColumn(
+                  "weight",
+                  FunctionRegistry.createCall("greatest", List.of(value, createZero(value.type()))));
+      calls.add(createCall(idAllocator, "sum", weight, null));
+      if (mayRankNullFirst && !ExpressionProperties.isNeverNull(findDefinition(input, value))) {
         Column isNull = addColumn("is_null", new Expression.IsNull(value));
         calls.add(createCall(idAllocator, "count", null, isNull));
       }
@@ -153,11 +157,21 @@ final class BucketBounds {
         AggregateStep.SINGLE);
   }
 
-  private static boolean isNeverNull(PlanNode input, Expression value) {
-    return ExpressionProperties.isNeverNull(
-        input instanceof Project project
-            ? Expressions.replaceColumns(value, Plans.getDefinitions(project))
-            : value);
+  private static Expression findDefinition(PlanNode input, Expression value) {
+    return input instanceof Project project
+        ? Expressions.replaceColumns(value, Plans.getDefinitions(project))
+        : value;
+  }
+
+  /** Returns true only if {@code value} is neither negative nor NULL in any row. */
+  private static boolean isNeverNegative(Expression value) {
+    return switch (value) {
+      case Literal(_, ScalarValue.LongValue(long number)) -> number >= 0;
+      case Expression.Case(List<Expression.When> branches, Literal otherwise) ->
+          isNeverNegative(otherwise)
+              && branches.stream().allMatch(branch -> isNeverNegative(branch.result()));
+      default -> false;
+    };
   }
 
   static Expression createZero(DataType type) {
