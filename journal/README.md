@@ -89,6 +89,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Catalog queries on many tables](catalog-scans.md)
 - [Hash tables, aggregation and joins](hash-tables.md)
 - [Dense integer keys](dense-keys.md)
+- [CPU time inside tasks](task-cpu.md)
 - [Aggregates that do not depend on order](reproducible-aggregates.md)
 - [Sort, top-N and window functions](sort-and-window.md)
 - [Sorting on all cores](parallel-sort.md)
