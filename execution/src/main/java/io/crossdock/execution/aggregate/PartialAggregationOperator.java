@@ -110,7 +110,10 @@ public final class PartialAggregationOperator implements Operator {
                 / (tableRowCount - lastSample.rowCount());
     double growth = Math.clamp(repeatFraction / (lastSample.repeatFraction() + 1e-9), 1, 2);
     lastSample = new Sample(groupCount, tableRowCount, repeatFraction);
-    double maxGrowth = Math.min((double) maxGroupCount / groupCount, (double) maxTableBytes / aggregator.getHashTableBytes());
+    double maxGrowth =
+        Math.min(
+            (double) maxGroupCount / groupCount,
+            (double) maxTableBytes / aggregator.getHashTableBytes());
     double doublingCount = Math.log(maxGrowth) / Math.log(2);
     return groupCount >= SAMPLE_GROUP_COUNT / 2
         && repeatFraction * Math.pow(growth, doublingCount) < MIN_FINAL_REPEAT_FRACTION;

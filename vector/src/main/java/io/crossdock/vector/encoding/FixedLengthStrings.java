@@ -1,9 +1,9 @@
 package io.crossdock.vector.encoding;
 
-import java.util.Arrays;
 import static io.crossdock.vector.encoding.ByteSink.LONGS;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Compresses adjacent strings of equal length, such as codes and formatted numbers, to the bits in
@@ -56,13 +56,25 @@ public final class FixedLengthStrings {
       }
       // The next slice overwrites the eighth byte, but the last one reaches into the next string.
       long keptBits = length - offset > SLICE_BYTES ? 0 : ~getSliceMask(length - offset);
-      expandSlices(packed, inputStart, firstValue, mask, keptBits, output, start + offset, length, count);
+      expandSlices(
+          packed, inputStart, firstValue, mask, keptBits, output, start + offset, length, count);
     }
   }
 
-  private static void expandSlices(byte[] input, int inputStart, long firstValue, long mask, long keptBits, byte[] output, int start, int length, int count) {
+  private static void expandSlices(
+      byte[] input,
+      int inputStart,
+      long firstValue,
+      long mask,
+      long keptBits,
+      byte[] output,
+      int start,
+      int length,
+      int count) {
     int bitWidth = Long.bitCount(mask);
-    for (int i = 0, bit = 0, position = start; i < count; i++, bit += bitWidth, position += length) {
+    for (int i = 0, bit = 0, position = start;
+        i < count;
+        i++, bit += bitWidth, position += length) {
       long bits = (long) LONGS.get(input, inputStart + (bit >>> 3)) >>> (bit & 7);
       long kept = keptBits == 0 ? 0 : (long) LONGS.get(output, position) & keptBits;
       LONGS.set(output, position, kept | (firstValue ^ Long.expand(bits, mask)));

@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer.stage;
 
-import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -11,6 +10,7 @@ import io.crossdock.plan.PlanNode.Aggregate;
 import io.crossdock.plan.PlanNode.AggregateStep;
 import io.crossdock.plan.PlanNode.Expand;
 import io.crossdock.plan.PlanNode.Filter;
+import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
@@ -74,7 +74,9 @@ final class AggregateFusion {
     Expand expand =
         new Expand(input, List.copyOf(outputs), projections.stream().map(List::copyOf).toList());
     return new Aggregate(
-        Plans.selectColumns(new Filter(expand, outputs.getFirst()), List.copyOf(outputs.subList(1, outputs.size()))),
+        Plans.selectColumns(
+            new Filter(expand, outputs.getFirst()),
+            List.copyOf(outputs.subList(1, outputs.size()))),
         List.copyOf(keys),
         List.copyOf(calls),
         AggregateStep.SINGLE);

@@ -61,7 +61,8 @@ final class BucketBounds {
               ? column
               : addColumn(
                   "weight",
-                  FunctionRegistry.createCall("greatest", List.of(value, createZero(value.type()))));
+                  FunctionRegistry.createCall(
+                      "greatest", List.of(value, createZero(value.type()))));
       calls.add(createCall(idAllocator, "sum", weight, null));
       if (mayRankNullFirst && !ExpressionProperties.isNeverNull(findDefinition(input, value))) {
         Column isNull = addColumn("is_null", new Expression.IsNull(value));
