@@ -18,6 +18,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Measuring the main job on separate machines](cluster-run.md)
 - [The main job at 170 million events per core](dense-run.md)
 - [The pipelined engine on 200 machines](wide-run.md)
+- [Table maintenance, job scripts and SQL functions](maintenance-and-jobs.md)
 - [Workers with a 512 MB heap](small-workers.md)
 - [What grows in an always-on cluster](always-on.md)
 - [The local cluster launcher](local-cluster.md)
