@@ -43,6 +43,10 @@ a loss its morsels are simply read alone. Streaming a group was rejected, becaus
 In rounds 7 to 14, q14 took 620 and 576 ms, but q15 993 and 1,121 ms. Replies of 448 KB now bound the request count. A third of the network threads' time is
 the kernel's, a fifth is message encoding and an eighth is copies. Larger replies were not tried, because they would delay short queries on slow links.
 
+**Width multiplies this cost.** On 200 one-core machines, without groups, the analysts alone sent 812,785 requests of 3.8 KB on average. A stage of q11
+took 865 ms for 117 ms of CPU time per task: each of about six morsels asked 186 holders. It looked like serial round trips, but 62 were in flight. A morsel now has at
+least 16 KB per holder, and a group 64 KB, so such a task asks each holder once. `WorkerServerTest` counts the requests; the gain was not measured at that width.
+
 ## The column cache as a source of garbage
 
 One worker transcoded 5.3 GB into a cache of 1.2 GB in 170 s. That was 3% of its CPU time, and all of it died in the old generation. A column replaced

@@ -34,6 +34,11 @@ final class BlockFetcher {
   private static final int MIN_FIRST_PAGE_BYTES = 64 * 1024;
   private static final int MAX_SEGMENTS_PER_REQUEST = 256;
 
+  /**
+   * Bounds the simultaneous replies to a reader with a large buffer, which could overflow a switch.
+   */
+  private static final int MAX_REQUESTED_BYTES = 8 << 20;
+
   /** The size of an input can be unknown when its reader opens. */
   private static final int MAX_SHORT_QUERY_BYTES = 2 << 20;
 
@@ -198,6 +203,7 @@ final class BlockFetcher {
   private void requestPages() {
     while (!idleQueues.isEmpty()
         && failure == null
+        && requestedBytes < MAX_REQUESTED_BYTES
         && readyBytes + requestedBytes + getNextPageBytes() <= options.prefetchBytes()) {
       Deque<Cursor> queue = idleQueues.remove();
       BlockSource source = queue.element().sources.element();

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShuffleInputs implements AutoCloseable {
   private static final long MAX_PREFETCH_BYTES = 4 << 20;
+  private static final long GROUP_BYTES_PER_HOLDER = 64 << 10;
 
   private final SegmentClient client;
   private final StageCommits commits;
@@ -113,17 +114,23 @@ final class ShuffleInputs implements AutoCloseable {
         });
   }
 
+  /** Each group costs a request to every holder, so it grows with their number. */
+  static long chooseGroupBytes(int holderCount) {
+    return Math.max(MAX_PREFETCH_BYTES, holderCount * GROUP_BYTES_PER_HOLDER);
+  }
+
   private ShuffleReadAhead createReadAhead(ExchangeRead read) {
     List<PartitionRange> ranges = morsels.getPartitions();
+    int groupBytes = (int) context.getBufferBytes(chooseGroupBytes(morsels.getHolderCount()));
     return new ShuffleReadAhead(
         ranges,
         morsels.getDriverCount(),
-        assignment.inputBytes() == 0 ? prefetchBytes : assignment.inputBytes() / ranges.size(),
-        prefetchBytes,
+        assignment.inputBytes() == 0 ? groupBytes : assignment.inputBytes() / ranges.size(),
+        groupBytes,
         range ->
             client.openGroup(
                 commits.openFeed(assignment.attempt(), read.stageId(), ProducerRange.ALL),
-                createOptions(read, range, 2 * prefetchBytes)),
+                createOptions(read, range, 2 * groupBytes)),
         context.createReservation());
   }
 

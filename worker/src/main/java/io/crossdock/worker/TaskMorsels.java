@@ -6,13 +6,18 @@ import io.crossdock.execution.operator.MorselSource;
 import io.crossdock.execution.operator.ScanMorsel;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
+import io.crossdock.protocol.CommitList;
 import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskAssignment;
+import io.crossdock.protocol.TaskCommit;
+import io.crossdock.rpc.NodeAddress;
 import io.crossdock.worker.context.Connectors;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +34,11 @@ final class TaskMorsels {
    */
   private static final long PARTITION_MORSEL_BYTES = 1 << 20;
 
+  /** A request costs as much CPU time as processing about this many bytes. */
+  private static final long MORSEL_BYTES_PER_HOLDER = 16 << 10;
+
   private final int driverCount;
+  private final int holderCount;
   private final boolean allowsStealing;
   private final Map<Integer, MorselQueue<ScanMorsel>> queuesByScanId = new HashMap<>();
   private final List<PartitionRange> partitions;
@@ -48,6 +57,7 @@ final class TaskMorsels {
         }
       }
     }
+    holderCount = countHolders(message);
     // A morsel must fit one core's memory, also if fewer drivers run than were assigned.
     partitions =
         dividePartitions(message, assignment, Math.max(maxDriverCount, assignment.driverCount()));
@@ -64,12 +74,29 @@ final class TaskMorsels {
     partitionRoot = partitions.size() == 1 ? null : findPartitionRoot(root);
   }
 
+  private static int countHolders(StartStage message) {
+    Set<NodeAddress> holders = new HashSet<>();
+    for (CommitList input : message.inputs().values()) {
+      for (TaskCommit commit : input.commits()) {
+        if (commit.output() != null) {
+          holders.addAll(commit.output().holders());
+        }
+      }
+    }
+    return holders.size();
+  }
+
+  /** Returns the number of workers that held an input, or its replica, at the deployment. */
+  int getHolderCount() {
+    return holderCount;
+  }
+
   private static double getWeight(ScanMorsel morsel) {
     return Math.max(1.0, (double) morsel.split().estimateRowCount() / morsel.partCount());
   }
 
   /** Returns at least one range. */
-  private static List<PartitionRange> dividePartitions(
+  private List<PartitionRange> dividePartitions(
       StartStage message, TaskAssignment assignment, int driverCount) {
     int first = assignment.firstPartition();
     if (!assignment.producerRanges().isEmpty()) {
@@ -83,7 +110,10 @@ final class TaskMorsels {
     long maxCount =
         requiresSinglePartitions
             ? Integer.MAX_VALUE
-            : Math.max(driverCount, assignment.inputBytes() / PARTITION_MORSEL_BYTES);
+            : Math.max(
+                driverCount,
+                assignment.inputBytes()
+                    / Math.max(PARTITION_MORSEL_BYTES, holderCount * MORSEL_BYTES_PER_HOLDER));
     int count = (int) Math.clamp(partitionCount, 1, maxCount);
     return IntStream.range(0, count)
         .mapToObj(index ->

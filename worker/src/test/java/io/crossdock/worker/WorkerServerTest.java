@@ -39,6 +39,7 @@ import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.Counter;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
@@ -56,6 +57,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class WorkerServerTest {
@@ -83,6 +86,7 @@ class WorkerServerTest {
   }
 
   @TempDir Path directory;
+  private long memoryBytes = 64 << 20;
   private FakeMaster master;
   private final List<WorkerServer> servers = new ArrayList<>();
 
@@ -106,7 +110,7 @@ class WorkerServerTest {
         directory.resolve(name),
         FakeMaster.SECRET,
         1,
-        64 << 20,
+        memoryBytes,
         diskLimitBytes,
         name,
         null,
@@ -132,6 +136,26 @@ class WorkerServerTest {
       List<SegmentRef> inputs,
       Replication replication) {
     AttemptId attempt = new AttemptId(JOB_ID, epoch, stage.id(), 0, 0);
+    deployStage(worker, epoch, stage, inputs, replication);
+    worker.send(
+        Lane.CONTROL,
+        new StartTasks(
+            List.of(
+                new TaskAssignment(
+                    attempt,
+                    Map.of(0, List.of(new Split.Series(0, seriesCount))),
+                    0,
+                    PARTITION_COUNT,
+                    Map.of()))));
+    return attempt;
+  }
+
+  private static void deployStage(
+      Connection worker,
+      long epoch,
+      Stage stage,
+      List<SegmentRef> inputs,
+      Replication replication) {
     worker.send(
         Lane.CONTROL,
         new StartStage(
@@ -148,17 +172,6 @@ class WorkerServerTest {
             replication,
             0,
             Map.of()));
-    worker.send(
-        Lane.CONTROL,
-        new StartTasks(
-            List.of(
-                new TaskAssignment(
-                    attempt,
-                    Map.of(0, List.of(new Split.Series(0, seriesCount))),
-                    0,
-                    PARTITION_COUNT,
-                    Map.of()))));
-    return attempt;
   }
 
   private TaskFinished runProducer(TestWorker worker, long epoch, Replication replication)
@@ -199,6 +212,47 @@ class WorkerServerTest {
     listTasks(consumer.connection());
     assertThat(consumer.listStoredJobs()).isEmpty();
     waitUntil(() -> consumer.server().getContext().memoryPool().getUsedBytes() == 0);
+  }
+
+  /** The further holders are replicas, so only the producer gets requests. */
+  @ParameterizedTest
+  @CsvSource({
+    "64, 1, 4, 4",
+    "64, 200, 4, 1",
+    "1024, 1, 4, 1",
+    "1024, 1, 12, 3",
+    "1024, 200, 12, 1"
+  })
+  void consumerOfManyHoldersSendsOneRequestToEach(
+      long memoryMegabytes, int holderCount, long inputMegabytes, long expectedRequestCount)
+      throws Exception {
+    memoryBytes = memoryMegabytes << 20;
+    startTask(startWorker().connection(), 0, PRODUCER, 10_000, List.of(), Replication.NONE);
+    SegmentRef output = master.takeReport(TaskFinished.class).output();
+    List<NodeAddress> holders = new ArrayList<>(output.holders());
+    while (holders.size() < holderCount) {
+      holders.add(new NodeAddress("replica.invalid", holders.size()));
+    }
+    Connection consumer = startWorker().connection();
+    long previousCount = Counter.readValues().getOrDefault("query_shuffle_requests", 0L);
+
+    deployStage(consumer, 0, CONSUMER, List.of(output.withHolders(holders)), Replication.NONE);
+    TaskAssignment task =
+        new TaskAssignment(
+            new AttemptId(JOB_ID, 0, CONSUMER.id(), 0, 0),
+            Map.of(),
+            0,
+            PARTITION_COUNT,
+            Map.of(),
+            false,
+            1,
+            inputMegabytes << 20,
+            List.of());
+    consumer.send(Lane.CONTROL, new StartTasks(List.of(task)));
+
+    assertThat(master.takeReport(TaskFinished.class).metrics().outputRowCount()).isEqualTo(10_000);
+    assertThat(Counter.readValues().get("query_shuffle_requests") - previousCount)
+        .isEqualTo(expectedRequestCount);
   }
 
   @Test
