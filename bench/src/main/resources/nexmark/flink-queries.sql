@@ -19,8 +19,8 @@ WHERE category = 10 AND `state` IN ('CA', 'ID', 'OR');
 -- key: category
 SELECT category, avg(closing_price) AS average_price FROM (
   SELECT category, max(price) AS closing_price
-  FROM auction a JOIN narrow_bid b ON a.auction_id = b.auction_id
-  WHERE CAST(b.event_time AS TIMESTAMP(3)) BETWEEN CAST(a.event_time AS TIMESTAMP(3)) AND a.expires_at
+  FROM exact_auction a JOIN exact_bid b ON a.auction_id = b.auction_id
+  WHERE b.event_time BETWEEN a.event_time AND a.expires_at
   GROUP BY a.auction_id, category)
 GROUP BY category;
 
@@ -53,8 +53,8 @@ JOIN (SELECT seller_id, window_start, window_end FROM TABLE(TUMBLE(TABLE auction
 SELECT auction_id, item_name, seller_id, category, bidder_id, price, event_time FROM (
   SELECT a.auction_id, item_name, seller_id, category, bidder_id, price, b.event_time,
     row_number() OVER (PARTITION BY a.auction_id ORDER BY price DESC, b.event_time) AS price_rank
-  FROM auction a JOIN narrow_bid b ON a.auction_id = b.auction_id
-  WHERE CAST(b.event_time AS TIMESTAMP(3)) BETWEEN CAST(a.event_time AS TIMESTAMP(3)) AND a.expires_at)
+  FROM exact_auction a JOIN exact_bid b ON a.auction_id = b.auction_id
+  WHERE b.event_time BETWEEN a.event_time AND a.expires_at)
 WHERE price_rank = 1;
 
 -- name: q10

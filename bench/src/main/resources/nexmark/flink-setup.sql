@@ -36,3 +36,8 @@ CREATE TABLE untimed_bid (auction_id BIGINT, price BIGINT) WITH (
 CREATE TABLE url_bid (bidder_id BIGINT, channel STRING, url STRING) LIKE untimed_bid;
 CREATE TABLE shipment_stream (event_type STRING, hub_id INT, route_id INT, customer_id INT, weight_kg DECIMAL(10, 2),
   charge DECIMAL(12, 2), delay_seconds INT) WITH ('topic' = 'shipment') LIKE backlog;
+
+-- A time with a watermark has only milliseconds, which would change the comparisons of q4 and q9.
+CREATE TABLE exact_bid (bidder_id BIGINT, event_time TIMESTAMP(6)) LIKE untimed_bid;
+CREATE TABLE exact_auction (item_name STRING, seller_id BIGINT, category BIGINT, event_time TIMESTAMP(6), expires_at TIMESTAMP(6))
+WITH ('topic' = 'auction') LIKE untimed_bid;
