@@ -52,10 +52,6 @@ public record SegmentOptions(
   }
 
   public static SegmentOptions forSnapshot(String blobLocation) {
-    if (Boolean.getBoolean("peerSnapshots")) {
-      return new SegmentOptions(
-          IoClass.CHECKPOINT, Replication.AWAITED, Duration.ZERO, Duration.ZERO, null, 0);
-    }
     return new SegmentOptions(
         IoClass.CHECKPOINT, Replication.NONE, Duration.ZERO, Duration.ZERO, blobLocation, 0);
   }
