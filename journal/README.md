@@ -127,6 +127,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [View state beyond memory](stream-state-trees.md)
 - [Changing a view's parallelism](stream-rescaling.md)
 - [Top-N and sessions on large keys](large-keys.md)
+- [Nexmark beside Flink](nexmark.md)
 - [Objects per checkpoint](stream-object-count.md)
 - [Placing streams around what is unreachable](stream-placement.md)
 - [Error tables, privileges and the history of streams](stream-safeguards.md)
