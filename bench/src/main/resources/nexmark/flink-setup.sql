@@ -23,7 +23,7 @@ WITH ('topic' = 'bid') LIKE backlog;
 CREATE TABLE narrow_bid (auction_id BIGINT, bidder_id BIGINT, price BIGINT) WITH ('topic' = 'bid') LIKE backlog;
 CREATE TABLE extra_bid (extra STRING) LIKE narrow_bid;
 CREATE TABLE channel_bid (channel STRING) LIKE narrow_bid;
-CREATE TABLE untimed_bid (auction_id BIGINT, price BIGINT) WITH (
+CREATE TABLE untimed (auction_id BIGINT) WITH (
   'connector' = 'kafka',
   'topic' = 'bid',
   'properties.bootstrap.servers' = '${bootstrap_servers}',
@@ -33,6 +33,7 @@ CREATE TABLE untimed_bid (auction_id BIGINT, price BIGINT) WITH (
   'scan.startup.mode' = 'earliest-offset',
   'scan.bounded.mode' = 'latest-offset',
   'format' = 'json');
+CREATE TABLE untimed_bid (price BIGINT) LIKE untimed;
 CREATE TABLE url_bid (bidder_id BIGINT, channel STRING, url STRING) LIKE untimed_bid;
 CREATE TABLE shipment_stream (event_type STRING, hub_id INT, route_id INT, customer_id INT, weight_kg DECIMAL(10, 2),
   charge DECIMAL(12, 2), delay_seconds INT) WITH ('topic' = 'shipment') LIKE backlog;
@@ -40,4 +41,4 @@ CREATE TABLE shipment_stream (event_type STRING, hub_id INT, route_id INT, custo
 -- A time with a watermark has only milliseconds, which would change the comparisons of q4 and q9.
 CREATE TABLE exact_bid (bidder_id BIGINT, event_time TIMESTAMP(6)) LIKE untimed_bid;
 CREATE TABLE exact_auction (item_name STRING, seller_id BIGINT, category BIGINT, event_time TIMESTAMP(6), expires_at TIMESTAMP(6))
-WITH ('topic' = 'auction') LIKE untimed_bid;
+WITH ('topic' = 'auction') LIKE untimed;
