@@ -79,3 +79,9 @@ of a small view's five objects, where packs remove over four, and it needs an in
 
 Placement balanced the workers anew in each epoch. With 16 key groups on 5 workers, a loss moved 6.5 of them on average over 50 seeds, and each moved one reads its state from the blob store.
 The master now remembers the owners, so only the lost worker's 3.2 move. The others still return to the last checkpoint, from their local files.
+
+## On 200 workers
+
+In one run of `49bc4c13` beside the nightly join, the first checkpoint after a kill took 2.6 s, against 11.4 s for `20858241` on other machines. **Freshness p99 was 14.2 s,
+against a target of 4 s.** That run has too few outputs for packs. A write took 0.6 s on average, and a checkpoint waits for the slowest write of the workers and then for
+the slowest of the master. Overlapping checkpoints, or packs for every job on a slow store, are untried.
