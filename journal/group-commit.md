@@ -38,4 +38,5 @@ Three masters and S3 were not measured. Groups of different masters take turns t
 - Statements with literals were first buffered only if their plan was a bare `Values` node, to keep large values off the master. It never is
   one, and constant folding computes those values on the master anyway.
 - A cancelled group first left the queue at once. Its other members then formed groups without a predecessor, which competed with the running commit.
+- A session with `SET ROLE` or temporary tables commits alone.
 - An insert with literals inside a transaction block is still written at once. Buffering it would move its write errors to a later statement.

@@ -25,7 +25,7 @@ A part counts the lines before it only when it reports an error.
 ## Parsing bytes
 
 The character parser remains the definition of the format. A byte scanner takes each record that needs no decision, and declines the others.
-`FilePartTest` compares the two on random files, cut at random offsets.
+`FilePartTest` compares the two on random files, cut at random offsets. In 5,000 seeds, the only difference was that a part can report a stray quote at an earlier line.
 
 | Time divided by DuckDB's | Before, 2 rounds | Parts and byte scanner, 4 rounds |
 | --- | --- | --- |

@@ -165,8 +165,14 @@ class FilePartTest {
       if (expected.errors().isEmpty()) {
         validFileCount++;
         assertThat(actual).as("seed %d:%n%s", seed, text).isEqualTo(expected);
+      } else if (expected.errors().getFirst().contains("invalid quoting")) {
+        // After a stray quote, a part can end before the line at which the whole file fails.
+        assertThat(actual.errors())
+            .as("seed %d:%n%s", seed, text)
+            .first()
+            .asString()
+            .containsPattern("invalid quoting|end marker");
       } else {
-        // A record with invalid quoting can be cut, which changes the reason but not the line.
         assertThat(actual.errors())
             .as("seed %d:%n%s", seed, text)
             .first()
