@@ -5,8 +5,8 @@
 In [the dense run](dense-run.md), q14 took 17 CPU-seconds of tasks, q15 40, q16 7 to 10, medium queries 1 to 7.5 and the nightly join 47.
 [Bucketed copies](derived-data.md) remove the large shuffles, which leaves the operators.
 
-All figures are from 4 workers of one core and 3 GB at freight scale 68, on a shared 32-vCPU AMD EPYC virtual machine (load average 15 to 100), without
-reuse of aggregates. They are means of three or four executions with different parameters, after a warm-up. **Unless a table says so, old and new were not
+Unless stated otherwise, figures are from 4 workers of one core and 3 GB at freight scale 68, on a shared 32-vCPU AMD EPYC virtual machine (load average 15 to 100), without
+reuse of aggregates. They are means of two to four executions with different parameters, after a warm-up. **Unless a table says so, old and new were not
 alternated,** and equal work varied by 20%. Every answer was compared with the old code's.
 
 ## Roofline
@@ -39,7 +39,7 @@ Seconds of task CPU time, in the order of the changes.
 | Usual page headers skip Thrift; equal miniblocks unpack together; small batches are joined before a scatter; a partial aggregation extrapolates its repeats | 1% to 5% of a profile each | Not measured alone |
 
 The aims were 4 to 6 s for q14 and q15, 4 for q16, 1 to 2 for a medium query, and half of the nightly join. **q15, q16, the larger instances of q10
-and q11, and the nightly join (39 s, with partial copies) miss them.** No function has more than 7% of q14's, q15's or q16's profile.
+and q11, and the nightly join (39 s in one run, with partial copies) miss them.** No function has more than 7% of q14's, q15's or q16's profile.
 
 ## One scan for a top-N aggregation
 
@@ -78,6 +78,6 @@ general table only once they have repeated.
 
 ## Not done
 
-- One driver still builds each broadcast table.
+- One driver still builds each broadcast table. Workers of several cores were not profiled.
 - `hash_bucket` is 8% of q16. A 32-bit hash would be faster, but stored plans use this one.
 - Decompressing `event_time` costs 1.1 ns per row and saves 0.5 bytes, which a disk of 125 MB/s per core reads in 4 ns. It stays compressed.

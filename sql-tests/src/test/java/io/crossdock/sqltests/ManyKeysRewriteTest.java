@@ -98,6 +98,16 @@ class ManyKeysRewriteTest {
             "top_n_aggregation",
             "sample of");
       }
+      // A write also samples, and its sample can have deleted rows.
+      String query = "SELECT spread, count(*) FROM t GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10";
+      Outcome.requireSuccess(connection, "DELETE FROM t WHERE spread = 1 AND i % 50 > 0");
+      List<List<String>> expectedRows = readRows(connection, query);
+      Outcome.requireSuccess(connection, "RESET disabled_rewrites");
+      String write = "CREATE TABLE top_groups AS " + query;
+      assertThat(readRows(connection, "EXPLAIN " + write).toString()).contains("sample of");
+      Outcome.requireSuccess(connection, write);
+      assertThat(readRows(connection, "SELECT * FROM top_groups ORDER BY 2 DESC, 1"))
+          .isEqualTo(expectedRows);
     }
   }
 
