@@ -44,7 +44,8 @@ In rounds 7 to 14, q14 took 620 and 576 ms, but q15 993 and 1,121 ms. Replies of
 the kernel's, a fifth is message encoding and an eighth is copies. Larger replies were not tried, because they would delay short queries on slow links.
 
 **Width multiplies this cost.** On 200 one-core machines, without groups, the analysts alone sent 812,785 requests of 3.8 KB on average. A stage of q11
-took 865 ms for 117 ms of CPU time per task: each of about six morsels asked 186 holders. It looked like serial round trips, but 62 were in flight. A morsel now has at
+took 865 ms for 117 ms of CPU time per task: each of five morsels asked 186 holders. It looked like serial round trips, but up to 64 were in flight.
+The median wait of such stages was 263, 478 and 716 ms with about 3, 4 and 5 morsels. A morsel now has at
 least 16 KB per holder, and a group 64 KB, so such a task asks each holder once. `WorkerServerTest` counts the requests; the gain was not measured at that width.
 
 ## The column cache as a source of garbage

@@ -48,7 +48,7 @@ final class PendingTasks {
   /** Requires that {@code task} is pending. */
   void removeTask(Task task) {
     if (withoutPreference.remove(task.index) == null) {
-      String worker = requireNonNull(task.input.preferredWorker());
+      String worker = requireNonNull(task.preferredWorker);
       removeFromQueue(worker, requireNonNull(byPreferredWorker.get(worker)), task.index);
     }
   }

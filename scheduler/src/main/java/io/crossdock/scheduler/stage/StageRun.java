@@ -491,6 +491,7 @@ final class StageRun {
   void replaceTask(Task task, List<StageLayout.TaskInput> pieces) {
     pending.removeTask(task);
     task.input = pieces.getFirst();
+    task.preferredWorker = null;
     pending.addTask(task);
     for (StageLayout.TaskInput input : pieces.subList(1, pieces.size())) {
       Task piece = new Task(tasks.size(), input);
