@@ -19,6 +19,13 @@ public final class SqlClient implements AutoCloseable {
   private static final int FETCH_ROW_COUNT = 20_000;
   private static final String CONNECTION_ERROR_CLASS = "08";
 
+  /** Ends the error with which a draining master closes an idle session. */
+  private static final String IDLE_SESSION_END = "No statement was interrupted";
+
+  private interface SqlCall<T> {
+    T run() throws SQLException;
+  }
+
   /** Opens a connection. */
   public interface Connector {
     Connection openConnection() throws SQLException;
@@ -67,13 +74,27 @@ public final class SqlClient implements AutoCloseable {
   public QueryResult executeSql(String sql, double timeoutSeconds) throws SQLException {
     for (int resubmissionCount = 0; ; resubmissionCount++) {
       try {
-        return executeOnce(sql, timeoutSeconds);
+        return runInLiveSession(() -> executeOnce(sql, timeoutSeconds));
       } catch (SQLException exception) {
         if (resubmissionCount == maxResubmissionCount
             || !String.valueOf(exception.getSQLState()).startsWith(CONNECTION_ERROR_CLASS)) {
           throw exception;
         }
         Progress.printStep("Resubmitting after a lost connection: %.60s", sql);
+      }
+    }
+  }
+
+  /** Repeats {@code call} if its session had ended before the statement started. */
+  private <T> T runInLiveSession(SqlCall<T> call) throws SQLException {
+    while (true) {
+      try {
+        return call.run();
+      } catch (SQLException exception) {
+        if (!String.valueOf(exception.getMessage()).contains(IDLE_SESSION_END)) {
+          throw exception;
+        }
+        close();
       }
     }
   }
@@ -105,6 +126,13 @@ public final class SqlClient implements AutoCloseable {
   }
 
   public void readRows(String sql, RowConsumer consumer) throws SQLException {
+    runInLiveSession(() -> {
+      readOnce(sql, consumer);
+      return true;
+    });
+  }
+
+  private void readOnce(String sql, RowConsumer consumer) throws SQLException {
     try (Statement statement = getConnection().createStatement()) {
       statement.setFetchSize(FETCH_ROW_COUNT);
       statement.setQueryTimeout(DEFAULT_TIMEOUT_SECONDS);
@@ -118,13 +146,18 @@ public final class SqlClient implements AutoCloseable {
 
   /** Like {@link #readRows}, in a transaction, which pgjdbc needs to fetch a result in parts. */
   public void streamRows(String sql, RowConsumer consumer) throws SQLException {
-    Connection currentConnection = getConnection();
-    currentConnection.setAutoCommit(false);
-    try {
-      readRows(sql, consumer);
-    } finally {
-      currentConnection.setAutoCommit(true);
-    }
+    runInLiveSession(() -> {
+      Connection currentConnection = getConnection();
+      currentConnection.setAutoCommit(false);
+      try {
+        readOnce(sql, consumer);
+        return true;
+      } finally {
+        if (!currentConnection.isClosed()) {
+          currentConnection.setAutoCommit(true);
+        }
+      }
+    });
   }
 
   @Override

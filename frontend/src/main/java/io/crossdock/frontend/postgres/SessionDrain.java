@@ -21,7 +21,8 @@ final class SessionDrain {
   }
 
   synchronized QueryException createShutdownError() {
-    return new QueryException(SqlState.ADMIN_SHUTDOWN, reason);
+    return new QueryException(
+        SqlState.ADMIN_SHUTDOWN, isForced ? reason : reason + ". No statement was interrupted");
   }
 
   /**

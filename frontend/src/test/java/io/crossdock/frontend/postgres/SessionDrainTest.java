@@ -26,4 +26,14 @@ class SessionDrainTest {
     assertThat(drain.requestEnd(false)).isFalse();
     assertThatThrownBy(() -> drain.beginRead(false)).hasMessageContaining("shutting down");
   }
+
+  @Test
+  void reportsNoInterruptionOnlyUntilTheEndIsForced() {
+    SessionDrain sessionDrain = new SessionDrain();
+    sessionDrain.requestEnd(false);
+    assertThat(sessionDrain.createShutdownError())
+        .hasMessageEndingWith("No statement was interrupted");
+    sessionDrain.requestEnd(true);
+    assertThat(sessionDrain.createShutdownError()).hasMessageEndingWith("connect to another");
+  }
 }
