@@ -143,6 +143,23 @@ public final class InProcessCluster implements AutoCloseable {
     startNodes(StartupMode.JOIN);
   }
 
+  /** Starts a master for ALTER CLUSTER ADD MASTER, and returns its address. */
+  public NodeAddress startNewMaster(String name) throws IOException {
+    masterAddresses.putAll(TestConfigs.allocateAddresses(List.of(name)));
+    masters.put(
+        name,
+        MasterServer.start(
+            TestConfigs.buildConfig(name, masterAddresses, directory, StartupMode.JOIN, limits),
+            options));
+    return masterAddresses.get(name);
+  }
+
+  /** Stops a master, and omits it from later starts. */
+  public void removeMaster(String name) {
+    stopMaster(name);
+    masterAddresses.remove(name);
+  }
+
   public void stopMaster(String name) {
     masters.remove(name).close();
   }

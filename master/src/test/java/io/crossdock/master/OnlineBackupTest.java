@@ -138,6 +138,33 @@ class OnlineBackupTest {
     }
   }
 
+  @Test
+  void anotherMasterCompletesABackupAfterItsMasterStops() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("original"), 3, 1);
+        Session survivor = cluster.openSession("master-2")) {
+      Session session = cluster.openSession("master-1");
+      runSql(
+          session,
+          "CREATE TABLE t WITH (partitioning = 'id') AS SELECT i AS id FROM generate_series(1, 300) s(i)");
+      CompletableFuture<String> backup =
+          CompletableFuture.supplyAsync(() -> writeBackup(session), Thread::startVirtualThread);
+      while (!backup.isDone() && !Files.exists(directory.resolve("backup/files"))) {
+        Thread.sleep(1);
+      }
+      session.cancel();
+      cluster.stopMaster("master-1");
+      writeBackup(survivor);
+      backup.exceptionally(Throwable::toString).join();
+    }
+    Files.move(directory.resolve("original"), directory.resolve("lost"));
+    try (InProcessCluster cluster =
+            restoreCluster("restored", listFiles("backup", "\\.backup").getFirst(), 1);
+        Session session = cluster.openSession("master-1")) {
+      assertThat(runSql(session, "SELECT count(DISTINCT md5(id::text)) FROM t"))
+          .containsExactly("300");
+    }
+  }
+
   private void flipBitInManifestLists() throws IOException {
     for (Path file : listFiles("backup", "snap-.*\\.avro")) {
       byte[] bytes = Files.readAllBytes(file);
