@@ -17,6 +17,9 @@ One log index is a consistent moment: a checkpoint commits its offsets, state an
 A missing file of a current table version fails the backup. Older versions can name expired snapshots, so their missing files are skipped.
 A backup also fails if its master was fenced meanwhile, because its pin may then have been ignored.
 
+The first version assumed that the ordinary pin suffices. It keeps only what becomes garbage later, but a running job or a view over tables can need a version that already is.
+If that job ended during the copy, the backup silently lacked the version. The entry that selects the moment now also copies the jobs' pins.
+
 ## Another location
 
 | Option | Verdict |

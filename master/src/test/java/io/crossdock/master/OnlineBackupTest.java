@@ -5,12 +5,20 @@ import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.crossdock.master.session.Session;
+import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MasterConfig;
+import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.TestConfigs;
+import io.crossdock.metastore.DurablePin;
+import io.crossdock.metastore.backup.BackupWriter;
+import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -146,6 +154,10 @@ class OnlineBackupTest {
       runSql(
           session,
           "CREATE TABLE t WITH (partitioning = 'id') AS SELECT i AS id FROM generate_series(1, 300) s(i)");
+      DurablePin pin =
+          new DurablePin(runSql(session, "SELECT metadata_location FROM system.tables"));
+      MetadataLog log = cluster.getLog("master-2");
+      log.update(transaction -> transaction.put(DurablePin.KEYSPACE, "job", pin));
       CompletableFuture<String> backup =
           CompletableFuture.supplyAsync(() -> writeBackup(session), Thread::startVirtualThread);
       while (!backup.isDone() && !Files.exists(directory.resolve("backup/files"))) {
@@ -155,6 +167,7 @@ class OnlineBackupTest {
       cluster.stopMaster("master-1");
       writeBackup(survivor);
       backup.exceptionally(Throwable::toString).join();
+      waitUntil(() -> log.readSnapshot().list(DurablePin.KEYSPACE).size() == 1);
     }
     Files.move(directory.resolve("original"), directory.resolve("lost"));
     try (InProcessCluster cluster =
@@ -162,6 +175,42 @@ class OnlineBackupTest {
         Session session = cluster.openSession("master-1")) {
       assertThat(runSql(session, "SELECT count(DISTINCT md5(id::text)) FROM t"))
           .containsExactly("300");
+    }
+  }
+
+  @Test
+  void keepsAnOldVersionThatAJobReleasesDuringTheBackup() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("original"), 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      MetadataLog log = cluster.getLog("master-1");
+      runSql(session, "CREATE TABLE t WITH (snapshot_retention = '0') AS SELECT 1 AS id");
+      DurablePin pin =
+          new DurablePin(runSql(session, "SELECT metadata_location FROM system.tables"));
+      log.update(transaction -> transaction.put(DurablePin.KEYSPACE, "job", pin));
+      runSql(session, "INSERT OVERWRITE t SELECT 2");
+      BlobStore files = BlobStores.create(null);
+      InvocationHandler releasingHandler =
+          (_, method, arguments) -> {
+            if (log.getLocalSnapshot().get(DurablePin.KEYSPACE, "job").isPresent()) {
+              log.update(transaction -> transaction.remove(DurablePin.KEYSPACE, "job"));
+              // Three rounds of the garbage collector.
+              Thread.sleep(3000);
+            }
+            return method.invoke(files, arguments);
+          };
+      BackupWriter.writeBackup(
+          directory.resolve("backup").toString(),
+          TestConfigs.buildConfig(
+              "master-1",
+              TestConfigs.allocateAddresses(List.of("master-1")),
+              directory.resolve("original"),
+              MasterConfig.StartupMode.JOIN),
+          log,
+          new SnapshotPins(log),
+          Reflection.newProxy(BlobStore.class, releasingHandler),
+          new Cancellation());
+      assertThat(listFiles("backup", "\\.parquet")).hasSize(2);
+      waitUntil(() -> cluster.countDataFiles() == 1);
     }
   }
 

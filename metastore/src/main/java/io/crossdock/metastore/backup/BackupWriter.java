@@ -3,12 +3,14 @@ package io.crossdock.metastore.backup;
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.TableFileKind;
+import io.crossdock.metadata.BackgroundUpdates;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.ClusterId;
 import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.DurablePin;
 import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.backup.BackupManifest.CopiedFile;
 import io.crossdock.metastore.catalog.Relation;
@@ -97,8 +99,20 @@ public final class BackupWriter {
           "the backup location '%s' must be an absolute path or an s3:// URL outside the warehouse"
               .formatted(location));
     }
+    MasterRegistration master =
+        log.readSnapshot().get(MasterRegistration.KEYSPACE, config.name()).orElseThrow();
+    String pinKey = DurablePin.generateKey(master);
     try (SnapshotPins.Pin _ = pins.acquirePin()) {
-      MetadataSnapshot snapshot = log.readSnapshot();
+      MetadataSnapshot snapshot =
+          log.updateAndGet(transaction -> {
+            // These versions can already be garbage, and their jobs can release them during the
+            // copy.
+            List<String> versions = DurablePin.listJobVersions(transaction);
+            if (!versions.isEmpty()) {
+              transaction.put(DurablePin.KEYSPACE, pinKey, new DurablePin(versions));
+            }
+            return transaction.getSnapshot();
+          });
       BackupWriter writer =
           new BackupWriter(
               blobStore,
@@ -106,9 +120,7 @@ public final class BackupWriter {
               listRoots(snapshot, config),
               BackupManifest.buildLocation(location, snapshot.getIndex()));
       BackupManifest manifest = writer.copySnapshot(location, snapshot);
-      long incarnation =
-          snapshot.get(MasterRegistration.KEYSPACE, config.name()).orElseThrow().incarnation();
-      if (!MasterRegistration.isCurrent(log.readSnapshot(), config.name(), incarnation)) {
+      if (!MasterRegistration.isCurrent(log.readSnapshot(), master.name(), master.incarnation())) {
         throw new QueryException(
             SqlState.SERIALIZATION_FAILURE,
             "master %s was fenced during the backup, so files may have been deleted; repeat the statement"
@@ -125,6 +137,9 @@ public final class BackupWriter {
     } catch (IOException e) {
       throw new QueryException(
           SqlState.IO_ERROR, "the backup to %s failed: %s".formatted(location, e), e);
+    } finally {
+      BackgroundUpdates.startUpdates(
+          log, List.of(transaction -> transaction.remove(DurablePin.KEYSPACE, pinKey)));
     }
   }
 

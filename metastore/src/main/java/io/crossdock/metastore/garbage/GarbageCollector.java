@@ -154,6 +154,7 @@ public final class GarbageCollector implements AutoCloseable {
     if (log.isLeader()) {
       abortOrphanedWrites();
       log.update(TemporarySchema::dropOrphanedSchemas);
+      log.update(DurablePin::removeOrphanedPins);
       deleteGarbage();
       ExportUpload.abortOrphanedUploads(log, blobStore);
     }
