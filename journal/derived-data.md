@@ -96,6 +96,8 @@ With a replica, tasks move at once, and the replacement fetches files. One dense
 In the second run, the replacement fetched nothing during its warm-up, and then replicas beside its own buckets, so it ran no join for three minutes. It now fetches
 while it warms up, its own buckets first, and an idle worker takes pending tasks whose replica it has. The gains of these changes were not measured alone.
 
+At scale 5, 148 joins and 193 table writes on copies equalled the shuffle's results while five workers and four masters were killed. Two of the writes were adopted.
+
 ## Copies or clustering the table
 
 Freight scale 5. The clustered tables were written with `bucket(shipment_id, 12)`, within the events' days, and sorted by that key. Three alternating rounds, in which the JIT compiler still improved all variants:
@@ -129,6 +131,7 @@ The lookup misses its target of 20 ms on this machine: its tasks take 6 ms, and 
 - A tolerance of 65,536 rows in the skew check let one task read all rows of a small table's hot key.
 - Builds yield to queries. On cold workers, the first four parts took 178 s instead of 10, so the copies barely finish within the dense run's warm-up.
 - A new column rebuilds every part that lacks it. Strings of unequal length and columns with NULLs use the exchange encoding, without compression.
+- While any file is uncovered, each partition sends a request to every producer. That was not measured on a wide cluster.
 - Nothing survives a worker's restart, because its source files may have been erased meanwhile. A restart of all workers means a new build.
 - 200 workers of 32 cores were tested only in the placement policy's unit test. A lookup lists every file of its table on the master, and the demand for indexes is
   kept for 50,000 files, so a table of 30 TB would need an index per part.

@@ -106,7 +106,7 @@ final class DerivedDataTest {
                 "DELETE FROM parcels WHERE id %% 1000 = %d".formatted(random.nextInt(1000)),
                 "UPDATE scans SET id = id + 1, amount = 7 WHERE id %% 100 = %d AND id < 30000"
                     .formatted(random.nextInt(100)),
-                "INSERT OVERWRITE scans SELECT * FROM scans",
+                "CALL system.rewrite_data_files('scans', true)",
                 "ALTER TABLE parcels ALTER COLUMN weight TYPE bigint",
                 "ALTER TABLE parcels DROP COLUMN due; ALTER TABLE parcels ADD COLUMN due timestamptz",
                 "ALTER TABLE parcels RENAME COLUMN legs TO old_legs; ALTER TABLE parcels ADD COLUMN legs integer[]",

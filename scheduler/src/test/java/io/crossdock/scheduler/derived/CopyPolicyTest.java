@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Split;
+import io.crossdock.plan.table.DeletionVectorLocation;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.derived.FetchBuckets;
@@ -96,6 +97,19 @@ final class CopyPolicyTest {
     assertThat(fetchCountsByWorker)
         .hasSize(2 * partCount * expectedBucketCount)
         .containsOnly(workers.getLast().name());
+  }
+
+  @Test
+  void aNewDeletionVectorInvalidatesThePartOfItsFile() {
+    snapshot = createSnapshot(IntStream.of(0));
+    copyTable(4, 1);
+    assertThat(snapshot.selectParts(partsById.values().stream(), workers)).hasSize(1);
+    FileSplit changed =
+        FileSplit.ofFile("file-0", 1, 7_500_000, new DeletionVectorLocation("deletes", 4, 40, 1));
+    assertThat(
+            new SnapshotFiles(List.of(new Split.File(changed)))
+                .selectParts(partsById.values().stream(), workers))
+        .isEmpty();
   }
 
   @Test
