@@ -11,6 +11,7 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.stream.OutputFailedException;
 import io.crossdock.metastore.stream.RelationIndex;
+import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.ViewCursor;
 import io.crossdock.plan.PlanNode;
@@ -21,12 +22,16 @@ import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.ViewScan;
 import io.crossdock.vector.QueryException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +129,14 @@ final class TableReaders implements AutoCloseable {
     Map<Reader, String> locations = new HashMap<>();
     for (Reader reader : readers) {
       Relation table = findTable(relations, reader);
+      // Only a table that has taken the name of the planned one can close a cycle.
+      if (!reader.output.joinedTableIds().containsValue(table.id())
+          && listUpstreamIds(snapshot, relations, table).contains(reader.output.getId())) {
+        throw new OutputFailedException(
+            reader.output.getId(),
+            "the table name %s now refers to a result of this query; rename that relation"
+                .formatted(table.getQualifiedName()));
+      }
       String location = requireNonNull(table.metadataLocation());
       if (isFirstInterval
           || !(location.equals(reader.plannedLocation)
@@ -206,14 +219,46 @@ final class TableReaders implements AutoCloseable {
     return readers.stream().filter(reader -> reader.output.getId().equals(output.getId())).toList();
   }
 
+  private static Optional<Relation> resolveTable(
+      RelationIndex relations, StreamOutput output, PlanNode.TableScan scan) {
+    String name = ((ScanSource.IcebergTable) scan.source()).name();
+    return relations.findByNameOrId(name, requireNonNull(output.joinedTableIds().get(name)));
+  }
+
   private static Relation findTable(RelationIndex relations, Reader reader) {
     String name = ((ScanSource.IcebergTable) reader.scan.source()).name();
-    return relations
-        .findByNameOrId(name, requireNonNull(reader.output.joinedTableIds().get(name)))
+    return resolveTable(relations, reader.output, reader.scan)
         .filter(table -> table.metadataLocation() != null)
         .orElseThrow(() ->
             new OutputFailedException(
                 reader.output.getId(), "the table %s was dropped".formatted(name)));
+  }
+
+  /** Returns the ids of the outputs whose changes reach {@code table}. */
+  private static Set<String> listUpstreamIds(
+      MetadataSnapshot snapshot, RelationIndex relations, Relation table) {
+    Map<String, StreamOutput> outputs = snapshot.list(StreamCatalog.OUTPUTS);
+    Set<String> outputIds = new HashSet<>();
+    Deque<String> pendingTableIds = new ArrayDeque<>(List.of(table.id()));
+    while (!pendingTableIds.isEmpty()) {
+      String tableId = pendingTableIds.remove();
+      for (StreamOutput output : outputs.values()) {
+        if ((tableId.equals(output.tableId()) || tableId.equals(output.errorTableId()))
+            && outputIds.add(output.getId())) {
+          output
+              .spec()
+              .plan()
+              .listViewIds()
+              .forEach(
+                  viewId -> pendingTableIds.add(requireNonNull(outputs.get(viewId)).tableId()));
+          for (StreamStage stage : output.spec().plan().listStages(StageHead.TableChanges.class)) {
+            resolveTable(relations, output, ((StageHead.TableChanges) stage.head()).scan())
+                .ifPresent(input -> pendingTableIds.add(input.id()));
+          }
+        }
+      }
+    }
+    return outputIds;
   }
 
   private List<ViewScan> planDifference(Reader reader, Relation table) {
