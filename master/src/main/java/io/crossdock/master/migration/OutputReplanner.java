@@ -1,5 +1,6 @@
 package io.crossdock.master.migration;
 
+import io.crossdock.master.statement.query.ReadListener;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.stream.OutputPlanner;
 import io.crossdock.metastore.stream.Dependency;
@@ -47,10 +48,14 @@ final class OutputReplanner {
           new SqlPlanner(
               scope
                   .withSetting("timezone", context.timeZone())
-                  .createRelationResolver((relation, _) ->
-                      inputs.add(
-                          new Input(
-                              Dependency.of(relation, output.ownerName(), Privilege.SELECT)))),
+                  .createRelationResolver(
+                      new ReadListener(
+                          (relation, _) ->
+                              inputs.add(
+                                  new Input(
+                                      Dependency.of(
+                                          relation, output.ownerName(), Privilege.SELECT))),
+                          _ -> {})),
               context,
               ids);
       LogicalPlan logical = planStatement(output, planner);

@@ -5,6 +5,7 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.catalog.ViewBinding;
 import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.OutputFailedException;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -67,19 +69,40 @@ public final class DependencyChecks {
    */
   public static void checkViewReplaceable(
       AccessControl access, MetadataView metadata, Relation view, String newSql) {
+    checkReplaceable(
+        access,
+        metadata,
+        "view \"%s\"".formatted(view.name()),
+        output ->
+            output.dependencies().stream()
+                .anyMatch(dependency ->
+                    (dependency.relationId().equals(view.id())
+                            || dependency.qualifiedName().equals(view.getQualifiedName()))
+                        && dependency.viewSql() != null
+                        && !newSql.equals(dependency.viewSql())));
+  }
+
+  /** Like {@link #checkViewReplaceable}, for the new definition {@code replacement}. */
+  public static void checkFunctionReplaceable(
+      AccessControl access, MetadataView metadata, StoredFunction replacement) {
+    checkReplaceable(
+        access,
+        metadata,
+        "function \"%s\"".formatted(replacement.name()),
+        output -> output.functions().stream().anyMatch(replacement::redefinesFunction));
+  }
+
+  private static void checkReplaceable(
+      AccessControl access,
+      MetadataView metadata,
+      String description,
+      Predicate<StreamOutput> isAffected) {
     for (StreamOutput output : metadata.list(StreamCatalog.OUTPUTS).values()) {
-      if (output.isRunning()
-          && access.canActAs(output.ownerName())
-          && output.dependencies().stream()
-              .anyMatch(dependency ->
-                  (dependency.relationId().equals(view.id())
-                          || dependency.qualifiedName().equals(view.getQualifiedName()))
-                      && dependency.viewSql() != null
-                      && !newSql.equals(dependency.viewSql()))) {
+      if (output.isRunning() && access.canActAs(output.ownerName()) && isAffected.test(output)) {
         throw new QueryException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot replace view \"%s\" because the running stream %s depends on its query"
-                .formatted(view.name(), StreamCatalog.getOutputName(metadata, output)));
+            "cannot replace %s because the running stream %s depends on its definition"
+                .formatted(description, StreamCatalog.getOutputName(metadata, output)));
       }
     }
   }
@@ -100,6 +123,7 @@ public final class DependencyChecks {
     RelationIndex relations = new RelationIndex(snapshot);
     for (StreamOutput output : outputs) {
       try {
+        output.functions().forEach(function -> checkFunction(snapshot, function));
         List<String> viewTableIds = listViewTableIds(snapshot, output);
         for (Dependency dependency : output.dependencies()) {
           // An output follows a view whose changes it reads through every change of its name.
@@ -200,6 +224,18 @@ public final class DependencyChecks {
       return true;
     } catch (QueryException _) {
       return false;
+    }
+  }
+
+  /** A dropped function fails the output only when its name gets another definition. */
+  private static void checkFunction(MetadataSnapshot snapshot, StoredFunction planned) {
+    if (snapshot
+        .get(StoredFunction.KEYSPACE, StoredFunction.buildKey(planned.schemaName(), planned.name()))
+        .filter(current -> current.redefinesFunction(planned))
+        .isPresent()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function %s.%s was replaced".formatted(planned.schemaName(), planned.name()));
     }
   }
 

@@ -19,6 +19,13 @@ public record StoredFunction(
     return schemaName + '\0' + name;
   }
 
+  /** Returns true if {@code other} has the same name and another definition. */
+  public boolean redefinesFunction(StoredFunction other) {
+    return schemaName.equals(other.schemaName)
+        && name.equals(other.name)
+        && !definition.equals(other.definition);
+  }
+
   /**
    * Returns the function in the schema of {@code name}, or else in the first of {@code searchPath}
    * that has one.

@@ -2,6 +2,7 @@ package io.crossdock.metastore.stream;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.api.SqlParser;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     those of the earlier queries of a replaced sink
  * @param dependencies empty for an output of the first release, until {@link OutputUpgrade}
  *     converts it
+ * @param functions the user functions whose bodies the plan contains
  * @param error the cause of the status FAILED
  */
 public record StreamOutput(
@@ -29,6 +31,7 @@ public record StreamOutput(
     String errorTableId,
     Map<String, String> joinedTableIds,
     List<Dependency> dependencies,
+    List<StoredFunction> functions,
     String ownerName,
     String sql,
     long createdMillis,
@@ -43,6 +46,7 @@ public record StreamOutput(
 
   public StreamOutput {
     dependencies = requireNonNullElse(dependencies, List.of());
+    functions = requireNonNullElse(functions, List.of());
   }
 
   public String getId() {
@@ -73,6 +77,7 @@ public record StreamOutput(
         errorTableId,
         joinedTableIds,
         dependencies,
+        functions,
         ownerName,
         sql,
         createdMillis,
@@ -88,6 +93,7 @@ public record StreamOutput(
         errorTableId,
         joinedTableIds,
         dependencies,
+        functions,
         ownerName,
         sql,
         createdMillis,
@@ -109,6 +115,7 @@ public record StreamOutput(
         errorTableId,
         joinedTableIds,
         newDependencies,
+        functions,
         newOwnerName,
         sql,
         createdMillis,
@@ -132,6 +139,7 @@ public record StreamOutput(
         errorTableId,
         joinedTableIds,
         dependencies,
+        functions,
         ownerName,
         sql,
         createdMillis,

@@ -168,6 +168,7 @@ public final class OutputUpgrade {
             output.errorTableId(),
             output.joinedTableIds(),
             findDependencies(transaction, output),
+            output.functions(),
             output.ownerName(),
             output.sql(),
             output.createdMillis(),

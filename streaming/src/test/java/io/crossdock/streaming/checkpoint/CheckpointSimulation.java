@@ -176,6 +176,7 @@ final class CheckpointSimulation {
         id + "_errors",
         joinedTableIds,
         dependencies,
+        List.of(),
         "test",
         "",
         0,

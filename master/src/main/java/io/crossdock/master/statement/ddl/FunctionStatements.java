@@ -4,6 +4,7 @@ import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.catalog.TemporarySchema;
@@ -48,17 +49,18 @@ public final class FunctionStatements {
             "overloading function \"%s\" or changing its types; drop it first".formatted(name));
       }
     });
+    StoredFunction created =
+        new StoredFunction(
+            existing.map(StoredFunction::id).orElseGet(() -> UUID.randomUUID().toString()),
+            schemaName,
+            name,
+            existing.map(StoredFunction::ownerName).orElse(scope.userName()),
+            create.definition());
+    DependencyChecks.checkFunctionReplaceable(
+        scope.getAccessControl(), scope.transaction(), created);
     scope
         .transaction()
-        .put(
-            StoredFunction.KEYSPACE,
-            StoredFunction.buildKey(schemaName, name),
-            new StoredFunction(
-                existing.map(StoredFunction::id).orElseGet(() -> UUID.randomUUID().toString()),
-                schemaName,
-                name,
-                existing.map(StoredFunction::ownerName).orElse(scope.userName()),
-                create.definition()));
+        .put(StoredFunction.KEYSPACE, StoredFunction.buildKey(schemaName, name), created);
     planCall(schemaName, name, create.definition().parameterTypes().size(), scope);
   }
 

@@ -39,7 +39,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -56,7 +55,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
   private final String sessionUserName;
 
   /** Null unless a stream is being planned. */
-  private final @Nullable BiConsumer<Relation, Optional<String>> readListener;
+  private final @Nullable ReadListener readListener;
 
   private final Map<QualifiedName, io.crossdock.sql.Relation> internalScans = new HashMap<>();
   private final Map<QualifiedName, QualifiedName> tableNamesByScanName = new HashMap<>();
@@ -75,7 +74,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
   }
 
   /** See {@link StatementContext#createRelationResolver}. */
-  CatalogResolver(StatementScope scope, BiConsumer<Relation, Optional<String>> readListener) {
+  CatalogResolver(StatementScope scope, ReadListener readListener) {
     this(scope, scope.userName(), readListener, null);
   }
 
@@ -83,7 +82,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
   private CatalogResolver(
       StatementScope scope,
       String sessionUserName,
-      @Nullable BiConsumer<Relation, Optional<String>> readListener,
+      @Nullable ReadListener readListener,
       @Nullable BoundView boundView) {
     this.readListener = readListener;
     this.boundView = boundView;
@@ -159,7 +158,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
           .map(relation -> {
             scope.getAccessControl().checkRelation(relation, Statement.Privilege.SELECT);
             if (readListener != null) {
-              readListener.accept(relation, Optional.empty());
+              readListener.relations().accept(relation, Optional.empty());
             }
             return bindRelation(name, null, relation);
           })
@@ -222,6 +221,9 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
         .map(function -> {
           hasUnversionedInput = true;
           scope.getAccessControl().checkSchema(function.schemaName(), Statement.Privilege.USAGE);
+          if (readListener != null) {
+            readListener.functions().accept(function);
+          }
           return new ResolvedFunction(function.schemaName(), function.definition());
         });
   }
@@ -371,12 +373,8 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
         scope.loadTable(relation).getColumns());
   }
 
-  private @Nullable BiConsumer<Relation, Optional<String>> createViewListener(Relation view) {
-    BiConsumer<Relation, Optional<String>> listener = readListener;
-    return listener == null
-        ? null
-        : (relation, innerOwner) ->
-            listener.accept(relation, Optional.of(innerOwner.orElse(view.ownerName())));
+  private @Nullable ReadListener createViewListener(Relation view) {
+    return readListener == null ? null : readListener.enterView(view);
   }
 
   private View convertView(BoundView view) {

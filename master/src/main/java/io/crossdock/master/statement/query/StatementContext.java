@@ -1,13 +1,10 @@
 package io.crossdock.master.statement.query;
 
 import io.crossdock.metadata.MetadataTransaction;
-import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.RelationResolver;
-import java.util.Optional;
-import java.util.function.BiConsumer;
 
 /** The session's view of the cluster while one statement is staged. */
 public interface StatementContext {
@@ -19,13 +16,8 @@ public interface StatementContext {
   /** Returns the schema in which {@code name} is created or found, by the search path. */
   String resolveSchema(QualifiedName name);
 
-  /**
-   * Returns the planner's view of the names in this transaction.
-   *
-   * @param readListener receives each resolved relation, and the owner of the view that names it,
-   *     if any
-   */
-  RelationResolver createRelationResolver(BiConsumer<Relation, Optional<String>> readListener);
+  /** Returns the planner's view of the names in this transaction. */
+  RelationResolver createRelationResolver(ReadListener readListener);
 
   /** Returns the statistics and splits of the sources that the resolver returns. */
   ScanPlanner getScanPlanner();

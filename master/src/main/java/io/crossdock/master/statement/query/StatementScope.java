@@ -30,7 +30,6 @@ import io.crossdock.vector.SqlState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -269,8 +268,7 @@ public record StatementScope(
   }
 
   @Override
-  public RelationResolver createRelationResolver(
-      BiConsumer<Relation, Optional<String>> readListener) {
+  public RelationResolver createRelationResolver(ReadListener readListener) {
     return new CatalogResolver(this, readListener);
   }
 

@@ -3,11 +3,13 @@ package io.crossdock.master.statement.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.IcebergTable;
+import io.crossdock.master.statement.query.ReadListener;
 import io.crossdock.master.statement.query.StatementContext;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StartupOptions;
@@ -59,6 +61,7 @@ final class OutputCreator {
   private final String sql;
   private final IdAllocator ids = new IdAllocator();
   private final Set<Dependency> dependencies = new LinkedHashSet<>();
+  private final Set<StoredFunction> functions = new LinkedHashSet<>();
   private final Map<String, String> joinedTableIds = new TreeMap<>();
 
   /** The role with whose privileges the output runs. A replaced sink keeps it. */
@@ -81,7 +84,9 @@ final class OutputCreator {
 
   private SqlPlanner createPlanner() {
     return new SqlPlanner(
-        context.createRelationResolver(this::addReadDependency), getOwnerContext(), ids);
+        context.createRelationResolver(new ReadListener(this::addReadDependency, functions::add)),
+        getOwnerContext(),
+        ids);
   }
 
   private EvaluationContext getOwnerContext() {
@@ -339,6 +344,7 @@ final class OutputCreator {
         errorTable.id(),
         joinedTableIds,
         List.copyOf(dependencies),
+        List.copyOf(functions),
         errorTable.ownerName(),
         sql,
         System.currentTimeMillis(),
