@@ -119,6 +119,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Stream checkpoints](stream-checkpoints.md)
 - [Any query as a view](incremental-views.md)
 - [Upsert sources, Debezium and schema registries](change-sources.md)
+- [An independent test of change sources, table views and packs](change-source-test.md)
 - [Views over tables](table-changes-in-views.md)
 - [Exactly-once Kafka sinks](kafka-sinks.md)
 - [Operators and state of incremental views](incremental-operators.md)

@@ -3,12 +3,14 @@ package io.crossdock.sqltests.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
+import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +42,20 @@ class DeletedKeyErasureTest {
       commitChanges(job, 2000, 9000, 1, 150, false);
       assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
       assertThat(view.readRows().getFirst().getFirst()).isEqualTo(6000L);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the view after an older change")
+  void olderChangeOfAnErasedKeyHasNoEffect(@TempDir Path directory) throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 1, 0, 30, true);
+      view.restoreCheckpoint(1, false, true, TIME);
+      commitChanges(job, 0, 1, 1, 20, false);
+      assertThat(view.readRows())
+          .as("the view after an older change")
+          .isEqualTo(job.runQuery(QUERY));
     }
   }
 

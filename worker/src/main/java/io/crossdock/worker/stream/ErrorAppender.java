@@ -1,6 +1,7 @@
 package io.crossdock.worker.stream;
 
 import io.crossdock.connectors.kafka.RecordChunk;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
@@ -12,6 +13,8 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.vector.text.Utf8;
 import io.crossdock.worker.context.WorkerContext;
 import java.nio.charset.StandardCharsets;
@@ -26,15 +29,19 @@ final class ErrorAppender implements AutoCloseable {
   private static final String HEX_PREFIX = "\\x";
 
   private final FileAppender files;
+  private final MemoryReservation memory;
   private final PendingRowErrors rowErrors;
   private final RowBuffer rows =
       new RowBuffer(OutputSpec.ERROR_FIELDS.stream().map(DataType.Field::type).toList());
   private long bufferedBytes;
 
   ErrorAppender(WorkerContext worker, OutputSpec spec, WriteTarget target) {
+    memory = worker.memoryPool().createReservation(MemoryClass.STREAM);
     rowErrors =
-        new PendingRowErrors((values, reason) ->
-            addRow(buildGroupRow(spec, values, reason), values.length() + reason.length()));
+        new PendingRowErrors(
+            memory,
+            (values, reason) ->
+                addRow(buildGroupRow(spec, values, reason), values.length() + reason.length()));
     files = new FileAppender(worker, target);
   }
 
@@ -80,7 +87,7 @@ final class ErrorAppender implements AutoCloseable {
 
   @Override
   public void close() {
-    files.close();
+    Resources.closeAll(files, memory);
   }
 
   private void addRow(List<ScalarValue> values, int byteCount) {

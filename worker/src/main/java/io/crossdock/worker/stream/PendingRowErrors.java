@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.vector.memory.MemoryReservation;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -10,9 +11,13 @@ import java.util.function.BiConsumer;
  * input has, and retracts them before the barrier. Not thread-safe.
  */
 final class PendingRowErrors {
-  /** Beyond this size, the errors are written although their rows may still be retracted. */
+  /**
+   * Beyond this size or that of the free memory, the errors are written although their rows may
+   * still be retracted.
+   */
   private static final long MAX_BYTES = 16 << 20;
 
+  private static final long RESERVATION_STEP_BYTES = 1 << 20;
   private static final long ENTRY_OVERHEAD_BYTES = 160;
 
   private record RowError(String payload, String reason) {
@@ -26,10 +31,12 @@ final class PendingRowErrors {
 
   private final BiConsumer<String, String> writer;
   private final Map<RowError, Counts> countsByError = new LinkedHashMap<>();
+  private final MemoryReservation memory;
   private long byteCount;
 
   /** {@code writer} receives the payload and the reason of each error. */
-  PendingRowErrors(BiConsumer<String, String> writer) {
+  PendingRowErrors(MemoryReservation memory, BiConsumer<String, String> writer) {
+    this.memory = memory;
     this.writer = writer;
   }
 
@@ -48,7 +55,9 @@ final class PendingRowErrors {
       countsByError.put(error, new Counts(totalWeight, Math.min(totalWeight, rowCount)));
       byteCount += error.estimateBytes();
     }
-    if (byteCount > MAX_BYTES) {
+    if (byteCount > MAX_BYTES
+        || (byteCount > memory.getSizeBytes() + RESERVATION_STEP_BYTES
+            && !memory.tryResize(byteCount))) {
       flushErrors();
     }
   }
@@ -61,5 +70,6 @@ final class PendingRowErrors {
     });
     countsByError.clear();
     byteCount = 0;
+    memory.forceResize(0);
   }
 }
