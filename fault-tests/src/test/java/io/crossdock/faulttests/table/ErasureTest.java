@@ -124,19 +124,19 @@ class ErasureTest {
   @Test
   void erasesADeletedPrimaryKey() throws Exception {
     String key = "Jv4#Qz8!Wy";
-    fixture.createTopic("accounts", 2);
+    fixture.createTopic("wallets", 2);
     fixture.executeSql(
         fixture.formatCreateSource(
-            "accounts", "accounts", "email TEXT PRIMARY KEY, v INTEGER", "envelope = 'upsert'"),
-        "CREATE MATERIALIZED VIEW balances AS SELECT v FROM accounts");
-    fixture.sendChange("accounts", 0, key, "{'v': 1}");
-    fixture.sendChange("accounts", 0, key, null);
+            "wallets", "wallets", "email TEXT PRIMARY KEY, v INTEGER", "envelope = 'upsert'"),
+        "CREATE MATERIALIZED VIEW balances AS SELECT v FROM wallets");
+    fixture.sendChange("wallets", 0, key, "{'v': 1}");
+    fixture.sendChange("wallets", 0, key, null);
     fixture.waitUntilCommitted("balances");
-    fixture.sendChange("accounts", 0, "other", "{'v': 2}");
+    fixture.sendChange("wallets", 0, "other", "{'v': 2}");
     fixture.waitUntilCommitted("balances");
 
     eraseValue("balances", key);
-    fixture.sendChange("accounts", 0, key, "{'v': 3}");
+    fixture.sendChange("wallets", 0, key, "{'v': 3}");
     fixture.waitUntilCommitted("balances");
     fixture.assertRows("SELECT sum(v) FROM balances", "5");
   }
