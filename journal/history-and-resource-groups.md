@@ -22,3 +22,4 @@ A worker ran the job with the least attained CPU time, so a team's share grew wi
 The run queue now first picks the group with the least time per weight, and applies the old order within it. An idle group saves up to 250 ms per thread, so its short queries run ahead of a flood.
 
 Weights alone do not suffice: a flood's first tasks take all driver slots, and the other team's tasks never reach the run queue. A group below its part of the slots may exceed them by one job's slots.
+Unit tests check the shares. The effect of a flood on another group's latency has not been measured, and neither has the cost of `OPERATOR_TIMES`, which times every task's operators for the web UI.

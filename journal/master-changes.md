@@ -37,3 +37,17 @@ contains a partner, so their logs and that position bound what it can have forgo
 
 The costs: a master revokes the record before it talks to the returning peer, and before it votes after any start, so both now need the warehouse.
 Two masters that crash within 4 s of each other still wait for each other. `RaftMetadataLogTest` starts an old disk with the wrong partner, and then with the right one.
+
+## Under load
+
+`bench mixed` ran at scale 0.1 with 5,000 events and 2 queries per second, on three two-core workers of a shared machine (load average above 70). Meanwhile one master was replaced, the other nodes
+were restarted with a wider version range, and the upgrade was finalized. Three more clients ran transactions of over a second.
+
+| | First run | Second run |
+| --- | --- | --- |
+| Adding and dropping a master | 20.6 s | 12.5 s |
+| Interrupted transactions | 0 of 182 | 0 of 169 |
+| Longest time until an event was visible | No report | 5.9 s |
+
+The second report failed three checks. 44 of 1,564 statements and three view digests got 57P01: the benchmark did not reconnect after a drain had closed an idle session, and could not tell that from an interruption.
+The error now says so, and the benchmark reconnects; that has not been run again. The batch job's overlap check failed too. All 296 compared answers and 407 batch outputs were right.

@@ -35,3 +35,8 @@ Each master could write the same Raft snapshot to its disk. A master that later 
 Instead the leader logs the manifest's name, copies, and commits the catalog in one entry, which limits the catalog to a sixteenth of its heap.
 The backup's masters are restored as fenced, so that the ordinary recovery adopts their jobs and drops their temporary tables.
 The first restore by `cluster start` locked its user out, because it kept the admin's old password. The admin now gets the configured one.
+
+## Measurement
+
+During the [second loaded run](master-changes.md#under-load), a backup copied 883 of its 1,160 files (68 MB) in 1.7 s, and a second cluster started from it in 10.8 s. Once both had read all 800,000 events,
+their three views and the sink's table had equal row counts and checksums. All locations were directories; S3 and large backups are untested.
