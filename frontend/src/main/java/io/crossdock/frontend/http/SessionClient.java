@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,11 +49,23 @@ final class SessionClient implements AutoCloseable {
           "read committed");
 
   private final String userName;
-  private final Session session;
+  private final Supplier<Session> sessionOpener;
+  private @Nullable Session session;
 
-  private SessionClient(String userName, Session session) {
+  private SessionClient(String userName, Supplier<Session> sessionOpener) {
     this.userName = userName;
-    this.session = session;
+    this.sessionOpener = sessionOpener;
+  }
+
+  /**
+   * A browser requests the UI's files concurrently, so they must not count towards a CONNECTION
+   * LIMIT.
+   */
+  private Session getSession() {
+    if (session == null) {
+      session = sessionOpener.get();
+    }
+    return session;
   }
 
   String getUserName() {
@@ -73,8 +86,8 @@ final class SessionClient implements AutoCloseable {
               .split(":", 2);
       Optional<SessionClient> client =
           credentials.length == 2
-              ? openSession(sessionFactory, credentials[0], credentials[1])
-                  .map(session -> new SessionClient(credentials[0], session))
+              ? verifyPassword(sessionFactory, credentials[0], credentials[1])
+                  .map(opener -> new SessionClient(credentials[0], opener))
               : Optional.empty();
       sessionFactory.recordLogin(
           AuditEvent.Kind.HTTP_LOGIN,
@@ -87,17 +100,19 @@ final class SessionClient implements AutoCloseable {
     }
   }
 
-  private static Optional<Session> openSession(
+  /** Returns the opener of a session if the password is valid. */
+  private static Optional<Supplier<Session>> verifyPassword(
       SessionFactory sessionFactory, String userName, String password) {
     Optional<LdapDirectory> directory = sessionFactory.findDirectory(userName);
     return directory.isPresent()
         ? directory
             .filter(server -> server.acceptsPassword(userName, password))
-            .map(_ -> sessionFactory.openSession(userName, null, SESSION_SETTINGS))
+            .map(_ -> () -> sessionFactory.openSession(userName, null, SESSION_SETTINGS))
         : sessionFactory
             .findScramVerifier(userName)
             .filter(verifier -> matchesPassword(verifier, password))
-            .map(verifier -> sessionFactory.openSession(userName, verifier, SESSION_SETTINGS));
+            .map(
+                verifier -> () -> sessionFactory.openSession(userName, verifier, SESSION_SETTINGS));
   }
 
   private static boolean matchesPassword(ScramVerifier verifier, String password) {
@@ -133,7 +148,7 @@ final class SessionClient implements AutoCloseable {
 
   private List<Map<String, @Nullable Object>> queryRows(String sql) {
     List<Map<String, @Nullable Object>> rows = new ArrayList<>();
-    try (StatementResult result = session.execute(session.parse(sql).getFirst())) {
+    try (StatementResult result = getSession().execute(getSession().parse(sql).getFirst())) {
       List<ResultColumn> columns = requireNonNull(result.getColumns());
       for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
         for (int row = 0; row < batch.rowCount(); row++) {
@@ -145,7 +160,7 @@ final class SessionClient implements AutoCloseable {
         }
       }
     }
-    session.sync();
+    getSession().sync();
     return rows;
   }
 
@@ -167,15 +182,18 @@ final class SessionClient implements AutoCloseable {
    * there was nothing to cancel.
    */
   Optional<String> cancelJob(String nameOrId) {
-    session
-        .execute(session.parse("CANCEL JOB \"" + nameOrId.replace("\"", "\"\"") + "\"").getFirst())
+    getSession()
+        .execute(
+            getSession().parse("CANCEL JOB \"" + nameOrId.replace("\"", "\"\"") + "\"").getFirst())
         .close();
-    session.sync();
-    return session.drainNotices().stream().findFirst();
+    getSession().sync();
+    return getSession().drainNotices().stream().findFirst();
   }
 
   @Override
   public void close() {
-    session.close();
+    if (session != null) {
+      session.close();
+    }
   }
 }
