@@ -84,3 +84,15 @@ JVM options were compared within one cluster, by starting each worker with other
 The short run above hid the batch job's limit: its nightly join took 1.16 times its time alone, but [the full run](../docs/performance.md#the-dense-run) of `b7dc8565`
 took 2.03 times. Its two slowest joins, 56 and 51 s, overlapped the kill and six heavy queries. The longer displacement of batch jobs is a likely
 cause, we thought; [it is not](cpu-scheduler.md#the-batch-jobs-slowdown-in-the-dense-run). The workers used 1,120 of 1,200 CPU-seconds: tasks 796, I/O threads 114, network threads 68, garbage collection 62 and the JIT compilers 54.
+
+## With bucketed copies
+
+One full run each, on seed 1, in one cluster directory and in this order. Every check held. The machine's load differs, so the last step mixes two causes.
+
+| Seconds | Load average | p95 | p99 | Medium p95 | Maximum after the kill | Nightly join: loaded; alone |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| `79c90c4d`: copies without replicas | About 100 | 3.85 | 22.3 | 2.9 | 22.8 | 23.4; 12.8 |
+| `68e5e213`: a replica of each bucket, writes use copies, faster kernels | Shared with builds and tests | 3.76 | 6.3 | 2.0 | 6.3 | 9.5; 6.5 |
+| `93c38cae` | Nearly idle | 1.85 | 4.4 | 1.39 | 4.9 | 5.9; 4.3 |
+
+The first p95 met the target by chance: rebuilding the lost buckets took 167 s, in which heavy queries shuffled again.
