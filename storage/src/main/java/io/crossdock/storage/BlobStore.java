@@ -100,6 +100,9 @@ public interface BlobStore extends AutoCloseable {
   /** Discards one upload, unless it has ended; see {@link BlobWriter#setUploadListener}. */
   void abortUpload(String location, String uploadId) throws IOException;
 
+  /** Sets the number of workers, including this one, whose batch uploads share the store. */
+  default void setWorkerCount(int workerCount) {}
+
   @Override
   void close();
 }

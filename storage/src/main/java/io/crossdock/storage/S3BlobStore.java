@@ -272,6 +272,11 @@ final class S3BlobStore implements BlobStore {
   }
 
   @Override
+  public void setWorkerCount(int workerCount) {
+    requests.setWorkerCount(workerCount);
+  }
+
+  @Override
   public void close() {
     requests.close();
   }

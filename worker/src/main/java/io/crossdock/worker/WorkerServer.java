@@ -165,7 +165,7 @@ public final class WorkerServer implements AutoCloseable {
     derivedData = new DerivedDataService(context, copyReaders, buckets);
     tasks = new TaskManager(context);
     streams = new StreamWorker(context);
-    peers = new PeerDirectory(info, store, diskCache);
+    peers = new PeerDirectory(info, store, diskCache, blobStore);
     masterLinks =
         new MasterLinks(
             master -> new MasterLink(transport, master, info, timer, this::removeMaster));
