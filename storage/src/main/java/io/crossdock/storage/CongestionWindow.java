@@ -18,7 +18,7 @@ final class CongestionWindow {
   private static final double GAIN = 0.3;
 
   private static final double MAX_TARGET_SCALE = 4;
-  private static final Duration MAX_PAUSE = Duration.ofSeconds(8);
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(4);
 
   private static final int DELAY_SAMPLE_COUNT = 8;
 
