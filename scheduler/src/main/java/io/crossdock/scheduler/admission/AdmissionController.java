@@ -175,13 +175,13 @@ public final class AdmissionController implements Membership.Listener {
     peerGroupLoads = loads;
   }
 
+  /** The jobs of a dropped group have the default options. */
+  private ResourceGroup getGroup(String groupName) {
+    return ResourceGroup.findGroup(metadata.get(), groupName).orElse(ResourceGroup.DEFAULT);
+  }
+
   private boolean isGroupFull(@Nullable String groupName) {
-    int limit =
-        groupName == null
-            ? 0
-            : ResourceGroup.findGroup(metadata.get(), groupName)
-                .map(ResourceGroup::maxRunningQueries)
-                .orElse(0);
+    int limit = groupName == null ? 0 : getGroup(groupName).maxRunningQueries();
     return limit > 0
         && runningCountsByGroup.count(groupName)
             >= computeLocalLimit(
@@ -230,6 +230,9 @@ public final class AdmissionController implements Membership.Listener {
     /** The users that have jobs, in the order of their last admission or their arrival. */
     private final LinkedHashMap<String, UserJobs> users = new LinkedHashMap<>();
 
+    /** The running jobs of this class. */
+ private final Multiset<String> classCountsByGroup = HashMultiset.create();
+
     private int runningCount;
     private int queuedCount;
 
@@ -259,6 +262,7 @@ public final class AdmissionController implements Membership.Listener {
         if (permit.groupName != null) {
           jobCountsByGroup.remove(permit.groupName, queuedChange + runningChange);
           runningCountsByGroup.remove(permit.groupName, runningChange);
+ classCountsByGroup.remove(permit.groupName, runningChange);
         }
         if (jobs.queued().isEmpty() && jobs.running().isEmpty()) {
           users.remove(permit.userName);
@@ -266,13 +270,26 @@ public final class AdmissionController implements Membership.Listener {
       }
     }
 
+    /** A resource group gets its weighted part of the limit even if other groups have reached it. */
+    private boolean canRun(@Nullable String groupName, int runningLimit) {
+      if (runningCount < runningLimit) {
+        return !isGroupFull(groupName);
+      }
+      if (groupName == null || jobCountsByGroup.elementSet().size() == 1 || isGroupFull(groupName)) {
+        return false;
+      }
+      long totalWeight = jobCountsByGroup.elementSet().stream().mapToLong(name -> getGroup(name).cpuWeight()).sum();
+      return classCountsByGroup.count(groupName) * totalWeight < (long) runningLimit * getGroup(groupName).cpuWeight();
+    }
+
     /** Each free permit goes to the user with the fewest running jobs; equal users take turns. */
     void admitJobs() {
-      while (queuedCount > 0 && hasWorkers.getAsBoolean() && runningCount < getRunningLimit()) {
+      while (queuedCount > 0 && hasWorkers.getAsBoolean()) {
+        int runningLimit = getRunningLimit();
         UserJobs jobs =
             users.values().stream()
                 .filter(user ->
-                    !user.queued().isEmpty() && !isGroupFull(user.queued().getFirst().groupName))
+                    !user.queued().isEmpty() && canRun(user.queued().getFirst().groupName, runningLimit))
                 .min(Comparator.comparingInt(user -> user.running().size()))
                 .orElse(null);
         if (jobs == null) {
@@ -281,6 +298,7 @@ public final class AdmissionController implements Membership.Listener {
         Permit permit = jobs.queued().removeFirst();
         if (permit.groupName != null) {
           runningCountsByGroup.add(permit.groupName);
+ classCountsByGroup.add(permit.groupName);
         }
         jobs.running().add(permit);
         users.putLast(permit.userName, jobs);

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.membership;
 
+import io.crossdock.plan.CpuShare;
 import io.crossdock.vector.WorkloadClass;
 
 /**
@@ -7,14 +8,22 @@ import io.crossdock.vector.WorkloadClass;
  *
  * @param uncachedBytes the bytes to read from the blob store
  * @param diskBytes the shuffle output
+ * @param groupName the job's resource group
  */
 public record JobDemand(
-    WorkloadClass workloadClass, long memoryBytes, long uncachedBytes, long diskBytes) {
+    WorkloadClass workloadClass, long memoryBytes, long uncachedBytes, long diskBytes, String groupName) {
+  public JobDemand(WorkloadClass workloadClass, long memoryBytes, long uncachedBytes, long diskBytes) {
+    this(workloadClass, memoryBytes, uncachedBytes, diskBytes, CpuShare.DEFAULT.groupName());
+  }
+
+  public JobDemand withGroupName(String name) {
+    return new JobDemand(workloadClass, memoryBytes, uncachedBytes, diskBytes, name);
+  }
   public boolean isBatch() {
     return workloadClass == WorkloadClass.BATCH;
   }
 
   public JobDemand withOnlyDisk() {
-    return new JobDemand(workloadClass, 0, 0, diskBytes);
+    return new JobDemand(workloadClass, 0, 0, diskBytes, groupName);
   }
 }

@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.admission;
 
+import io.crossdock.metastore.catalog.ResourceGroup;
+import io.crossdock.metadata.MetadataSnapshot;
 import static io.crossdock.vector.WorkloadClass.BATCH;
 import static io.crossdock.vector.WorkloadClass.INTERACTIVE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +39,21 @@ class AdmissionControllerTest {
     permits.getFirst().close();
     assertThat(countAdmitted(permits)).isEqualTo(13);
     assertThat(acknowledged.getAdmission()).isNotDone();
+  }
+
+  @Test
+  void admitsTheWeightedPartOfAGroupWhileAnotherHoldsEveryPermit() {
+    MetadataSnapshot snapshot = MetadataSnapshot.EMPTY
+        .withEntries(ResourceGroup.KEYSPACE, Map.of("finance", new ResourceGroup("finance", 2, 0, 0)))
+        .withEntries(ResourceGroup.ASSIGNMENTS, Map.of("bob", new ResourceGroup.Assignment("finance")));
+    controller.setMetadata(() -> snapshot);
+    List<Permit> ann = submitJobs(INTERACTIVE, "ann", 20);
+    assertThat(countAdmitted(submitJobs(INTERACTIVE, "bob", 10))).isEqualTo(8);
+
+    ann.subList(0, 8).forEach(Permit::close);
+    assertThat(countAdmitted(ann)).isEqualTo(12);
+    ann.get(8).close();
+    assertThat(countAdmitted(ann)).isEqualTo(13);
   }
 
   @Test
