@@ -205,13 +205,7 @@ final class OverloadScenario extends FreightScenario {
 
   private static OpenLoopDriver createUserDriver(
       TargetCluster cluster, String userName, int connectionCount) throws SQLException {
-    String password = UUID.randomUUID().toString();
-    try (SqlClient client = cluster.createClient()) {
-      client.executeSql("CREATE USER %s PASSWORD '%s'".formatted(userName, password));
-      client.executeSql("GRANT SELECT ON ALL TABLES IN SCHEMA public TO " + userName);
-    }
-    return new OpenLoopDriver(
-        () -> cluster.createClient(userName, password), connectionCount, Integer.MAX_VALUE);
+    return new OpenLoopDriver(createUser(cluster, userName), connectionCount, Integer.MAX_VALUE);
   }
 
   private Future<List<Execution>> startArrivals(
