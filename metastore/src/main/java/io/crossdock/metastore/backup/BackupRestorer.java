@@ -75,16 +75,14 @@ public final class BackupRestorer {
     if (!log.isLeader()) {
       return false;
     }
-    if (!hasStarted) {
-      checkCompatibility(BackupManifest.readFrom(blobStore, latest));
+    if (!hasStarted) { checkCompatibility(BackupManifest.readFrom(blobStore, latest));
     }
     restoreManifest(
         log.updateAndGet(transaction -> {
           checkState(!hasCatalog(transaction), "another master has created the catalog");
           Restore restore = transaction.get(KEYSPACE, KEY).orElse(new Restore(latest));
           transaction.put(KEYSPACE, KEY, restore);
-          return restore.manifestLocation();
-        }));
+          return restore.manifestLocation(); }), hasStarted);
     return true;
   }
 
@@ -116,11 +114,16 @@ public final class BackupRestorer {
     }
   }
 
-  private void restoreManifest(String manifestLocation) throws IOException {
+  private void restoreManifest(String manifestLocation, boolean isRepeated) throws IOException {
     BackupManifest manifest = BackupManifest.readFrom(blobStore, manifestLocation);
     LOGGER.info("Restoring {} with {} files", manifestLocation, manifest.files().size());
-    UnaryOperator<String> relocation =
-        location ->
+    if (isRepeated) {
+      // The unfinished copies have rows, which no erasure would find.
+      FileCopies.runConcurrently(
+          manifest.files().stream().map(file -> file.path().replaceFirst("/.*", "")).distinct().toList(),
+          directory -> blobStore.abortUploads(config.resolveInWarehouse(directory)));
+    }
+    UnaryOperator<String> relocation = location ->
             BackupManifest.findPath(manifest.roots(), location)
                 .map(path -> config.resolveInWarehouse(TableFileKind.getCopyName(path)))
                 .orElse(location);
@@ -200,14 +203,14 @@ public final class BackupRestorer {
     boolean hasLocations = isPlan || file.kind() != TableFileKind.DATA;
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     try (BlobWriter writer = blobStore.createWriter(target)) {
-      if (!FileCopies.transferFile(
+      FileCopies.transferFile(
               blobStore,
               directory,
               file.path(),
               file.kind(),
               hasLocations ? content : writer,
-              this::checkLeadership)
-          .equals(file)) {
+              this::checkLeadership, copied -> {
+ if (!copied.equals(file)) {
         throw new IOException(
             "%s is damaged: its size or checksum differs from the manifest's"
                 .formatted(directory + file.path()));
@@ -220,6 +223,7 @@ public final class BackupRestorer {
         sizesByLocation.put(target, writer.getPosition());
       }
       writer.commit();
+});
     }
   }
 
