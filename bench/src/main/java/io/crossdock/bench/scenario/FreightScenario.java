@@ -1,7 +1,5 @@
 package io.crossdock.bench.scenario;
 
-import java.util.function.Supplier;
-import java.util.UUID;
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.command.BenchmarkCommand;
 import io.crossdock.bench.command.DataOptions;
@@ -15,6 +13,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -43,7 +43,8 @@ abstract class FreightScenario extends BenchmarkCommand {
       throws IOException, SQLException, InterruptedException;
 
   /** Creates a user who may read the freight tables, and returns the factory of its clients. */
-  static Supplier<SqlClient> createUser(TargetCluster cluster, String userName) throws SQLException {
+  static Supplier<SqlClient> createUser(TargetCluster cluster, String userName)
+      throws SQLException {
     String password = UUID.randomUUID().toString();
     try (SqlClient client = cluster.createClient()) {
       client.executeSql("CREATE USER %s PASSWORD '%s'".formatted(userName, password));

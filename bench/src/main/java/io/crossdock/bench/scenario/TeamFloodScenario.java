@@ -1,42 +1,27 @@
 package io.crossdock.bench.scenario;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.crossdock.bench.cluster.ClusterNode;
-import io.crossdock.bench.cluster.LocalCluster;
+import static io.crossdock.bench.scenario.Executions.summarizeLatencies;
+
 import io.crossdock.bench.cluster.TargetCluster;
 import io.crossdock.bench.command.FreightWorkload;
-import io.crossdock.bench.data.NightlyJob;
 import io.crossdock.bench.query.ClosedLoopDriver;
 import io.crossdock.bench.query.Execution;
-import io.crossdock.bench.query.OpenLoopDriver.Arrival;
 import io.crossdock.bench.query.OpenLoopDriver;
+import io.crossdock.bench.query.OpenLoopDriver.Arrival;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.SqlClient;
-import io.crossdock.bench.report.Check;
-import io.crossdock.bench.runtime.BenchmarkException;
 import io.crossdock.bench.runtime.Progress;
 import io.crossdock.bench.runtime.RunClock;
 import io.crossdock.bench.runtime.Tasks;
-import io.crossdock.bench.stream.StreamOptions;
-import io.crossdock.bench.stream.StreamReport;
-import io.crossdock.bench.stream.StreamWorkload;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import static io.crossdock.bench.scenario.Executions.computeThroughput;
-import static io.crossdock.bench.scenario.Executions.selectCompleted;
-import static io.crossdock.bench.scenario.Executions.selectMatching;
-import static io.crossdock.bench.scenario.Executions.summarizeLatencies;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Replays one resource group's arrivals alone and beside another group's flood, alternately. */
 @Command(
@@ -54,10 +39,16 @@ final class TeamFloodScenario extends FreightScenario {
   @Option(names = "--connections", paramLabel = "N", description = "The analysts' connections.")
   private int connectionCount;
 
-  @Option(names = "--flood-connections", paramLabel = "N", description = "Connections that repeat medium and heavy queries.")
+  @Option(
+      names = "--flood-connections",
+      paramLabel = "N",
+      description = "Connections that repeat medium and heavy queries.")
   private int floodConnectionCount;
 
-  @Option(names = "--cpu-weight", paramLabel = "N", description = "The analysts' weight; the flood has 1.")
+  @Option(
+      names = "--cpu-weight",
+      paramLabel = "N",
+      description = "The analysts' weight; the flood has 1.")
   private int cpuWeight;
 
   @Option(names = "--phase-seconds", paramLabel = "S", description = "Length of each replay.")
@@ -75,22 +66,32 @@ final class TeamFloodScenario extends FreightScenario {
       throws SQLException, InterruptedException {
     List<Arrival> arrivals = workload.drawArrivals(queriesPerSecond, phaseSeconds);
     List<Query> floodQueries =
-        workload.renderQueries(MIX_QUERY_COUNT).stream().filter(query -> !query.queryClass().equals("short")).toList();
+        workload.renderQueries(MIX_QUERY_COUNT).stream()
+            .filter(query -> !query.queryClass().equals("short"))
+            .toList();
     Supplier<SqlClient> floodClients = createUser(cluster, "flooding");
-    try (OpenLoopDriver driver = new OpenLoopDriver(createUser(cluster, "analyst"), connectionCount, Integer.MAX_VALUE);
+    try (OpenLoopDriver driver =
+            new OpenLoopDriver(createUser(cluster, "analyst"), connectionCount, Integer.MAX_VALUE);
         SqlClient client = cluster.createClient()) {
-      client.executeSql("CREATE RESOURCE GROUP analysts WITH (cpu_weight = %d)".formatted(cpuWeight));
+      client.executeSql(
+          "CREATE RESOURCE GROUP analysts WITH (cpu_weight = %d)".formatted(cpuWeight));
       client.executeSql("ALTER ROLE analyst RESOURCE GROUP analysts");
       List<Execution> otherExecutions = new ArrayList<>();
       List<Execution> alone = new ArrayList<>();
       List<Execution> disturbed = new ArrayList<>();
       // Round 0 warms up the cluster.
       for (int round = 0; round <= ROUND_COUNT; round++) {
-        Progress.printStep("Round %d of %d: %d queries beside the flood, and alone", round, ROUND_COUNT, arrivals.size());
+        Progress.printStep(
+            "Round %d of %d: %d queries beside the flood, and alone",
+            round, ROUND_COUNT, arrivals.size());
         AtomicBoolean isStopped = new AtomicBoolean();
         RunClock clock = new RunClock();
         Future<List<Execution>> flood =
-            Tasks.startTask("flood", () -> ClosedLoopDriver.runQueries(floodClients, floodConnectionCount, floodQueries, clock, isStopped::get));
+            Tasks.startTask(
+                "flood",
+                () ->
+                    ClosedLoopDriver.runQueries(
+                        floodClients, floodConnectionCount, floodQueries, clock, isStopped::get));
         clock.sleepUntil(FLOOD_START_SECONDS);
         List<Execution> roundDisturbed = driver.runArrivals(arrivals, new RunClock(), phaseSeconds);
         isStopped.set(true);
@@ -100,15 +101,18 @@ final class TeamFloodScenario extends FreightScenario {
           otherExecutions.addAll(roundDisturbed);
           continue;
         }
-        report.addFigure("flood queries/s in round " + round, roundFlood.size() / clock.getSeconds());
+        report.addFigure(
+            "flood queries/s in round " + round, roundFlood.size() / clock.getSeconds());
         List<Execution> roundAlone = driver.runArrivals(arrivals, new RunClock(), phaseSeconds);
-        report.addFigure("p95 ratio in round " + round, computeP95Ratio(roundDisturbed, roundAlone));
+        report.addFigure(
+            "p95 ratio in round " + round, computeP95Ratio(roundDisturbed, roundAlone));
         alone.addAll(roundAlone);
         disturbed.addAll(roundDisturbed);
       }
       report.addDistribution("alone", summarizeLatencies(alone));
       report.addDistribution("beside the flood", summarizeLatencies(disturbed));
-      report.checkAtMost("p95 beside the flood, against alone", computeP95Ratio(disturbed, alone), MAX_SLOWDOWN);
+      report.checkAtMost(
+          "p95 beside the flood, against alone", computeP95Ratio(disturbed, alone), MAX_SLOWDOWN);
       return Executions.concatenate(otherExecutions, alone, disturbed);
     }
   }

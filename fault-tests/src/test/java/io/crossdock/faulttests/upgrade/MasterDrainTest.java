@@ -42,7 +42,24 @@ class MasterDrainTest {
           "master-1 has exited", () -> cluster.getCommands().getNode("master-1").pid() == null);
       assertThat(cluster.queryRows("SELECT count(*), sum(id) FROM parcels"))
           .containsExactly("200002|7");
+      checkCrashDuringDrain(cluster);
     }
+  }
+
+  private static void checkCrashDuringDrain(TestCluster cluster) throws Exception {
+    cluster.startNodes("master-1");
+    try (Connection idle = cluster.openConnection();
+        Connection committed = cluster.openConnection();
+        Connection interrupted = cluster.openConnection()) {
+      executeSql(committed, "BEGIN; INSERT INTO parcels VALUES (10)");
+      executeSql(interrupted, "BEGIN; INSERT INTO parcels VALUES (100)");
+      cluster.signalNode("master-1", "TERM");
+      TestCluster.waitUntil("the drain has started", () -> !idle.isValid(10));
+      executeSql(committed, "COMMIT");
+      cluster.killNode("master-1");
+    }
+    cluster.startNodes("master-1");
+    assertThat(cluster.queryRows("SELECT sum(id) FROM parcels")).containsExactly("17");
   }
 
   private static boolean executeSql(Connection connection, String sql) throws SQLException {

@@ -62,7 +62,7 @@ final class ClientConnection implements ClientHandle {
       try {
         Map<String, String> parameters = readStartupParameters();
         if (parameters != null) {
- hasStartedLogin = true;
+          hasStartedLogin = true;
           runSession(server.logIn(parameters, getAddress(), reader, writer));
         }
       } catch (RuntimeException exception) {

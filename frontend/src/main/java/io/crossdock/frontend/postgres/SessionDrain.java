@@ -1,9 +1,9 @@
 package io.crossdock.frontend.postgres;
 
-import java.util.function.LongSupplier;
-import java.time.Duration;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Decides when a terminated session, or one of a stopping master, ends, and whether the session's
@@ -53,7 +53,10 @@ final class SessionDrain {
     readStartNanos = clock.getAsLong();
   }
 
-  /** Precedes the execution of a message. Throws 57P01, or returns false if the draining thread sends it. */
+  /**
+   * Precedes the execution of a message. Throws 57P01, or returns false if the draining thread
+   * sends it.
+   */
   synchronized boolean endRead() {
     isReading = false;
     if (!isTerminated && mustEnd()) {

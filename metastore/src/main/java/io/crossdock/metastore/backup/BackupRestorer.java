@@ -75,14 +75,17 @@ public final class BackupRestorer {
     if (!log.isLeader()) {
       return false;
     }
-    if (!hasStarted) { checkCompatibility(BackupManifest.readFrom(blobStore, latest));
+    if (!hasStarted) {
+      checkCompatibility(BackupManifest.readFrom(blobStore, latest));
     }
     restoreManifest(
         log.updateAndGet(transaction -> {
           checkState(!hasCatalog(transaction), "another master has created the catalog");
           Restore restore = transaction.get(KEYSPACE, KEY).orElse(new Restore(latest));
           transaction.put(KEYSPACE, KEY, restore);
-          return restore.manifestLocation(); }), hasStarted);
+          return restore.manifestLocation();
+        }),
+        hasStarted);
     return true;
   }
 
@@ -120,10 +123,14 @@ public final class BackupRestorer {
     if (isRepeated) {
       // The unfinished copies have rows, which no erasure would find.
       FileCopies.runConcurrently(
-          manifest.files().stream().map(file -> file.path().replaceFirst("/.*", "")).distinct().toList(),
+          manifest.files().stream()
+              .map(file -> file.path().replaceFirst("/.*", ""))
+              .distinct()
+              .toList(),
           directory -> blobStore.abortUploads(config.resolveInWarehouse(directory)));
     }
-    UnaryOperator<String> relocation = location ->
+    UnaryOperator<String> relocation =
+        location ->
             BackupManifest.findPath(manifest.roots(), location)
                 .map(path -> config.resolveInWarehouse(TableFileKind.getCopyName(path)))
                 .orElse(location);
@@ -204,26 +211,28 @@ public final class BackupRestorer {
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     try (BlobWriter writer = blobStore.createWriter(target)) {
       FileCopies.transferFile(
-              blobStore,
-              directory,
-              file.path(),
-              file.kind(),
-              hasLocations ? content : writer,
-              this::checkLeadership, copied -> {
- if (!copied.equals(file)) {
-        throw new IOException(
-            "%s is damaged: its size or checksum differs from the manifest's"
-                .formatted(directory + file.path()));
-      }
-      if (hasLocations) {
-        writer.write(
-            isPlan
-                ? RecordCodec.replaceStrings(content.toByteArray(), relocation)
-                : file.kind().relocateContent(content.toByteArray(), relocation, sizesByLocation));
-        sizesByLocation.put(target, writer.getPosition());
-      }
-      writer.commit();
-});
+          blobStore,
+          directory,
+          file.path(),
+          file.kind(),
+          hasLocations ? content : writer,
+          this::checkLeadership,
+          copied -> {
+            if (!copied.equals(file)) {
+              throw new IOException(
+                  "%s is damaged: its size or checksum differs from the manifest's"
+                      .formatted(directory + file.path()));
+            }
+            if (hasLocations) {
+              writer.write(
+                  isPlan
+                      ? RecordCodec.replaceStrings(content.toByteArray(), relocation)
+                      : file.kind()
+                          .relocateContent(content.toByteArray(), relocation, sizesByLocation));
+              sizesByLocation.put(target, writer.getPosition());
+            }
+            writer.commit();
+          });
     }
   }
 

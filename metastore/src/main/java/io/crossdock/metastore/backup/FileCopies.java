@@ -1,6 +1,5 @@
 package io.crossdock.metastore.backup;
 
-import java.util.concurrent.Semaphore;
 import com.google.common.base.Throwables;
 import io.crossdock.catalog.TableFileKind;
 import io.crossdock.storage.BlobReader;
@@ -12,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.zip.CRC32C;
 
 /** Streams files between the warehouse and a backup. */
@@ -46,7 +46,9 @@ final class FileCopies {
       String path,
       TableFileKind kind,
       OutputStream output,
-      Runnable check, Step<BackupManifest.CopiedFile> commit) throws IOException {
+      Runnable check,
+      Step<BackupManifest.CopiedFile> commit)
+      throws IOException {
     int permitCount = 0;
     try (BlobReader reader = blobStore.openReader(directory + path)) {
       long sizeBytes = reader.getSizeBytes();

@@ -231,7 +231,7 @@ public final class AdmissionController implements Membership.Listener {
     private final LinkedHashMap<String, UserJobs> users = new LinkedHashMap<>();
 
     /** The running jobs of this class. */
- private final Multiset<String> classCountsByGroup = HashMultiset.create();
+    private final Multiset<String> classCountsByGroup = HashMultiset.create();
 
     private int runningCount;
     private int queuedCount;
@@ -262,7 +262,7 @@ public final class AdmissionController implements Membership.Listener {
         if (permit.groupName != null) {
           jobCountsByGroup.remove(permit.groupName, queuedChange + runningChange);
           runningCountsByGroup.remove(permit.groupName, runningChange);
- classCountsByGroup.remove(permit.groupName, runningChange);
+          classCountsByGroup.remove(permit.groupName, runningChange);
         }
         if (jobs.queued().isEmpty() && jobs.running().isEmpty()) {
           users.remove(permit.userName);
@@ -270,16 +270,24 @@ public final class AdmissionController implements Membership.Listener {
       }
     }
 
-    /** A resource group gets its weighted part of the limit even if other groups have reached it. */
+    /**
+     * A resource group gets its weighted part of the limit even if other groups have reached it.
+     */
     private boolean canRun(@Nullable String groupName, int runningLimit) {
       if (runningCount < runningLimit) {
         return !isGroupFull(groupName);
       }
-      if (groupName == null || jobCountsByGroup.elementSet().size() == 1 || isGroupFull(groupName)) {
+      if (groupName == null
+          || jobCountsByGroup.elementSet().size() == 1
+          || isGroupFull(groupName)) {
         return false;
       }
-      long totalWeight = jobCountsByGroup.elementSet().stream().mapToLong(name -> getGroup(name).cpuWeight()).sum();
-      return classCountsByGroup.count(groupName) * totalWeight < (long) runningLimit * getGroup(groupName).cpuWeight();
+      long totalWeight =
+          jobCountsByGroup.elementSet().stream()
+              .mapToLong(name -> getGroup(name).cpuWeight())
+              .sum();
+      return classCountsByGroup.count(groupName) * totalWeight
+          < (long) runningLimit * getGroup(groupName).cpuWeight();
     }
 
     /** Each free permit goes to the user with the fewest running jobs; equal users take turns. */
@@ -289,7 +297,8 @@ public final class AdmissionController implements Membership.Listener {
         UserJobs jobs =
             users.values().stream()
                 .filter(user ->
-                    !user.queued().isEmpty() && canRun(user.queued().getFirst().groupName, runningLimit))
+                    !user.queued().isEmpty()
+                        && canRun(user.queued().getFirst().groupName, runningLimit))
                 .min(Comparator.comparingInt(user -> user.running().size()))
                 .orElse(null);
         if (jobs == null) {
@@ -298,7 +307,7 @@ public final class AdmissionController implements Membership.Listener {
         Permit permit = jobs.queued().removeFirst();
         if (permit.groupName != null) {
           runningCountsByGroup.add(permit.groupName);
- classCountsByGroup.add(permit.groupName);
+          classCountsByGroup.add(permit.groupName);
         }
         jobs.running().add(permit);
         users.putLast(permit.userName, jobs);

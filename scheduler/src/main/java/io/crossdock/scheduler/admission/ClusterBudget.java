@@ -1,15 +1,15 @@
 package io.crossdock.scheduler.admission;
 
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import java.util.Collections;
 import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.membership.WorkerRegistry.WorkerStatus;
 import io.crossdock.storage.IoClass;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * The resources that large jobs share, and the rules for whether one more fits.
@@ -72,10 +72,18 @@ public record ClusterBudget(
     if (fitsLimits(demand, running)) {
       return true;
     }
-    Map<String, List<JobDemand>> demandsByGroup = running.stream().collect(Collectors.groupingBy(JobDemand::groupName, HashMap::new, Collectors.toList()));
-    List<JobDemand> groupDemands = demandsByGroup.computeIfAbsent(demand.groupName(), _ -> List.of());
+    Map<String, List<JobDemand>> demandsByGroup =
+        running.stream()
+            .collect(
+                Collectors.groupingBy(JobDemand::groupName, HashMap::new, Collectors.toList()));
+    List<JobDemand> groupDemands =
+        demandsByGroup.computeIfAbsent(demand.groupName(), _ -> List.of());
     return demandsByGroup.size() > 1
-        && fitsLimits(demand, Collections.nCopies(demandsByGroup.size(), groupDemands).stream().flatMap(List::stream).toList());
+        && fitsLimits(
+            demand,
+            Collections.nCopies(demandsByGroup.size(), groupDemands).stream()
+                .flatMap(List::stream)
+                .toList());
   }
 
   private boolean fitsLimits(JobDemand demand, List<JobDemand> running) {
@@ -84,7 +92,13 @@ public record ClusterBudget(
             running,
             job -> Math.min(job.memoryBytes(), coreCount * MAX_MEMORY_BYTES_PER_CORE),
             memoryBytes)
-        && fitsLimit(demand, running.stream().filter(other -> other.uncachedBytes() / LONG_READ_FACTOR <= demand.uncachedBytes()).toList(), JobDemand::uncachedBytes, uncachedBytes);
+        && fitsLimit(
+            demand,
+            running.stream()
+                .filter(other -> other.uncachedBytes() / LONG_READ_FACTOR <= demand.uncachedBytes())
+                .toList(),
+            JobDemand::uncachedBytes,
+            uncachedBytes);
   }
 
   /**

@@ -371,7 +371,11 @@ public final class JobRegistry {
   /** Enqueues an admitted job for memory and disk space. The caller must close the permit. */
   public DemandQueue.Permit requestResources(
       JobPlan plan, WorkloadClass workloadClass, String userName) {
-    return demandQueue.requestPermit(userName, demandEstimator.estimateDemand(plan, workloadClass).withGroupName(admission.resolveGroup(userName).name()));
+    return demandQueue.requestPermit(
+        userName,
+        demandEstimator
+            .estimateDemand(plan, workloadClass)
+            .withGroupName(admission.resolveGroup(userName).name()));
   }
 
   /** Enqueues a job, which the caller must finish. Throws 53000 if the queue is full. */

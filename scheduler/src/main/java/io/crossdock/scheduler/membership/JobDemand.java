@@ -11,14 +11,20 @@ import io.crossdock.vector.WorkloadClass;
  * @param groupName the job's resource group
  */
 public record JobDemand(
-    WorkloadClass workloadClass, long memoryBytes, long uncachedBytes, long diskBytes, String groupName) {
-  public JobDemand(WorkloadClass workloadClass, long memoryBytes, long uncachedBytes, long diskBytes) {
+    WorkloadClass workloadClass,
+    long memoryBytes,
+    long uncachedBytes,
+    long diskBytes,
+    String groupName) {
+  public JobDemand(
+      WorkloadClass workloadClass, long memoryBytes, long uncachedBytes, long diskBytes) {
     this(workloadClass, memoryBytes, uncachedBytes, diskBytes, CpuShare.DEFAULT.groupName());
   }
 
   public JobDemand withGroupName(String name) {
     return new JobDemand(workloadClass, memoryBytes, uncachedBytes, diskBytes, name);
   }
+
   public boolean isBatch() {
     return workloadClass == WorkloadClass.BATCH;
   }

@@ -1,13 +1,13 @@
 package io.crossdock.scheduler.admission;
 
-import io.crossdock.metastore.catalog.ResourceGroup;
-import io.crossdock.metadata.MetadataSnapshot;
 import static io.crossdock.vector.WorkloadClass.BATCH;
 import static io.crossdock.vector.WorkloadClass.INTERACTIVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.metadata.MasterConfig.AdmissionLimits;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.scheduler.admission.AdmissionController.Permit;
 import io.crossdock.scheduler.membership.JobLoad;
 import io.crossdock.vector.QueryException;
@@ -43,9 +43,12 @@ class AdmissionControllerTest {
 
   @Test
   void admitsTheWeightedPartOfAGroupWhileAnotherHoldsEveryPermit() {
-    MetadataSnapshot snapshot = MetadataSnapshot.EMPTY
-        .withEntries(ResourceGroup.KEYSPACE, Map.of("finance", new ResourceGroup("finance", 2, 0, 0)))
-        .withEntries(ResourceGroup.ASSIGNMENTS, Map.of("bob", new ResourceGroup.Assignment("finance")));
+    MetadataSnapshot snapshot =
+        MetadataSnapshot.EMPTY
+            .withEntries(
+                ResourceGroup.KEYSPACE, Map.of("finance", new ResourceGroup("finance", 2, 0, 0)))
+            .withEntries(
+                ResourceGroup.ASSIGNMENTS, Map.of("bob", new ResourceGroup.Assignment("finance")));
     controller.setMetadata(() -> snapshot);
     List<Permit> ann = submitJobs(INTERACTIVE, "ann", 20);
     assertThat(countAdmitted(submitJobs(INTERACTIVE, "bob", 10))).isEqualTo(8);
