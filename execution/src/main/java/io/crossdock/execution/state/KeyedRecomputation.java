@@ -56,8 +56,7 @@ final class KeyedRecomputation extends BufferedOperator {
       OperatorContext operatorContext,
       List<StateFileManifest> manifests,
       long checkpointId,
-      long nowMicros,
-      long firstUnreadMicros) {
+      long nowMicros) {
     super(context, checkpointId, nowMicros);
     this.function = function;
 
@@ -66,9 +65,7 @@ final class KeyedRecomputation extends BufferedOperator {
     RowLayout layout = createLayout(inputColumns, -1, locality == null ? null : locality.order());
     store =
         addStore(
-            LastChangeStore.storesLastChanges(context, inputColumns)
-                ? new LastChangeStore(shared, layout, manifests, inputColumns, firstUnreadMicros)
-                : new RowStore(shared, layout, manifests));
+            new RowStore(shared, layout, manifests));
     // With the sort, and the results before and after, a key takes about 6 times its size.
     store.limitLoads(operatorContext.getDirectTableBytes());
     plan = new RecomputedPlan(function.plan(), operatorContext, store);

@@ -1,7 +1,6 @@
 package io.crossdock.worker.stream;
 
 import static java.util.Objects.requireNonNull;
-
 import io.crossdock.exchange.channel.OutputChannel;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.Resources;
@@ -124,7 +123,7 @@ final class StagePipeline implements AutoCloseable {
     files =
         new IntervalFiles(
             new SinkAppender(job.getWorker(), getIntervalTarget(spec.table()), context),
-            new ErrorAppender(job.getWorker(), spec, getIntervalTarget(spec.errorTable())));
+            new ErrorAppender(job.getWorker(), spec, getIntervalTarget(spec.errorTable()), context));
     List<CheckpointInterval.JoinedTable> tables =
         next.changedTables().stream()
             .filter(table -> table.outputId().equals(getOutputId()))
@@ -182,7 +181,7 @@ final class StagePipeline implements AutoCloseable {
     CompletableFuture<List<WrittenFile>> rowFiles = output.rows().addFinishSteps(steps);
     steps.addAction(() -> files = null);
     return rowFiles.thenCombine(
-        output.errors().finish(),
+        output.errors().addFinishSteps(steps),
         (dataFiles, errorFiles) ->
             new StreamReport.AppendedFiles(getOutputId(), dataFiles, errorFiles));
   }
