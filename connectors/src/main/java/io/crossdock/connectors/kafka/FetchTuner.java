@@ -64,9 +64,13 @@ final class FetchTuner {
     long startNanos = nanoClock.getAsLong();
     ConsumerRecords<K, V> records = consumer.poll(timeout);
     pollNanos += nanoClock.getAsLong() - startNanos;
-    stalledPartitions.removeAll(records.partitions());
     return records;
-  }
+}
+
+/** Reports that a poll has advanced the position of {@code partition}. */
+void recordProgress(TopicPartition partition) {
+ stalledPartitions.remove(partition);
+}
 
   /**
    * Returns whether {@link #getProperties} has changed, so that the caller needs a new consumer.

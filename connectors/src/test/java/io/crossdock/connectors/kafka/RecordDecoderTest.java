@@ -3,7 +3,7 @@ package io.crossdock.connectors.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-
+import io.crossdock.kafka.RecordCursor;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.text.ValueText;
@@ -11,7 +11,9 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class RecordDecoderTest {
@@ -72,9 +74,12 @@ class RecordDecoderTest {
         "{'op': 'u', 'after': {'v': %s, 'undeclared': '%s'}}".formatted(json, PLACEHOLDER);
     RecordChunk chunk = new RecordChunk();
     chunk.reset(RecordChunk.Layout.ofSource(source), 0, 1);
-    chunk.appendRecord(
-        new ConsumerRecord<>(
-            "t", 0, 0, UTF_8.encode("1"), UTF_8.encode(change.replace('\'', '"'))));
+    SimpleRecord record = new SimpleRecord("1".getBytes(UTF_8), change.replace('\'', '"').getBytes(UTF_8));
+ try (RecordCursor cursor = new RecordCursor()) {
+ FetchedRecords records = new FetchedRecords(0, List.of(MemoryRecords.withRecords(Compression.NONE, record).firstBatch()), 0, new LogPosition(1, -1), 1);
+ cursor.setBatches(records.batches());
+ chunk.appendRecords(records, cursor);
+ }
     RecordDecoder decoder = new RecordDecoder(source, List.of("v"));
     RecordDecoder.DecodedChunk decoded = decoder.decodeChunk(chunk);
     return decoded.errors().isEmpty()
