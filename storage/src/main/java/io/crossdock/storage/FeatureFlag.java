@@ -1,7 +1,6 @@
 package io.crossdock.storage;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
-
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
@@ -89,6 +88,9 @@ public enum FeatureFlag {
   LAG_THROTTLING,
   /** The senders of a streaming top-N drop the rows that cannot be in its result. */
   RANK_COMBINER,
+
+/** Each {@code min} and {@code max} of revised rows has its own stage. See journal/large-keys.md. */
+SPLIT_EXTREMES,
 
   /** A top-N or session reads only the needed range of a large key. See journal/large-keys.md. */
   LARGE_KEY_RANGES,

@@ -435,17 +435,29 @@ convertedValues = FlatVector.create(type);
     if (start >= end || data[start] != '"') {
       return NO_MATCH;
     }
-    for (int position = start + 1; position < end && position <= data.length - BYTES.length(); position += BYTES.length()) {
+    int stop = findSpecialByte(data, start + 1, end);
+    value = ((start + 1L) << 32) | (stop - start - 1);
+    return stop < end && data[stop] == '"' ? stop + 1 : NO_MATCH;
+  }
+
+  /**
+   * Returns the position of the first quote, backslash, control character or negative byte, or one at
+   * or after {@code end}.
+   */
+  private static int findSpecialByte(byte[] data, int start, int end) {
+    int position = start;
+    while (position < end && position <= data.length - BYTES.length()) {
       ByteVector bytes = ByteVector.fromArray(BYTES, data, position);
-      // Bytes outside ASCII are negative.
       int plainCount = bytes.eq((byte) '"').or(bytes.eq((byte) '\\')).or(bytes.lt((byte) ' ')).firstTrue();
+      position += plainCount;
       if (plainCount < BYTES.length()) {
-        int stop = position + plainCount;
-        value = ((start + 1L) << 32) | (stop - start - 1);
-        return data[stop] == '"' ? stop + 1 : NO_MATCH;
+        return position;
       }
     }
-    return NO_MATCH;
+    while (position < end && data[position] >= ' ' && data[position] != '"' && data[position] != '\\') {
+      position++;
+    }
+    return position;
   }
 
   /** Parses an ISO timestamp that ends with nothing, {@code Z} or an offset like {@code +02:00}. */

@@ -35,6 +35,10 @@ final class KeyedRecomputation extends BufferedOperator {
 
   private final List<Column> inputColumns;
   private final RowStore store;
+
+/** The indexes of {@link #inputColumns} and any weight among the columns that arrive. */
+private final int[] inputIndexes;
+
   private final RecomputedPlan plan;
   private final @Nullable FirstRowScanner firstRows;
 
@@ -61,6 +65,11 @@ final class KeyedRecomputation extends BufferedOperator {
     this.function = function;
 
     inputColumns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
+    List<Column> sentColumns = context.spec().plan().getColumns(context.stage().getInputs().getFirst());
+    inputIndexes =
+        sentColumns.size() <= inputColumns.size() + 1
+            ? IntStream.range(0, sentColumns.size()).toArray()
+            : IntStream.concat(inputColumns.stream().mapToInt(sentColumns::indexOf), IntStream.of(sentColumns.size() - 1)).toArray();
     KeyedFunction.Locality locality = function.locality();
     RowLayout layout = createLayout(inputColumns, -1, locality == null ? null : locality.order());
     store =
@@ -81,6 +90,11 @@ final class KeyedRecomputation extends BufferedOperator {
   }
 
   @Override
+public void addInput(int inputIndex, RowBatch changes) {
+ super.addInput(inputIndex, changes.selectColumns(inputIndexes));
+}
+
+@Override
   void addApplySteps(int inputIndex, WeightedRows changes, boolean endsStep) {
     Set<Long> largeHashes = new TreeSet<>();
     if (function.locality() != null && FeatureFlag.LARGE_KEY_RANGES.isEnabled()) {

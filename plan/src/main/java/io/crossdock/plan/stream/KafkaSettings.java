@@ -90,6 +90,7 @@ public final class KafkaSettings {
     properties.put("fetch.min.bytes", 1 << 20);
     properties.put("fetch.max.wait.ms", 100);
     properties.put("fetch.max.bytes", MAX_FETCH_BYTES);
+ properties.put("max.partition.fetch.bytes", MAX_FETCH_BYTES / 2);
     properties.put("receive.buffer.bytes", -1);
     return properties;
   }

@@ -4,6 +4,7 @@ import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression.Comparison;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
@@ -11,8 +12,8 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.RankBound;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
-import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.KeyedFunction.StoredRows;
+import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.KeyedInput;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.rule.DistinctAggregateRewriter;
@@ -263,7 +264,7 @@ final class RecomputationPlanner {
   }
 
   /** An aggregation with only one {@code min} or {@code max} needs the first row of each group. */
-  private static KeyedFunction.@Nullable Locality findLocality(PlanNode plan) {
+  static KeyedFunction.@Nullable Locality findLocality(PlanNode plan) {
     if (plan
             instanceof
             PlanNode.Aggregate(
