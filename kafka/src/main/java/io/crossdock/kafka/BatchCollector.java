@@ -56,6 +56,11 @@ public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer>
     return collector;
   }
 
+  /** Returns the size of the batches that have not been taken. */
+  public long getSizeBytes() {
+    return batchesByPartition.values().stream().flatMap(List::stream).mapToLong(RecordBatch::sizeInBytes).sum();
+  }
+
   /**
    * Returns the polled batches of {@code partition}, once. Their first records can precede the
    * position at which the poll started.

@@ -13,9 +13,20 @@ final class FetchQueue {
 
   private final Deque<FetchedRecords> fetches = new ArrayDeque<>();
   private long queuedBytes;
+ private volatile long polledBytes;
   private @Nullable CompletableFuture<Void> availability;
   private @Nullable QueryException failure;
   private boolean hasEnded;
+
+  /** Sets the size of the producer's latest poll, which it holds until all of it is published. */
+  void setPolledBytes(long byteCount) {
+    polledBytes = byteCount;
+  }
+
+  /** A batch retains its whole reply, so the queue can also hold the previous poll. */
+  long estimateRetainedBytes() {
+    return 2 * polledBytes + MAX_BYTES;
+  }
 
   /** Waits for room in the queue. */
   void publishRecords(FetchedRecords records) throws InterruptedException {

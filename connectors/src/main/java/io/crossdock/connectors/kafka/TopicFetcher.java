@@ -112,7 +112,8 @@ private int knownPartitionCount;
     try {
       
       ConsumerRecords<ByteBuffer, ByteBuffer> records = tuner.pollRecords(consumer, POLL_TIMEOUT);
-      // The consumer fetches by topic id, and changes to another id only with a metadata update.
+      queue.setPolledBytes(collector.getSizeBytes());
+// The consumer fetches by topic id, and changes to another id only with a metadata update.
       if (!records.nextOffsets().isEmpty() && metadataObserver.isUpdated.getAndSet(false)) {
         watcher.verifyTopicId();
       }

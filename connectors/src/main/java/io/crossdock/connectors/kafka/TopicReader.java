@@ -82,6 +82,11 @@ thread =
 }
   }
 
+  /** Returns the memory of the fetched batches, without that of the chunk. */
+  public long estimateFetchedBytes() {
+    return queue.estimateRetainedBytes();
+  }
+
   /** Returns whether a reader that stops at the log's end has returned its last chunk. */
   public boolean isFinished() {
     return !chunks.hasUnfinishedRecords() && queue.isFinished();

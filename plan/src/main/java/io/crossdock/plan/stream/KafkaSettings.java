@@ -90,7 +90,8 @@ public final class KafkaSettings {
     properties.put("fetch.min.bytes", 1 << 20);
     properties.put("fetch.max.wait.ms", 100);
     properties.put("fetch.max.bytes", MAX_FETCH_BYTES);
- properties.put("max.partition.fetch.bytes", MAX_FETCH_BYTES / 2);
+ // A reader with a backlog holds about three fetches, so a small heap keeps them small.
+ properties.put("max.partition.fetch.bytes", Math.clamp(Runtime.getRuntime().maxMemory() / 512, 1 << 20, MAX_FETCH_BYTES / 2));
     properties.put("receive.buffer.bytes", -1);
     return properties;
   }
