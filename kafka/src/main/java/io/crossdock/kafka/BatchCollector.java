@@ -3,6 +3,7 @@ package io.crossdock.kafka;
 import static io.crossdock.kafka.PrivateFields.readFieldPath;
 import static io.crossdock.kafka.PrivateFields.writeField;
 import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterators;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -30,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the record batches of a consumer's polls, which then return only positions. The consumer
- * still verifies checksums, omits aborted transactions and detects truncation, but creates no object
- * for a record. Not thread-safe. See journal/json-and-kafka.md.
+ * still verifies checksums, omits aborted transactions and detects truncation, but creates no
+ * object for a record. Not thread-safe. See journal/json-and-kafka.md.
  */
 public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer> {
   private final Map<TopicPartition, List<RecordBatch>> batchesByPartition = new HashMap<>();
@@ -58,7 +59,10 @@ public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer>
 
   /** Returns the size of the batches that have not been taken. */
   public long getSizeBytes() {
-    return batchesByPartition.values().stream().flatMap(List::stream).mapToLong(RecordBatch::sizeInBytes).sum();
+    return batchesByPartition.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(RecordBatch::sizeInBytes)
+        .sum();
   }
 
   /**
@@ -66,7 +70,7 @@ public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer>
    * position at which the poll started.
    */
   public List<RecordBatch> takeBatches(TopicPartition partition) {
- return requireNonNullElse(batchesByPartition.remove(partition), List.of());
+    return requireNonNullElse(batchesByPartition.remove(partition), List.of());
   }
 
   @Override
@@ -75,7 +79,10 @@ public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer>
     if (initialized != null) {
       TopicPartition partition = (TopicPartition) readFieldPath(fetch, "partition");
       Iterator<?> batches = (Iterator<?>) readFieldPath(fetch, "batches");
-      writeField(fetch, "batches", Iterators.transform(batches, batch -> interceptRecords(partition, (RecordBatch) batch)));
+      writeField(
+          fetch,
+          "batches",
+          Iterators.transform(batches, batch -> interceptRecords(partition, (RecordBatch) batch)));
     }
     return initialized;
   }

@@ -3,6 +3,7 @@ package io.crossdock.kafka;
 import static io.crossdock.kafka.PrivateFields.createAccessError;
 import static io.crossdock.kafka.PrivateFields.readFieldPath;
 import static io.crossdock.kafka.PrivateFields.writeField;
+
 import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.nio.channels.SelectionKey;
@@ -116,5 +117,4 @@ public final class KafkaClients {
     ChannelBuilder builder = (ChannelBuilder) readFieldPath(selector, "channelBuilder");
     writeField(selector, "channelBuilder", new BoundedChannelBuilder(builder));
   }
-
 }

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecordCursor implements AutoCloseable {
   private static final int WINDOW_BYTES = 32 << 10;
   private static final int MAX_VARINT_BYTES = 5;
-  private static final Field BATCH_BUFFER = PrivateFields.getField(DefaultRecordBatch.class, "buffer");
+  private static final Field BATCH_BUFFER =
+      PrivateFields.getField(DefaultRecordBatch.class, "buffer");
 
   private final BufferSupplier buffers = BufferSupplier.create();
   private final byte[] window = new byte[WINDOW_BYTES];
@@ -62,7 +63,7 @@ public final class RecordCursor implements AutoCloseable {
   /** Replaces the unread records by those of {@code newBatches}, whose buffers are on the heap. */
   public void setBatches(List<RecordBatch> newBatches) {
     close();
-batches = newBatches.iterator();
+    batches = newBatches.iterator();
     remainingCount = 0;
   }
 
@@ -135,7 +136,8 @@ batches = newBatches.iterator();
     List<Header> headers = new ArrayList<>();
     for (long count = readVarint(); count > 0; count--) {
       int nameLength = (int) readVarint();
-      String name = new String(data, skipBytes(nameLength, end), nameLength, StandardCharsets.UTF_8);
+      String name =
+          new String(data, skipBytes(nameLength, end), nameLength, StandardCharsets.UTF_8);
       int length = (int) readVarint();
       headers.add(new RecordHeader(name, copyBytes(skipBytes(length, end), length)));
     }
@@ -160,7 +162,8 @@ batches = newBatches.iterator();
       return false;
     }
     RecordBatch next = batches.next();
-    DefaultRecordBatch batch = next instanceof DefaultRecordBatch current ? current : convertLegacyBatch(next);
+    DefaultRecordBatch batch =
+        next instanceof DefaultRecordBatch current ? current : convertLegacyBatch(next);
     remainingCount = batch.countOrNull();
     baseOffset = batch.baseOffset();
     hasLogAppendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
@@ -179,10 +182,18 @@ batches = newBatches.iterator();
 
   private static DefaultRecordBatch convertLegacyBatch(RecordBatch batch) {
     MemoryRecordsBuilder builder =
-        MemoryRecords.builder(ByteBuffer.allocate(batch.sizeInBytes()), Compression.NONE, TimestampType.CREATE_TIME, batch.baseOffset());
+        MemoryRecords.builder(
+            ByteBuffer.allocate(batch.sizeInBytes()),
+            Compression.NONE,
+            TimestampType.CREATE_TIME,
+            batch.baseOffset());
     for (Record record : batch) {
       record.ensureValid();
-      builder.appendWithOffset(record.offset(), Math.max(RecordBatch.NO_TIMESTAMP, record.timestamp()), record.key(), record.value());
+      builder.appendWithOffset(
+          record.offset(),
+          Math.max(RecordBatch.NO_TIMESTAMP, record.timestamp()),
+          record.key(),
+          record.value());
     }
     return (DefaultRecordBatch) builder.build().firstBatch();
   }
@@ -249,6 +260,7 @@ batches = newBatches.iterator();
   }
 
   private InvalidRecordException createError(String problem) {
-    return new InvalidRecordException("the record batch at offset %d %s".formatted(baseOffset, problem));
+    return new InvalidRecordException(
+        "the record batch at offset %d %s".formatted(baseOffset, problem));
   }
 }

@@ -2,6 +2,7 @@ package io.crossdock.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,19 +26,36 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordCursorTest {
   @ParameterizedTest
-  @CsvSource({"0,none", "0,gzip", "1,none", "1,snappy", "2,none", "2,gzip", "2,snappy", "2,lz4", "2,zstd"})
+  @CsvSource({
+    "0,none",
+    "0,gzip",
+    "1,none",
+    "1,snappy",
+    "2,none",
+    "2,gzip",
+    "2,snappy",
+    "2,lz4",
+    "2,zstd"
+  })
   void readsTheSameRecordsAsTheClient(byte magic, String codec) {
     Random random = new Random(1);
     List<RecordBatch> batches = new ArrayList<>();
     long offset = 1L << 40;
     for (int i = 0; i < 20; i++) {
       MemoryRecordsBuilder builder =
-          MemoryRecords.builder(ByteBuffer.allocate(1024), magic, Compression.of(codec).build(),
-              i % 3 == 0 ? TimestampType.LOG_APPEND_TIME : TimestampType.CREATE_TIME, offset, 1234, magic == 2 ? i : -1);
+          MemoryRecords.builder(
+              ByteBuffer.allocate(1024),
+              magic,
+              Compression.of(codec).build(),
+              i % 3 == 0 ? TimestampType.LOG_APPEND_TIME : TimestampType.CREATE_TIME,
+              offset,
+              1234,
+              magic == 2 ? i : -1);
       for (int count = 1 << (i % 10); count > 0; count--) {
         Header[] headers = new Header[magic == 2 ? random.nextInt(3) : 0];
         Arrays.setAll(headers, index -> new RecordHeader("é" + index, createBytes(random)));
-        builder.appendWithOffset(offset, random.nextLong(1L << 41), createBytes(random), createBytes(random), headers);
+        builder.appendWithOffset(
+            offset, random.nextLong(1L << 41), createBytes(random), createBytes(random), headers);
         offset += random.nextInt(1, 4);
       }
       builder.build().batches().forEach(batches::add);
@@ -68,11 +86,15 @@ class RecordCursorTest {
   @CsvSource({"none,1", "none,3", "none,-1", "lz4,1", "lz4,3"})
   void rejectsWrongRecordCount(String codec, int declaredCount) {
     MemoryRecords records =
-        MemoryRecords.withRecords(Compression.of(codec).build(), new SimpleRecord(new byte[9]), new SimpleRecord(new byte[9]));
+        MemoryRecords.withRecords(
+            Compression.of(codec).build(),
+            new SimpleRecord(new byte[9]),
+            new SimpleRecord(new byte[9]));
     records.buffer().putInt(DefaultRecordBatch.RECORDS_COUNT_OFFSET, declaredCount);
     try (RecordCursor cursor = new RecordCursor()) {
       cursor.setBatches(List.of(records.firstBatch()));
-      assertThatThrownBy(() -> IntStream.range(0, 3).forEach(_ -> cursor.readRecord())).isInstanceOf(InvalidRecordException.class);
+      assertThatThrownBy(() -> IntStream.range(0, 3).forEach(_ -> cursor.readRecord()))
+          .isInstanceOf(InvalidRecordException.class);
     }
   }
 

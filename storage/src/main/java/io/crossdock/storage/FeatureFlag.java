@@ -1,6 +1,7 @@
 package io.crossdock.storage;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Set;
@@ -89,8 +90,10 @@ public enum FeatureFlag {
   /** The senders of a streaming top-N drop the rows that cannot be in its result. */
   RANK_COMBINER,
 
-/** Each {@code min} and {@code max} of revised rows has its own stage. See journal/large-keys.md. */
-SPLIT_EXTREMES,
+  /**
+   * Each {@code min} and {@code max} of revised rows has its own stage. See journal/large-keys.md.
+   */
+  SPLIT_EXTREMES,
 
   /** A top-N or session reads only the needed range of a large key. See journal/large-keys.md. */
   LARGE_KEY_RANGES,

@@ -2,6 +2,7 @@ package io.crossdock.connectors.json;
 
 import static io.crossdock.vector.text.Dates.MICROS_PER_HOUR;
 import static io.crossdock.vector.text.Dates.MICROS_PER_MINUTE;
+
 import io.crossdock.plan.EventFormat.ColumnUnit;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
@@ -21,8 +22,10 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Decodes the values of one declared column, and holds those of a block of records until each whole record is known to be valid. A record's <i>slot</i> is its index in the block, and its bit in a mask. The usual spellings are parsed here, eight bytes at a time; all
- * others, and all errors, go to {@link JsonValueConverter}.
+ * Decodes the values of one declared column, and holds those of a block of records until each whole
+ * record is known to be valid. A record's <i>slot</i> is its index in the block, and its bit in a
+ * mask. The usual spellings are parsed here, eight bytes at a time; all others, and all errors, go
+ * to {@link JsonValueConverter}.
  */
 final class FieldDecoder {
   private enum FastPath {
@@ -36,11 +39,13 @@ final class FieldDecoder {
 
   static final int SLOT_COUNT = Long.SIZE;
 
- /** The loops over a block read at most this many bytes from the start of a number or timestamp. */
- private static final int MAX_READ_BYTES = 32;
+  /**
+   * The loops over a block read at most this many bytes from the start of a number or timestamp.
+   */
+  private static final int MAX_READ_BYTES = 32;
 
-private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
-private static final int NO_MATCH = -1;
+  private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
+  private static final int NO_MATCH = -1;
   private static final long ZERO_DIGITS = '0' * Utf8.LOW_BITS;
   private static final int NULL_WORD = 'n' | ('u' << 8) | ('l' << 16) | ('l' << 24);
 
@@ -73,7 +78,7 @@ private static final int NO_MATCH = -1;
     DataType type = column.type();
     scale = type.scale();
     convertedValue = FlatVector.create(type);
-convertedValues = FlatVector.create(type);
+    convertedValues = FlatVector.create(type);
     isLocalTimeUtc =
         type.kind() == TypeKind.TIMESTAMP || converter.getZone().equals(ZoneOffset.UTC);
     fastPath =
@@ -250,7 +255,9 @@ convertedValues = FlatVector.create(type);
           long lowDigits = Utf8.readWord(data, first + Long.BYTES) ^ ZERO_DIGITS;
           // A leading zero gives an empty word the value 0.
           int lowCount = countDigits(lowDigits);
-          magnitude = magnitude * Decimals.getPowerOfTen(lowCount) + combineDigits(lowDigits << Byte.SIZE, lowCount + 1);
+          magnitude =
+              magnitude * Decimals.getPowerOfTen(lowCount)
+                  + combineDigits(lowDigits << Byte.SIZE, lowCount + 1);
           digitCount = lowCount == Long.BYTES ? 0 : digitCount + lowCount;
         }
         if (isCanonical(digits, digitCount) && magnitude < limit) {
@@ -269,7 +276,8 @@ convertedValues = FlatVector.create(type);
     long[] output = values;
     boolean isDouble = fastPath == FastPath.DOUBLE;
     // The scaled magnitude of 8 digits must not overflow.
-    int maxFractionCount = isDouble ? Long.BYTES : scale + Long.BYTES > DataType.MAX_LONG_PRECISION ? 0 : scale;
+    int maxFractionCount =
+        isDouble ? Long.BYTES : scale + Long.BYTES > DataType.MAX_LONG_PRECISION ? 0 : scale;
     long remainingMask = 0;
     for (int slot = 0; slot < count; slot++) {
       int start = positions[slot];
@@ -287,7 +295,9 @@ convertedValues = FlatVector.create(type);
             && fractionCount <= Math.min(maxFractionCount, Long.BYTES - digitCount)
             && (data[next] | 0x20) != 'e') {
           int shift = digitCount * Byte.SIZE;
-          long magnitude = combineDigits((digits & ~(-1L << shift)) | (fraction << shift), digitCount + fractionCount);
+          long magnitude =
+              combineDigits(
+                  (digits & ~(-1L << shift)) | (fraction << shift), digitCount + fractionCount);
           if (isDouble && (magnitude | (signLength ^ 1)) != 0) {
             // Both operands are exact, so the quotient is correctly rounded.
             double quotient = (double) magnitude / (double) Decimals.getPowerOfTen(fractionCount);
@@ -295,7 +305,8 @@ convertedValues = FlatVector.create(type);
             positions[slot] = next;
             continue;
           }
-          magnitude = isDouble ? magnitudeLimit : magnitude * Decimals.getPowerOfTen(scale - fractionCount);
+          magnitude =
+              isDouble ? magnitudeLimit : magnitude * Decimals.getPowerOfTen(scale - fractionCount);
           if (magnitude < magnitudeLimit) {
             output[slot] = (magnitude ^ -signLength) + signLength;
             positions[slot] = next;
@@ -329,7 +340,10 @@ convertedValues = FlatVector.create(type);
     for (int slot = 0; slot < count; slot++) {
       int start = positions[slot] + 1;
       if (start <= data.length - MAX_READ_BYTES && data[start - 1] == '"') {
-        int length = data[start + 19] == '.' ? 20 + countDigits(Utf8.readWord(data, start + 20) ^ ZERO_DIGITS) : 19;
+        int length =
+            data[start + 19] == '.'
+                ? 20 + countDigits(Utf8.readWord(data, start + 20) ^ ZERO_DIGITS)
+                : 19;
         boolean hasZone = data[start + length] == 'Z';
         int quote = start + length + (hasZone ? 1 : 0);
         if (data[quote] == '"' && (hasZone || isLocalTimeUtc)) {
@@ -409,9 +423,9 @@ convertedValues = FlatVector.create(type);
     }
     long magnitude = value * Decimals.getPowerOfTen(targetScale - fractionDigitCount);
     value = isNegative ? -magnitude : magnitude;
- if (fastPath == FastPath.DOUBLE) {
- value = Double.doubleToRawLongBits(Decimals.toDouble(value >> 63, value, fractionDigitCount));
-}
+    if (fastPath == FastPath.DOUBLE) {
+      value = Double.doubleToRawLongBits(Decimals.toDouble(value >> 63, value, fractionDigitCount));
+    }
     return magnitude < magnitudeLimit ? position : NO_MATCH;
   }
 
@@ -441,20 +455,24 @@ convertedValues = FlatVector.create(type);
   }
 
   /**
-   * Returns the position of the first quote, backslash, control character or negative byte, or one at
-   * or after {@code end}.
+   * Returns the position of the first quote, backslash, control character or negative byte, or one
+   * at or after {@code end}.
    */
   private static int findSpecialByte(byte[] data, int start, int end) {
     int position = start;
     while (position < end && position <= data.length - BYTES.length()) {
       ByteVector bytes = ByteVector.fromArray(BYTES, data, position);
-      int plainCount = bytes.eq((byte) '"').or(bytes.eq((byte) '\\')).or(bytes.lt((byte) ' ')).firstTrue();
+      int plainCount =
+          bytes.eq((byte) '"').or(bytes.eq((byte) '\\')).or(bytes.lt((byte) ' ')).firstTrue();
       position += plainCount;
       if (plainCount < BYTES.length()) {
         return position;
       }
     }
-    while (position < end && data[position] >= ' ' && data[position] != '"' && data[position] != '\\') {
+    while (position < end
+        && data[position] >= ' '
+        && data[position] != '"'
+        && data[position] != '\\') {
       position++;
     }
     return position;

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Records of one producer nearly always have the same layout. For each member position, the
  * decoder remembers the bytes from the previous value to the start of this value, and skips them
- * with word comparisons. It parses a field name only where those bytes differ. {@link LayoutDecoder} takes the records in which none differ.
+ * with word comparisons. It parses a field name only where those bytes differ. {@link
+ * LayoutDecoder} takes the records in which none differ.
  */
 public final class JsonDecoder {
   /** Why the record at {@code recordIndex} has no row. */
@@ -40,7 +41,7 @@ public final class JsonDecoder {
   private final List<FlatVector> outputs;
   private final @Nullable FieldDecoder requiredField;
   private final FieldNames names;
- private final LayoutDecoder layoutDecoder;
+  private final LayoutDecoder layoutDecoder;
   private final MemberPrefix[] prefixes = new MemberPrefix[MAX_PREDICTED_MEMBERS];
   private final JsonScanner scanner = new JsonScanner();
   private final TextBuffer name = new TextBuffer();
@@ -52,7 +53,7 @@ public final class JsonDecoder {
   private boolean hasDeclaredMember;
   private boolean hasSkippedMember;
   private long recordNumber;
- private int slot;
+  private int slot;
 
   /**
    * Creates a decoder that returns the columns at {@code outputColumnIndexes}.
@@ -77,7 +78,7 @@ public final class JsonDecoder {
             .toList();
     requiredField = requiredColumnIndex < 0 ? null : fields[requiredColumnIndex];
     names = new FieldNames(columns);
- layoutDecoder = new LayoutDecoder(fields);
+    layoutDecoder = new LayoutDecoder(fields);
     Arrays.setAll(prefixes, _ -> new MemberPrefix());
   }
 
@@ -113,7 +114,9 @@ public final class JsonDecoder {
     }
     int rowCount = 0;
     for (int first = 0; first < payloads.getSize(); first += FieldDecoder.SLOT_COUNT) {
-      long validMask = decodeBlock(payloads, first, Math.min(FieldDecoder.SLOT_COUNT, payloads.getSize() - first));
+      long validMask =
+          decodeBlock(
+              payloads, first, Math.min(FieldDecoder.SLOT_COUNT, payloads.getSize() - first));
       for (int column = 0; column < outputFields.length; column++) {
         outputFields[column].appendValues(validMask, payloads.getData(), outputs.get(column));
       }
@@ -124,7 +127,10 @@ public final class JsonDecoder {
     return new RowBatch(outputs, rowCount);
   }
 
-  /** Leaves the values of {@code count} records in the fields, and returns the mask of the valid ones. */
+  /**
+   * Leaves the values of {@code count} records in the fields, and returns the mask of the valid
+   * ones.
+   */
   private long decodeBlock(BytesVector payloads, int firstRecord, int count) {
     for (FieldDecoder field : fields) {
       field.startBlock();
@@ -137,12 +143,15 @@ public final class JsonDecoder {
     for (FieldDecoder field : fields) {
       field.clearSlots(~validMask);
     }
-    for (long remaining = ~validMask & (-1L >>> -count); remaining != 0; remaining &= remaining - 1) {
+    for (long remaining = ~validMask & (-1L >>> -count);
+        remaining != 0;
+        remaining &= remaining - 1) {
       int i = firstRecord + Long.numberOfTrailingZeros(remaining);
       RecordError error =
           payloads.isNull(i)
               ? createError(i, "the record has no value")
-              : decodeRecord(i, payloads.getData(), payloads.getStarts()[i], payloads.getLengths()[i]);
+              : decodeRecord(
+                  i, payloads.getData(), payloads.getStarts()[i], payloads.getLengths()[i]);
       if (error == null) {
         validMask |= Long.lowestOneBit(remaining);
       } else {
@@ -163,10 +172,10 @@ public final class JsonDecoder {
   }
 
   private boolean hasValue(FieldDecoder field) {
- return (field.getNonNullMask() & (1L << slot)) != 0;
-}
+    return (field.getNonNullMask() & (1L << slot)) != 0;
+  }
 
-private static RecordError createError(int recordIndex, String reason) {
+  private static RecordError createError(int recordIndex, String reason) {
     return new RecordError(recordIndex, SqlState.INVALID_TEXT_REPRESENTATION, reason);
   }
 
@@ -174,13 +183,13 @@ private static RecordError createError(int recordIndex, String reason) {
   private @Nullable RecordError decodeRecord(int recordIndex, byte[] data, int start, int length) {
     recordNumber++;
     slot = recordIndex % FieldDecoder.SLOT_COUNT;
-hasDeclaredMember = false;
+    hasDeclaredMember = false;
     hasSkippedMember = false;
     try {
       int memberCount = decodeMembers(data, start, start + length, null);
- if (layoutDecoder.needsLayout() && memberCount < MAX_PREDICTED_MEMBERS) {
- layoutDecoder.offerLayout(Arrays.asList(prefixes).subList(0, memberCount));
- }
+      if (layoutDecoder.needsLayout() && memberCount < MAX_PREDICTED_MEMBERS) {
+        layoutDecoder.offerLayout(Arrays.asList(prefixes).subList(0, memberCount));
+      }
     } catch (QueryException e) {
       QueryException error = decodeEffectiveMembers(data, start, start + length, e);
       if (error != null) {
@@ -218,26 +227,32 @@ hasDeclaredMember = false;
       return firstError;
     }
     try {
-      valueStarts.forEach(
-          (field, valueStart) -> field.decodeValue(slot, scanner, valueStart, end));
+      valueStarts.forEach((field, valueStart) -> field.decodeValue(slot, scanner, valueStart, end));
       return null;
     } catch (QueryException e) {
       return e;
     }
   }
 
-  /** Returns the member count. With {@code valueStarts}, only collects the position of each field's value in it. */
+  /**
+   * Returns the member count. With {@code valueStarts}, only collects the position of each field's
+   * value in it.
+   */
   private int decodeMembers(
       byte[] data, int start, int end, @Nullable Map<FieldDecoder, Integer> valueStarts) {
     scanner.reset(data, start, end - start);
     int position = start;
     for (int member = 0; ; member++) {
-      if (member > 0 && position == end - 1 && data[position] == '}') { return member; }
+      if (member > 0 && position == end - 1 && data[position] == '}') {
+        return member;
+      }
       MemberPrefix prefix = prefixes[Math.min(member, MAX_PREDICTED_MEMBERS - 1)];
       int valueStart = prefix.matchBytes(data, position, end);
       if (valueStart < 0) {
         valueStart = parseMemberPrefix(prefix, member == 0, position, end);
-        if (valueStart < 0) { return member; }
+        if (valueStart < 0) {
+          return member;
+        }
       }
       int fieldIndex = prefix.getFieldIndex();
       if (fieldIndex >= 0 && fields[fieldIndex].acceptName(recordNumber, prefix.isExactName())) {

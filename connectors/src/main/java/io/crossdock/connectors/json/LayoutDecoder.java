@@ -15,8 +15,8 @@ final class LayoutDecoder {
   /** After a block in which most records have another layout, this many are not attempted. */
   private static final int BYPASSED_BLOCK_COUNT = 15;
 
- private static final int CACHE_LINE_BYTES = 64;
- private static final int MAX_PREFETCH_BYTES = 128 << 10;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCH_BYTES = 128 << 10;
 
   private final FieldDecoder[] fields;
   private final JsonScanner scanner = new JsonScanner();
@@ -37,7 +37,8 @@ final class LayoutDecoder {
 
   /** Adopts the members of a valid record, unless they repeat a column or have none. */
   void offerLayout(List<MemberPrefix> members) {
-    List<Integer> fieldIndexes = members.stream().map(MemberPrefix::getFieldIndex).filter(index -> index >= 0).toList();
+    List<Integer> fieldIndexes =
+        members.stream().map(MemberPrefix::getFieldIndex).filter(index -> index >= 0).toList();
     if (!fieldIndexes.isEmpty() && Set.copyOf(fieldIndexes).size() == fieldIndexes.size()) {
       layout = members.stream().map(MemberPrefix::copyPrefix).toList();
     } else {
@@ -46,8 +47,8 @@ final class LayoutDecoder {
   }
 
   /**
-   * Returns the mask of those of {@code count} records that are valid and have the layout. The slots
-   * of the others have arbitrary values.
+   * Returns the mask of those of {@code count} records that are valid and have the layout. The
+   * slots of the others have arbitrary values.
    */
   long decodeBlock(BytesVector payloads, int firstRecord, int count) {
     if (layout.isEmpty()) {
@@ -61,7 +62,8 @@ final class LayoutDecoder {
       MemberPrefix prefix = layout.get(member);
       mask &= ~prefix.skipInRecords(data, positions, count);
       FieldDecoder field = prefix.getFieldIndex() < 0 ? null : fields[prefix.getFieldIndex()];
-      long remainingMask = field == null ? mask : mask & field.decodeShortValues(data, positions, count);
+      long remainingMask =
+          field == null ? mask : mask & field.decodeShortValues(data, positions, count);
       if (remainingMask != 0) {
         mask &= ~decodeOtherValues(field, payloads, firstRecord, remainingMask);
       }
@@ -80,11 +82,14 @@ final class LayoutDecoder {
     long mask = -1L >>> -count;
     for (int slot = 0; payloads.mayHaveNulls() && slot < count; slot++) {
       if (payloads.isNull(firstRecord + slot)) {
- mask &= ~(1L << slot);
- positions[slot] = 0;
-}
+        mask &= ~(1L << slot);
+        positions[slot] = 0;
+      }
     }
-    prefetchBytes(payloads.getData(), positions[0], Math.min(positions[count - 1] - positions[0], MAX_PREFETCH_BYTES));
+    prefetchBytes(
+        payloads.getData(),
+        positions[0],
+        Math.min(positions[count - 1] - positions[0], MAX_PREFETCH_BYTES));
     return mask;
   }
 
@@ -98,7 +103,8 @@ final class LayoutDecoder {
   }
 
   /** Skips the values if {@code field} is null. Returns the mask of the invalid ones. */
-  private long decodeOtherValues(@Nullable FieldDecoder field, BytesVector payloads, int firstRecord, long mask) {
+  private long decodeOtherValues(
+      @Nullable FieldDecoder field, BytesVector payloads, int firstRecord, long mask) {
     long invalidMask = 0;
     for (long remaining = mask; remaining != 0; remaining &= remaining - 1) {
       int slot = Long.numberOfTrailingZeros(remaining);
@@ -122,7 +128,8 @@ final class LayoutDecoder {
     long endedMask = mask;
     for (long remaining = mask; remaining != 0; remaining &= remaining - 1) {
       int slot = Long.numberOfTrailingZeros(remaining);
-      int last = payloads.getStarts()[firstRecord + slot] + payloads.getLengths()[firstRecord + slot] - 1;
+      int last =
+          payloads.getStarts()[firstRecord + slot] + payloads.getLengths()[firstRecord + slot] - 1;
       if (positions[slot] != last || payloads.getData()[last] != '}') {
         positionScanner(payloads, firstRecord, slot);
         boolean isClosed = scanner.peekToken() == '}';

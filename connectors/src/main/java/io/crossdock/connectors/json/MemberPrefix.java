@@ -45,7 +45,8 @@ final class MemberPrefix {
     for (int offset = Long.BYTES; offset < lastWordOffset; offset += Long.BYTES) {
       long word = Utf8.readWord(bytes, offset);
       for (int slot = 0; slot < count; slot++) {
-        if (positions[slot] > maxPosition || Utf8.readWord(data, positions[slot] + offset) != word) {
+        if (positions[slot] > maxPosition
+            || Utf8.readWord(data, positions[slot] + offset) != word) {
           mismatchMask |= 1L << slot;
         }
       }
@@ -62,7 +63,10 @@ final class MemberPrefix {
   }
 
   private boolean hasOuterWords(byte[] data, int position) {
-    return (((Utf8.readWord(data, position) ^ firstWord) | (Utf8.readWord(data, position + lastWordOffset) ^ lastWord)) & firstWordMask) == 0;
+    return (((Utf8.readWord(data, position) ^ firstWord)
+                | (Utf8.readWord(data, position + lastWordOffset) ^ lastWord))
+            & firstWordMask)
+        == 0;
   }
 
   MemberPrefix copyPrefix() {

@@ -4,8 +4,8 @@ import io.crossdock.kafka.RecordCursor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decompresses fetched records into one reused chunk. The decoder's thread calls it, so the chunk is
- * still in that core's cache when it is decoded. Not thread-safe.
+ * Decompresses fetched records into one reused chunk. The decoder's thread calls it, so the chunk
+ * is still in that core's cache when it is decoded. Not thread-safe.
  */
 final class ChunkAssembler implements AutoCloseable {
   private final FetchQueue queue;

@@ -13,7 +13,7 @@ final class FetchQueue {
 
   private final Deque<FetchedRecords> fetches = new ArrayDeque<>();
   private long queuedBytes;
- private volatile long polledBytes;
+  private volatile long polledBytes;
   private @Nullable CompletableFuture<Void> availability;
   private @Nullable QueryException failure;
   private boolean hasEnded;

@@ -65,12 +65,12 @@ final class FetchTuner {
     ConsumerRecords<K, V> records = consumer.poll(timeout);
     pollNanos += nanoClock.getAsLong() - startNanos;
     return records;
-}
+  }
 
-/** Reports that a poll has advanced the position of {@code partition}. */
-void recordProgress(TopicPartition partition) {
- stalledPartitions.remove(partition);
-}
+  /** Reports that a poll has advanced the position of {@code partition}. */
+  void recordProgress(TopicPartition partition) {
+    stalledPartitions.remove(partition);
+  }
 
   /**
    * Returns whether {@link #getProperties} has changed, so that the caller needs a new consumer.

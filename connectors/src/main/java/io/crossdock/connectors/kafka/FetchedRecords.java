@@ -10,7 +10,12 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  * @param batches still compressed. They can also have records outside that range
  * @param endOffset see {@link RecordChunk#getEndOffset}
  */
-record FetchedRecords(int partitionId, List<RecordBatch> batches, long firstOffset, LogPosition nextPosition, long endOffset) {
+record FetchedRecords(
+    int partitionId,
+    List<RecordBatch> batches,
+    long firstOffset,
+    LogPosition nextPosition,
+    long endOffset) {
   long getSizeBytes() {
     return batches.stream().mapToLong(RecordBatch::sizeInBytes).sum();
   }

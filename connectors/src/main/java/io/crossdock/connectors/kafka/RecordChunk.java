@@ -138,8 +138,8 @@ public final class RecordChunk {
   }
 
   /**
-   * Appends the next of {@code records}, and sets the position. Returns true if the cursor's current
-   * record did not fit.
+   * Appends the next of {@code records}, and sets the position. Returns true if the cursor's
+   * current record did not fit.
    */
   boolean appendRecords(FetchedRecords records, RecordCursor cursor) {
     while (records.readRecord(cursor)) {
@@ -185,10 +185,11 @@ public final class RecordChunk {
   private void appendHeaders(RecordCursor record) {
     headers.add(new LinkedHashMap<>());
     for (Header header : record.copyHeaders()) {
-      metadataBytes += HEADER_OVERHEAD_BYTES + header.key().length() + (header.value() == null ? 0 : header.value().length);
+      metadataBytes +=
+          HEADER_OVERHEAD_BYTES
+              + header.key().length()
+              + (header.value() == null ? 0 : header.value().length);
       headers.getLast().put(Utf8.replaceNul(header.key()), header.value());
     }
   }
-
-  
 }

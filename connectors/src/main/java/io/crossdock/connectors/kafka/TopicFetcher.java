@@ -1,6 +1,7 @@
 package io.crossdock.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
+
 import io.crossdock.connectors.schema.SchemaRegistry;
 import io.crossdock.kafka.BatchCollector;
 import io.crossdock.kafka.KafkaClients;
@@ -60,19 +61,20 @@ final class TopicFetcher implements AutoCloseable {
   private final Map<TopicPartition, LogPosition> positions = new HashMap<>();
   private final Map<Integer, Long> stopOffsets;
   private final MetadataObserver metadataObserver = new MetadataObserver();
-  
+
   private final TopicWatcher watcher;
   private final FetchTuner tuner;
   private KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
   private BatchCollector collector;
-private int knownPartitionCount;
+  private int knownPartitionCount;
   private long nextReportNanos = System.nanoTime();
 
   TopicFetcher(
       SourceDefinition source,
       TopicReader.Assignment assignment,
       TopicWatcher watcher,
-      FetchQueue queue, @Nullable SchemaRegistry registry) {
+      FetchQueue queue,
+      @Nullable SchemaRegistry registry) {
     this.watcher = watcher;
     topic = KafkaSettings.getTopic(source);
     this.assignment = assignment;
@@ -82,7 +84,7 @@ private int knownPartitionCount;
     this.registry = registry;
     tuner = new FetchTuner(topic, System::nanoTime);
     consumer = createConsumer();
- collector = BatchCollector.installCollector(consumer);
+    collector = BatchCollector.installCollector(consumer);
   }
 
   private KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
@@ -95,7 +97,7 @@ private int knownPartitionCount;
   private void replaceConsumer() {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
     consumer = createConsumer();
- collector = BatchCollector.installCollector(consumer);
+    collector = BatchCollector.installCollector(consumer);
     knownPartitionCount = 0;
   }
 
@@ -110,19 +112,21 @@ private int knownPartitionCount;
       return;
     }
     try {
-      
+
       ConsumerRecords<ByteBuffer, ByteBuffer> records = tuner.pollRecords(consumer, POLL_TIMEOUT);
       queue.setPolledBytes(collector.getSizeBytes());
-// The consumer fetches by topic id, and changes to another id only with a metadata update.
+      // The consumer fetches by topic id, and changes to another id only with a metadata update.
       if (!records.nextOffsets().isEmpty() && metadataObserver.isUpdated.getAndSet(false)) {
         watcher.verifyTopicId();
       }
-      
+
       for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : records.nextOffsets().entrySet()) {
         OffsetAndMetadata next = entry.getValue();
         // A partition whose reply has no batch is listed too, without a leader epoch.
         LogPosition previous = requireNonNull(positions.get(entry.getKey()));
-        publishRecords(entry.getKey(), collector.takeBatches(entry.getKey()),
+        publishRecords(
+            entry.getKey(),
+            collector.takeBatches(entry.getKey()),
             next.offset() == previous.nextOffset()
                 ? previous
                 : new LogPosition(next.offset(), next.leaderEpoch().orElse(-1)));
@@ -206,7 +210,7 @@ private int knownPartitionCount;
   }
 
   /** Publishes the records up to {@code next} or the stop offset. */
- private void publishRecords(TopicPartition partition, List<RecordBatch> batches, LogPosition next)
+  private void publishRecords(TopicPartition partition, List<RecordBatch> batches, LogPosition next)
       throws InterruptedException {
     long stopOffset = stopOffsets.getOrDefault(partition.partition(), Long.MAX_VALUE);
     OptionalLong lag = consumer.currentLag(partition);
@@ -221,7 +225,9 @@ private int knownPartitionCount;
               .reduce(previous.leaderEpoch(), (_, epoch) -> epoch);
       position = new LogPosition(stopOffset, lastEpoch);
     }
-    FetchedRecords records = new FetchedRecords(partition.partition(), batches, previous.nextOffset(), position, endOffset);
+    FetchedRecords records =
+        new FetchedRecords(
+            partition.partition(), batches, previous.nextOffset(), position, endOffset);
     if (next.nextOffset() > previous.nextOffset()) {
       tuner.recordProgress(partition);
     }
@@ -239,8 +245,9 @@ private int knownPartitionCount;
    * Publishes an empty range per partition, so that idle ones have a position and an end offset.
    */
   private void reportProgress() throws InterruptedException {
-    
-for (TopicPartition partition : consumer.assignment()) { publishRecords(partition, List.of(), requireNonNull(positions.get(partition)));
+
+    for (TopicPartition partition : consumer.assignment()) {
+      publishRecords(partition, List.of(), requireNonNull(positions.get(partition)));
     }
   }
 

@@ -30,9 +30,9 @@ public final class TopicReader implements AutoCloseable {
       boolean stopsAtLogEnd) {}
 
   private final FetchQueue queue = new FetchQueue();
- private final SourceDefinition source;
- private final RecordChunk.Layout layout;
- private final ChunkAssembler chunks;
+  private final SourceDefinition source;
+  private final RecordChunk.Layout layout;
+  private final ChunkAssembler chunks;
   private final Thread thread;
   private volatile @Nullable String topicId;
   private volatile @Nullable Boolean isReachable;
@@ -57,13 +57,13 @@ public final class TopicReader implements AutoCloseable {
 
   TopicReader(SourceDefinition source, @Nullable String expectedTopicId, Assignment assignment) {
     this.source = source;
- layout = RecordChunk.Layout.ofSource(source);
- chunks = new ChunkAssembler(queue, layout);
-thread =
+    layout = RecordChunk.Layout.ofSource(source);
+    chunks = new ChunkAssembler(queue, layout);
+    thread =
         Thread.ofPlatform()
             .daemon()
             .name("kafka-reader-" + source.name())
-            .start(() -> fetchUntilInterrupted( expectedTopicId, assignment));
+            .start(() -> fetchUntilInterrupted(expectedTopicId, assignment));
   }
 
   /**
@@ -76,10 +76,10 @@ thread =
    */
   public @Nullable RecordChunk pollChunk() {
     try {
- return chunks.pollChunk();
-} catch (RuntimeException | OutOfMemoryError | LinkageError e) {
- throw describeFailure(e);
-}
+      return chunks.pollChunk();
+    } catch (RuntimeException | OutOfMemoryError | LinkageError e) {
+      throw describeFailure(e);
+    }
   }
 
   /** Returns the memory of the fetched batches, without that of the chunk. */
@@ -113,13 +113,14 @@ thread =
   @Override
   public void close() {
     thread.interrupt();
- chunks.close();
+    chunks.close();
   }
 
-  private void fetchUntilInterrupted( @Nullable String expectedTopicId, Assignment assignment) {
+  private void fetchUntilInterrupted(@Nullable String expectedTopicId, Assignment assignment) {
     try (TopicWatcher watcher =
             new TopicWatcher(source, expectedTopicId, hasReply -> isReachable = hasReply);
-        TopicFetcher fetcher = new TopicFetcher(source, assignment, watcher, queue, layout.registry())) {
+        TopicFetcher fetcher =
+            new TopicFetcher(source, assignment, watcher, queue, layout.registry())) {
       while (!Thread.interrupted()) {
         int partitionCount = watcher.refreshPartitionCount();
         topicId = watcher.getTopicId();
@@ -139,13 +140,19 @@ thread =
       return queryFailure;
     }
     if (failure instanceof OutOfMemoryError) {
-      // With the error as its cause, the failure would end this worker, and then each one that reads
+      // With the error as its cause, the failure would end this worker, and then each one that
+      // reads
       // the same record.
       return new QueryException(
           SqlState.OUT_OF_MEMORY,
-          "out of memory: a record of source \"%s\" does not fit in the worker's heap: %s".formatted(source.name(), failure.getMessage()));
+          "out of memory: a record of source \"%s\" does not fit in the worker's heap: %s"
+              .formatted(source.name(), failure.getMessage()));
     }
-    String cause = failure.getCause() == null ? failure.toString() : failure + ": " + failure.getCause();
-    return new QueryException(SqlState.IO_ERROR, "cannot read source \"%s\": %s".formatted(source.name(), cause), failure);
+    String cause =
+        failure.getCause() == null ? failure.toString() : failure + ": " + failure.getCause();
+    return new QueryException(
+        SqlState.IO_ERROR,
+        "cannot read source \"%s\": %s".formatted(source.name(), cause),
+        failure);
   }
 }

@@ -1,6 +1,7 @@
 package io.crossdock.connectors.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.crossdock.connectors.json.FieldNames;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -28,7 +29,13 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class MessageJson {
   static final JsonMapper MAPPER =
-      JsonMapper.builder(JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).rootValueSeparator("").build()).enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                  .rootValueSeparator("")
+                  .build())
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
 
   /** A string that contains a JSON document. */
   record JsonText(String text) {}
@@ -41,8 +48,8 @@ public final class MessageJson {
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private final IdentityHashMap<DataType, FieldNames> namesByRowType = new IdentityHashMap<>();
 
-/** Null after a failure, which leaves a generator inside a value. */
-private @Nullable JsonGenerator idleGenerator;
+  /** Null after a failure, which leaves a generator inside a value. */
+  private @Nullable JsonGenerator idleGenerator;
 
   /**
    * With {@code isDebezium}, a value without a logical type has the encoding that Debezium uses for
@@ -75,11 +82,11 @@ private @Nullable JsonGenerator idleGenerator;
   public byte[] formatValue(@Nullable Object value, DataType type) {
     buffer.reset();
     JsonGenerator json = idleGenerator == null ? MAPPER.createGenerator(buffer) : idleGenerator;
- idleGenerator = null;
- try {
- writeValue(json, value, type);
- json.flush();
- idleGenerator = json;
+    idleGenerator = null;
+    try {
+      writeValue(json, value, type);
+      json.flush();
+      idleGenerator = json;
     } catch (JacksonException e) {
       throw new QueryException(SqlState.INVALID_TEXT_REPRESENTATION, e.getOriginalMessage(), e);
     }

@@ -1,6 +1,7 @@
 package io.crossdock.connectors.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
@@ -245,8 +246,8 @@ class JsonDecoderTest {
    * record must be valid for Jackson. {@code -Dfuzz.rounds} sets the number of batches.
    */
   @ParameterizedTest
-@ValueSource(ints = {1, 8})
-void agreesWithTheGeneralConverterOnMutatedRecords(int recordsPerMutation) {
+  @ValueSource(ints = {1, 8})
+  void agreesWithTheGeneralConverterOnMutatedRecords(int recordsPerMutation) {
     JsonDecoder decoder = new JsonDecoder(COLUMNS, ALL_COLUMNS, -1, DEFAULT_OPTIONS);
     int validCount = 0;
     for (int seed = 0; seed < Integer.getInteger("fuzz.rounds", 200); seed++) {
@@ -254,7 +255,7 @@ void agreesWithTheGeneralConverterOnMutatedRecords(int recordsPerMutation) {
       BytesVector payloads = new BytesVector(DataType.BYTEA);
       for (int i = 0; i < 500; i++) {
         byte[] record = createRecord(random, recordsPerMutation).getBytes(StandardCharsets.UTF_8);
- payloads.appendBytes(i % recordsPerMutation == 0 ? mutateBytes(record, random) : record);
+        payloads.appendBytes(i % recordsPerMutation == 0 ? mutateBytes(record, random) : record);
       }
       RowBatch batch = decoder.decodeRecords(payloads);
       assertThat(batch.rowCount() + decoder.getErrors().size()).isEqualTo(payloads.getSize());
@@ -316,7 +317,8 @@ void agreesWithTheGeneralConverterOnMutatedRecords(int recordsPerMutation) {
                     + "ab c".repeat(random.nextInt(6))
                     + List.of("", "", "é", "\\n").get(random.nextInt(4))
                     + '"'));
-    if (random.nextInt(4 * uniformity) == 0) { Collections.shuffle(members, random);
+    if (random.nextInt(4 * uniformity) == 0) {
+      Collections.shuffle(members, random);
       members.removeLast();
     }
     return "{" + String.join(random.nextInt(8 * uniformity) == 0 ? " , " : ",", members) + "}";

@@ -1,6 +1,7 @@
 package io.crossdock.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +62,7 @@ class FetchTunerTest {
   void waitsLongerOnlyForAPartitionWithALagAndNoRecords() {
     for (int offset = 0; offset < 3; offset++) {
       consumer.addRecord(new ConsumerRecord<>(PARTITION.topic(), 0, offset, "", ""));
- tuner.recordProgress(PARTITION);
+      tuner.recordProgress(PARTITION);
       assertThat(pollForOneInterval()).isFalse();
     }
     assertThat(pollForOneInterval()).isTrue();

@@ -3,6 +3,7 @@ package io.crossdock.connectors.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.kafka.RecordCursor;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.DataType;
@@ -74,12 +75,19 @@ class RecordDecoderTest {
         "{'op': 'u', 'after': {'v': %s, 'undeclared': '%s'}}".formatted(json, PLACEHOLDER);
     RecordChunk chunk = new RecordChunk();
     chunk.reset(RecordChunk.Layout.ofSource(source), 0, 1);
-    SimpleRecord record = new SimpleRecord("1".getBytes(UTF_8), change.replace('\'', '"').getBytes(UTF_8));
- try (RecordCursor cursor = new RecordCursor()) {
- FetchedRecords records = new FetchedRecords(0, List.of(MemoryRecords.withRecords(Compression.NONE, record).firstBatch()), 0, new LogPosition(1, -1), 1);
- cursor.setBatches(records.batches());
- chunk.appendRecords(records, cursor);
- }
+    SimpleRecord record =
+        new SimpleRecord("1".getBytes(UTF_8), change.replace('\'', '"').getBytes(UTF_8));
+    try (RecordCursor cursor = new RecordCursor()) {
+      FetchedRecords records =
+          new FetchedRecords(
+              0,
+              List.of(MemoryRecords.withRecords(Compression.NONE, record).firstBatch()),
+              0,
+              new LogPosition(1, -1),
+              1);
+      cursor.setBatches(records.batches());
+      chunk.appendRecords(records, cursor);
+    }
     RecordDecoder decoder = new RecordDecoder(source, List.of("v"));
     RecordDecoder.DecodedChunk decoded = decoder.decodeChunk(chunk);
     return decoded.errors().isEmpty()

@@ -26,14 +26,19 @@ final class ErasedChanges implements AutoCloseable {
   private final RowStore store;
   private final Map<Long, Map<Integer, Long>> timestampsByBucket = new HashMap<>();
 
-  /** Adds the steps that move the stored timestamps to memory. {@link #addSaveSteps} must follow. */
+  /**
+   * Adds the steps that move the stored timestamps to memory. {@link #addSaveSteps} must follow.
+   */
   ErasedChanges(SharedResources shared, List<StateFileManifest> manifests) {
     store = new RowStore(shared, LAYOUT, manifests);
     store.addDrainSteps(
         Long.MAX_VALUE,
         rows -> {
           for (int row : rows.getSortedRows()) {
-            addChange(rows.getHashes()[row], rows.getColumn(0).getInt(row), rows.getColumn(1).getLong(row));
+            addChange(
+                rows.getHashes()[row],
+                rows.getColumn(0).getInt(row),
+                rows.getColumn(1).getLong(row));
           }
         });
   }
@@ -66,7 +71,8 @@ final class ErasedChanges implements AutoCloseable {
     timestampsByBucket.forEach((bucket, timestamps) -> {
       long firstHash = bucket << BUCKET_SHIFT;
       long lastHash = firstHash + (1L << BUCKET_SHIFT) - 1;
-      for (long hash : new long[] {findOwnedHash(firstHash, lastHash), findOwnedHash(lastHash, firstHash)}) {
+      for (long hash :
+          new long[] {findOwnedHash(firstHash, lastHash), findOwnedHash(lastHash, firstHash)}) {
         timestamps.forEach((partitionId, timestampMicros) -> {
           rows.addRows(
               RowBatch.of(
@@ -88,7 +94,9 @@ final class ErasedChanges implements AutoCloseable {
     store.close();
   }
 
-  /** Returns the key group's hash that is nearest to {@code target}. It owns one of the arguments. */
+  /**
+   * Returns the key group's hash that is nearest to {@code target}. It owns one of the arguments.
+   */
   private long findOwnedHash(long target, long otherEnd) {
     if (store.context.ownsHash(target)) {
       return target;

@@ -36,8 +36,8 @@ final class KeyedRecomputation extends BufferedOperator {
   private final List<Column> inputColumns;
   private final RowStore store;
 
-/** The indexes of {@link #inputColumns} and any weight among the columns that arrive. */
-private final int[] inputIndexes;
+  /** The indexes of {@link #inputColumns} and any weight among the columns that arrive. */
+  private final int[] inputIndexes;
 
   private final RecomputedPlan plan;
   private final @Nullable FirstRowScanner firstRows;
@@ -65,16 +65,18 @@ private final int[] inputIndexes;
     this.function = function;
 
     inputColumns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
-    List<Column> sentColumns = context.spec().plan().getColumns(context.stage().getInputs().getFirst());
+    List<Column> sentColumns =
+        context.spec().plan().getColumns(context.stage().getInputs().getFirst());
     inputIndexes =
         sentColumns.size() <= inputColumns.size() + 1
             ? IntStream.range(0, sentColumns.size()).toArray()
-            : IntStream.concat(inputColumns.stream().mapToInt(sentColumns::indexOf), IntStream.of(sentColumns.size() - 1)).toArray();
+            : IntStream.concat(
+                    inputColumns.stream().mapToInt(sentColumns::indexOf),
+                    IntStream.of(sentColumns.size() - 1))
+                .toArray();
     KeyedFunction.Locality locality = function.locality();
     RowLayout layout = createLayout(inputColumns, -1, locality == null ? null : locality.order());
-    store =
-        addStore(
-            new RowStore(shared, layout, manifests));
+    store = addStore(new RowStore(shared, layout, manifests));
     // With the sort, and the results before and after, a key takes about 6 times its size.
     store.limitLoads(operatorContext.getDirectTableBytes());
     plan = new RecomputedPlan(function.plan(), operatorContext, store);
@@ -90,11 +92,11 @@ private final int[] inputIndexes;
   }
 
   @Override
-public void addInput(int inputIndex, RowBatch changes) {
- super.addInput(inputIndex, changes.selectColumns(inputIndexes));
-}
+  public void addInput(int inputIndex, RowBatch changes) {
+    super.addInput(inputIndex, changes.selectColumns(inputIndexes));
+  }
 
-@Override
+  @Override
   void addApplySteps(int inputIndex, WeightedRows changes, boolean endsStep) {
     Set<Long> largeHashes = new TreeSet<>();
     if (function.locality() != null && FeatureFlag.LARGE_KEY_RANGES.isEnabled()) {

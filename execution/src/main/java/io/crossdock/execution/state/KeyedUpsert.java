@@ -17,9 +17,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Maintains the last change of each primary key of a source. Its result is the rows of rank 1 of its
- * {@link KeyedFunction.Recomputation}, but it compares each change with the stored ones instead of
- * running that plan. Not thread-safe.
+ * Maintains the last change of each primary key of a source. Its result is the rows of rank 1 of
+ * its {@link KeyedFunction.Recomputation}, but it compares each change with the stored ones instead
+ * of running that plan. Not thread-safe.
  */
 final class KeyedUpsert extends BufferedOperator {
   private static final String ERASED_CHANGE_REASON =
@@ -51,12 +51,18 @@ final class KeyedUpsert extends BufferedOperator {
       long firstUnreadMicros) {
     super(context, checkpointId, nowMicros);
     columns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
-    offsetIndex = columns.stream().map(Column::name).toList().indexOf(SourceDefinition.OFFSET.name());
+    offsetIndex =
+        columns.stream().map(Column::name).toList().indexOf(SourceDefinition.OFFSET.name());
     erasedChanges = new ErasedChanges(shared, manifests);
     store =
         addStore(
             new LastChangeStore(
-                shared, createLayout(columns, -1), manifests, columns, firstUnreadMicros, erasedChanges));
+                shared,
+                createLayout(columns, -1),
+                manifests,
+                columns,
+                firstUnreadMicros,
+                erasedChanges));
     steps.addAction(erasedChanges::addSaveSteps);
     rows = new WeightedRows(store.layout);
   }
@@ -150,7 +156,8 @@ final class KeyedUpsert extends BufferedOperator {
 
   private int findPartitionIndex(int partitionId) {
     int index = 0;
-    while (index < newLastRows.getSize() && store.getPartitionId(rows, newLastRows.getInt(index)) != partitionId) {
+    while (index < newLastRows.getSize()
+        && store.getPartitionId(rows, newLastRows.getInt(index)) != partitionId) {
       index++;
     }
     return index;
@@ -163,11 +170,18 @@ final class KeyedUpsert extends BufferedOperator {
     boolean isAmbiguous =
         (oldRow < 0 || store.compareChanges(rows, newRow, oldRow) < 0)
             && erasedChanges.maySupersedeChange(
-                rows.getHashes()[newRow], store.getPartitionId(rows, newRow), store.getTimestamp(rows, newRow));
+                rows.getHashes()[newRow],
+                store.getPartitionId(rows, newRow),
+                store.getTimestamp(rows, newRow));
     for (int i = 0; i < newLastRows.getSize(); i++) {
       int row = newLastRows.getInt(i);
       if (row >= firstChange && isAmbiguous) {
-        context.sink().addRowError(StreamOperators.describeRow(columns, rows.getBatch().columns(), row), ERASED_CHANGE_REASON, 1);
+        context
+            .sink()
+            .addRowError(
+                StreamOperators.describeRow(columns, rows.getBatch().columns(), row),
+                ERASED_CHANGE_REASON,
+                1);
       } else if (row >= firstChange) {
         writtenRows.appendInt(row);
         if (i < oldLastRows.getSize()) {

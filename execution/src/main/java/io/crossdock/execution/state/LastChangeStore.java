@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
 /**
  * The last change of each primary key in each partition of a source. Deletions, and the changes in
  * a key's earlier partitions, are stored because another partition can deliver an older change. An
- * erasure removes those that all partitions have passed, and records them in {@link ErasedChanges}. Not thread-safe.
+ * erasure removes those that all partitions have passed, and records them in {@link ErasedChanges}.
+ * Not thread-safe.
  */
 final class LastChangeStore extends RowStore {
   private final int partitionIndex;
@@ -41,10 +42,11 @@ final class LastChangeStore extends RowStore {
       RowLayout layout,
       List<StateFileManifest> manifests,
       List<Column> columns,
-      long firstUnreadMicros, ErasedChanges erasedChanges) {
- super(shared, layout, manifests);
- this.erasedChanges = erasedChanges;
- keyIndexes = Ints.toArray(layout.keyIndexes());
+      long firstUnreadMicros,
+      ErasedChanges erasedChanges) {
+    super(shared, layout, manifests);
+    this.erasedChanges = erasedChanges;
+    keyIndexes = Ints.toArray(layout.keyIndexes());
     this.firstUnreadMicros = firstUnreadMicros;
     List<String> names = columns.stream().map(Column::name).toList();
     partitionIndex = names.indexOf(SourceDefinition.PARTITION.name());
@@ -62,7 +64,7 @@ final class LastChangeStore extends RowStore {
    * partitions.
    */
   static boolean storesLastChanges(StateContext context, KeyedFunction.Recomputation function) {
- List<Column> columns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
+    List<Column> columns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
     KeyedInput input = context.stage().getInputs().getFirst();
     StreamStage sender = context.spec().plan().getStage(input.stageIds().getFirst());
     return sender.head() instanceof StageHead.SourceEvents
@@ -139,7 +141,9 @@ final class LastChangeStore extends RowStore {
   /** Orders the last changes of partitions. The greatest determines the key's row. */
   int compareChanges(WeightedRows chunk, int row, int otherRow) {
     int order = Long.compare(getTimestamp(chunk, row), getTimestamp(chunk, otherRow));
-    return order != 0 ? order : Integer.compare(getPartitionId(chunk, row), getPartitionId(chunk, otherRow));
+    return order != 0
+        ? order
+        : Integer.compare(getPartitionId(chunk, row), getPartitionId(chunk, otherRow));
   }
 
   int getPartitionId(WeightedRows chunk, int row) {

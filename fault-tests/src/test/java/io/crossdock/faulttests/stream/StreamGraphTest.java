@@ -1,6 +1,7 @@
 package io.crossdock.faulttests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.testing.StreamFixture;
 import java.io.IOException;
 import java.sql.Connection;
@@ -87,7 +88,8 @@ class StreamGraphTest {
     fixture.assertRows("SELECT * FROM priced", "5|2", "15|12", "25|22");
     fixture.assertRows("SELECT * FROM extremes", "2|22|2|3");
     fixture.assertRefused(
-        "CREATE MATERIALIZED VIEW refused AS SELECT t.v FROM trades t JOIN rates FOR SYSTEM_TIME AS OF t.v AS r ON true", "0A000");
+        "CREATE MATERIALIZED VIEW refused AS SELECT t.v FROM trades t JOIN rates FOR SYSTEM_TIME AS OF t.v AS r ON true",
+        "0A000");
     fixture.executeSql("DROP SOURCE trades CASCADE", "DROP SOURCE rates");
   }
 

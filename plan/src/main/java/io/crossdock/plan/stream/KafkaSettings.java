@@ -1,6 +1,7 @@
 package io.crossdock.plan.stream;
 
 import static java.util.Objects.requireNonNull;
+
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.QueryException;
 import java.util.HashMap;
@@ -85,13 +86,15 @@ public final class KafkaSettings {
     // Without a reset policy, a deleted offset or a truncated log is an error and never skipped.
     properties.put("auto.offset.reset", "none");
     properties.put("allow.auto.create.topics", false);
-    
+
     // Large fetches keep the cost per record low; the wait bounds the added latency.
     properties.put("fetch.min.bytes", 1 << 20);
     properties.put("fetch.max.wait.ms", 100);
     properties.put("fetch.max.bytes", MAX_FETCH_BYTES);
- // A reader with a backlog holds about three fetches, so a small heap keeps them small.
- properties.put("max.partition.fetch.bytes", Math.clamp(Runtime.getRuntime().maxMemory() / 512, 1 << 20, MAX_FETCH_BYTES / 2));
+    // A reader with a backlog holds about three fetches, so a small heap keeps them small.
+    properties.put(
+        "max.partition.fetch.bytes",
+        Math.clamp(Runtime.getRuntime().maxMemory() / 512, 1 << 20, MAX_FETCH_BYTES / 2));
     properties.put("receive.buffer.bytes", -1);
     return properties;
   }

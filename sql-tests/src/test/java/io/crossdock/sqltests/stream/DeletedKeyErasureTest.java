@@ -1,6 +1,7 @@
 package io.crossdock.sqltests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,7 +45,6 @@ class DeletedKeyErasureTest {
   }
 
   @Test
-  
   void olderChangeOfAnErasedKeyHasNoEffect(@TempDir Path directory) throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
       SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
@@ -59,7 +59,8 @@ class DeletedKeyErasureTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void erasedKeysStayDeletedThroughRescalesAndErasures(int seed, @TempDir Path directory) throws IOException {
+  void erasedKeysStayDeletedThroughRescalesAndErasures(int seed, @TempDir Path directory)
+      throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(seed))) {
       SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
       commitChanges(job, 0, 3000, 0, 30, true);
@@ -69,7 +70,9 @@ class DeletedKeyErasureTest {
       }
       commitChanges(job, 0, 3000, 1, 20, false);
       assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
-      assertThat(view.readErrors()).hasSize(3000).allMatch(reason -> reason.contains("erased change"));
+      assertThat(view.readErrors())
+          .hasSize(3000)
+          .allMatch(reason -> reason.contains("erased change"));
 
       commitChanges(job, 0, 3000, 1, 40, false);
       assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));

@@ -3,6 +3,7 @@ package io.crossdock.sqltests.stream;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+
 import com.google.common.collect.Maps;
 import io.crossdock.execution.testing.TestRows;
 import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
@@ -156,12 +157,11 @@ class IncrementalViewTest {
   @ValueSource(
       strings = {
         "SELECT count(*) FROM x, y",
-"SELECT x.k, x.ts, r.v FROM x LEFT JOIN LATERAL (SELECT v FROM y WHERE y.k = x.k AND y.ts <= x.ts ORDER BY y.ts DESC, v LIMIT 1) r ON true",
-"SELECT x.*, r.v AS rate FROM x, LATERAL (SELECT * FROM y WHERE y.k = x.k AND y.ts <= x.ts ORDER BY y.ts DESC LIMIT 1) r",
-"SELECT k, (SELECT v FROM y WHERE y.ts > x.ts ORDER BY y.ts, v LIMIT 1) FROM x",
-"SELECT k FROM x WHERE EXISTS (SELECT FROM y WHERE v > 3)",
-"SELECT k FROM x WHERE NOT EXISTS (SELECT FROM y WHERE v > 3)",
-
+        "SELECT x.k, x.ts, r.v FROM x LEFT JOIN LATERAL (SELECT v FROM y WHERE y.k = x.k AND y.ts <= x.ts ORDER BY y.ts DESC, v LIMIT 1) r ON true",
+        "SELECT x.*, r.v AS rate FROM x, LATERAL (SELECT * FROM y WHERE y.k = x.k AND y.ts <= x.ts ORDER BY y.ts DESC LIMIT 1) r",
+        "SELECT k, (SELECT v FROM y WHERE y.ts > x.ts ORDER BY y.ts, v LIMIT 1) FROM x",
+        "SELECT k FROM x WHERE EXISTS (SELECT FROM y WHERE v > 3)",
+        "SELECT k FROM x WHERE NOT EXISTS (SELECT FROM y WHERE v > 3)",
         "WITH w AS (SELECT k, count(*) AS n FROM x GROUP BY k) SELECT k FROM w WHERE n = (SELECT max(n) FROM w)",
         "WITH w AS (SELECT k FROM upserts UNION SELECT k FROM x) SELECT a.k FROM w a JOIN w b ON a.k = b.k + 1",
         "SELECT row_number() OVER () FROM x",

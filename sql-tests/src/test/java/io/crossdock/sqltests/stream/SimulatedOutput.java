@@ -1,6 +1,7 @@
 package io.crossdock.sqltests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Streams;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.operator.Resources;
@@ -21,8 +22,8 @@ import io.crossdock.execution.testing.TestRows;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StageHead;
-import io.crossdock.plan.stream.StateFileManifest.Table;
 import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StateFileManifest.Table;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.vector.ColumnVector;
@@ -106,11 +107,16 @@ final class SimulatedOutput implements AutoCloseable {
   }
 
   long countStoredRows() {
-    return manifests.values().stream().mapToInt(file -> file.segment().storeIndex()).distinct().mapToLong(this::countStoredRows).sum();
+    return manifests.values().stream()
+        .mapToInt(file -> file.segment().storeIndex())
+        .distinct()
+        .mapToLong(this::countStoredRows)
+        .sum();
   }
 
   long countStoredRows(int storeIndex) {
-    return manifests.values().stream().filter(file -> file.segment().storeIndex() == storeIndex)
+    return manifests.values().stream()
+        .filter(file -> file.segment().storeIndex() == storeIndex)
         .mapToLong(file -> file.segment().rowCount() - file.trimmedRowCount())
         .sum();
   }

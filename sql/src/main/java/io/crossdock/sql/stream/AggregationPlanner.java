@@ -5,7 +5,6 @@ import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
-import io.crossdock.plan.PlanNode.Aggregate;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.KeyedFunction;
@@ -94,9 +93,10 @@ final class AggregationPlanner {
         input.branches().stream()
             .map(branch -> WindowSlicer.sliceWindows(branch.transform(), aggregate))
             .toList();
-    
+
     boolean hasOneLayout =
-        !keepsWholeWindows && results.stream().map(WindowSlicer.Result::window).distinct().count() == 1;
+        !keepsWholeWindows
+            && results.stream().map(WindowSlicer.Result::window).distinct().count() == 1;
     Flow sliced =
         hasOneLayout
             ? input.mapBranches(

@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 
 /**
  * Plans an aggregation of revised rows that has {@code min} or {@code max} beside other calls, so
- * that no stage needs all rows of a group. One stage for each extreme keeps its values in order, one
- * has the {@link SignedSums}, and the last combines their rows. See journal/large-keys.md.
+ * that no stage needs all rows of a group. One stage for each extreme keeps its values in order,
+ * one has the {@link SignedSums}, and the last combines their rows. See journal/large-keys.md.
  */
 final class ExtremeAggregation {
   private final PlanNode.Aggregate aggregate;
@@ -46,8 +46,12 @@ final class ExtremeAggregation {
   static boolean canSplit(PlanNode.Aggregate aggregate) {
     return aggregate.groupKeys().stream().allMatch(Column::hasExactEquality)
         && aggregate.calls().stream().anyMatch(ExtremeAggregation::isExtreme)
-        && aggregate.calls().stream().allMatch(call -> isExtreme(call) || SignedSums.canSubtract(call))
-        && RecomputationPlanner.findLocality(aggregate.mapInputs(input -> new PlanNode.Values(input.getOutputColumns(), List.of()))) == null;
+        && aggregate.calls().stream()
+            .allMatch(call -> isExtreme(call) || SignedSums.canSubtract(call))
+        && RecomputationPlanner.findLocality(
+                aggregate.mapInputs(
+                    input -> new PlanNode.Values(input.getOutputColumns(), List.of())))
+            == null;
   }
 
   /** {@code sums} must not slice windows, because all stages receive the same rows. */
@@ -61,7 +65,9 @@ final class ExtremeAggregation {
       if (isExtreme(call)) {
         extremes.add(createExtreme(call, part));
       } else {
-        sumCalls.add(new AggregateCall(part, call.name(), call.arguments(), false, call.filter(), List.of(), List.of()));
+        sumCalls.add(
+            new AggregateCall(
+                part, call.name(), call.arguments(), false, call.filter(), List.of(), List.of()));
       }
     }
     List<Expression> conditions = new ArrayList<>();
@@ -75,7 +81,8 @@ final class ExtremeAggregation {
     Flow parts = uniteParts(planParts(addArguments(input), extremes, sumCalls, sums));
     PlanNode leaf = parts.createLeaf();
     return recomputations
-        .planRecomputation(new PlanNode.Aggregate(leaf, keys, combiningCalls, aggregate.step()), leaf, parts, keys)
+        .planRecomputation(
+            new PlanNode.Aggregate(leaf, keys, combiningCalls, aggregate.step()), leaf, parts, keys)
         .addFilter(conditions)
         .selectColumns(aggregate.getOutputColumns());
   }
@@ -91,16 +98,23 @@ final class ExtremeAggregation {
     Expression value =
         call.filter() == null
             ? argument
-            : new Expression.Case(List.of(new Expression.When(call.filter(), argument)), Expression.Literal.ofNull(argument.type()));
+            : new Expression.Case(
+                List.of(new Expression.When(call.filter(), argument)),
+                Expression.Literal.ofNull(argument.type()));
     // The store sorts by a prefix of the first key, which a row value does not have.
     List<Expression> sortValues =
-        hasNonNullFirstField(argument) ? List.of(new Expression.FieldAccess(value, 0), value) : List.of(value);
+        hasNonNullFirstField(argument)
+            ? List.of(new Expression.FieldAccess(value, 0), value)
+            : List.of(value);
     List<SortKey> order =
         sortValues.stream()
-            .map(sortValue -> argumentColumns.computeIfAbsent(sortValue, _ -> ids.createColumn("value", sortValue.type())))
+            .map(sortValue ->
+                argumentColumns.computeIfAbsent(
+                    sortValue, _ -> ids.createColumn("value", sortValue.type())))
             .map(column -> new SortKey(column, call.name().equals("min"), false))
             .toList();
-    return new Extreme(AggregateCall.of(output, call.name(), List.of(order.getLast().column())), order);
+    return new Extreme(
+        AggregateCall.of(output, call.name(), List.of(order.getLast().column())), order);
   }
 
   /** Recognizes the argument that {@code max_by} and {@code min_by} expand to. */
@@ -114,11 +128,18 @@ final class ExtremeAggregation {
               .findFirst()
               .orElse(argument);
     }
-    return definition instanceof Expression.Case(List<Expression.When> branches, Expression otherwise)
+    return definition
+            instanceof Expression.Case(List<Expression.When> branches, Expression otherwise)
         && otherwise.equals(Expression.Literal.ofNull(otherwise.type()))
         && branches.size() == 1
-        && branches.getFirst() instanceof Expression.When(
-            Expression.Comparison(ComparisonOperator operator, Expression.Call nullCount, Expression zero), Expression.Call row)
+        && branches.getFirst()
+            instanceof
+            Expression.When(
+                Expression.Comparison(
+                    ComparisonOperator operator,
+                    Expression.Call nullCount,
+                    Expression zero),
+                Expression.Call row)
         && operator == ComparisonOperator.EQUAL
         && nullCount.name().equals("num_nulls")
         && zero.equals(Expression.Literal.ofLong(nullCount.type(), 0))
@@ -130,37 +151,53 @@ final class ExtremeAggregation {
   private Flow addArguments(Flow input) {
     Flow rows =
         input.addColumns(
-            argumentColumns.entrySet().stream().map(entry -> new PlanNode.Assignment(entry.getValue(), entry.getKey())).toList());
-    return rows.selectColumns(Stream.concat(keys.stream(), rows.columns().stream()).distinct().toList());
+            argumentColumns.entrySet().stream()
+                .map(entry -> new PlanNode.Assignment(entry.getValue(), entry.getKey()))
+                .toList());
+    return rows.selectColumns(
+        Stream.concat(keys.stream(), rows.columns().stream()).distinct().toList());
   }
 
-  private List<Flow> planParts(Flow rows, List<Extreme> extremes, List<AggregateCall> sumCalls, AggregationPlanner sums) {
+  private List<Flow> planParts(
+      Flow rows, List<Extreme> extremes, List<AggregateCall> sumCalls, AggregationPlanner sums) {
     List<Flow> parts = new ArrayList<>();
     KeyedInput sharedRows;
     if (sumCalls.isEmpty()) {
       sharedRows = graph.partitionFlow(rows, keys);
     } else {
-      PlanNode.Aggregate node = new PlanNode.Aggregate(rows.createLeaf(), keys, sumCalls, aggregate.step());
+      PlanNode.Aggregate node =
+          new PlanNode.Aggregate(rows.createLeaf(), keys, sumCalls, aggregate.step());
       parts.add(sums.planAggregation(node, node, rows, false));
-      sharedRows = ((StageHead.Keyed) parts.getFirst().branches().getFirst().head()).inputs().getFirst();
+      sharedRows =
+          ((StageHead.Keyed) parts.getFirst().branches().getFirst().head()).inputs().getFirst();
     }
     TimeDelays delays = rows.selectFirstDelay(keys);
     for (Extreme extreme : extremes) {
-      parts.add(planExtreme(extreme, sharedRows.withBound(rows.createBound(delays, keys))).withDelays(delays));
+      parts.add(
+          planExtreme(extreme, sharedRows.withBound(rows.createBound(delays, keys)))
+              .withDelays(delays));
     }
     return parts;
   }
 
   private Flow planExtreme(Extreme extreme, KeyedInput rows) {
     PlanNode leaf =
-        new PlanNode.Values(Plans.concatenate(keys, extreme.order().stream().map(SortKey::column).toList()), List.of());
+        new PlanNode.Values(
+            Plans.concatenate(keys, extreme.order().stream().map(SortKey::column).toList()),
+            List.of());
     // The call chooses among the forms of the first value, such as 0 and -0, so it needs all ties.
     Column rank = ids.createColumn("rank", DataType.BIGINT);
     PlanNode selection =
         new PlanNode.Filter(
-            new PlanNode.Window(leaf, List.of(), extreme.order(),
-                List.of(new WindowCall(rank, "rank", List.of(), null, false, LogicalNodes.DEFAULT_FRAME))),
-            new Expression.Comparison(ComparisonOperator.EQUAL, rank, Expression.Literal.ofLong(DataType.BIGINT, 1)));
+            new PlanNode.Window(
+                leaf,
+                List.of(),
+                extreme.order(),
+                List.of(
+                    new WindowCall(
+                        rank, "rank", List.of(), null, false, LogicalNodes.DEFAULT_FRAME))),
+            new Expression.Comparison(
+                ComparisonOperator.EQUAL, rank, Expression.Literal.ofLong(DataType.BIGINT, 1)));
     return RecomputationPlanner.createFlow(
         rows,
         new PlanNode.Aggregate(leaf, keys, List.of(extreme.call()), aggregate.step()),
@@ -170,14 +207,16 @@ final class ExtremeAggregation {
 
   /** Returns the rows of all parts, each with NULL for the results of the others. */
   private static Flow uniteParts(List<Flow> parts) {
-    List<Column> columns = parts.stream().flatMap(part -> part.columns().stream()).distinct().toList();
+    List<Column> columns =
+        parts.stream().flatMap(part -> part.columns().stream()).distinct().toList();
     List<Flow> paddedParts = new ArrayList<>();
     for (Flow part : parts) {
       paddedParts.add(
           part.addColumns(
                   columns.stream()
                       .filter(column -> !part.columns().contains(column))
-                      .map(column -> new PlanNode.Assignment(column, Expression.Literal.ofNull(column.type())))
+                      .map(column ->
+                          new PlanNode.Assignment(column, Expression.Literal.ofNull(column.type())))
                       .toList())
               .selectColumns(columns));
     }

@@ -10,7 +10,6 @@ import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.JoinType;
-import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.KeyedFunction;
@@ -63,7 +62,7 @@ final class FlowPlanner {
     this.target = target;
     this.views = views;
     // Windows that expire by themselves would refuse the retractions of their events.
-aggregations = new AggregationPlanner(graph, ids, target, expiresEvents);
+    aggregations = new AggregationPlanner(graph, ids, target, expiresEvents);
     recomputations = new RecomputationPlanner(graph, ids);
   }
 
@@ -294,8 +293,13 @@ aggregations = new AggregationPlanner(graph, ids, target, expiresEvents);
         && !recomputations.canExtend(aggregate, aggregate.groupKeys())) {
       return aggregations.planAggregation(root, aggregate, input, isViewResult);
     }
-    if (input.isWeighted() && ExtremeAggregation.canSplit(aggregate) && !recomputations.canExtend(aggregate, aggregate.groupKeys()) && FeatureFlag.SPLIT_EXTREMES.isEnabled()) {
-      Flow groups = new ExtremeAggregation(aggregate, graph, ids).planGroups(input, new AggregationPlanner(graph, ids, target, true), recomputations);
+    if (input.isWeighted()
+        && ExtremeAggregation.canSplit(aggregate)
+        && !recomputations.canExtend(aggregate, aggregate.groupKeys())
+        && FeatureFlag.SPLIT_EXTREMES.isEnabled()) {
+      Flow groups =
+          new ExtremeAggregation(aggregate, graph, ids)
+              .planGroups(input, new AggregationPlanner(graph, ids, target, true), recomputations);
       return addOutputNodes(groups, root, aggregate);
     }
     Flow flow =
@@ -357,8 +361,17 @@ aggregations = new AggregationPlanner(graph, ids, target, expiresEvents);
     if (limit.getOutputColumns().isEmpty() && limit.count() == 1) {
       // EXISTS without a correlation needs no particular row.
       Column count = ids.createColumn("count", DataType.BIGINT);
-      PlanNode counted = new PlanNode.Aggregate(limit.input(), List.of(), List.of(AggregateCall.of(count, "count", List.of())), PlanNode.AggregateStep.SINGLE);
-      Expression hasRow = new Expression.Comparison(ComparisonOperator.GREATER, count, Expression.Literal.ofLong(DataType.BIGINT, limit.offset()));
+      PlanNode counted =
+          new PlanNode.Aggregate(
+              limit.input(),
+              List.of(),
+              List.of(AggregateCall.of(count, "count", List.of())),
+              PlanNode.AggregateStep.SINGLE);
+      Expression hasRow =
+          new Expression.Comparison(
+              ComparisonOperator.GREATER,
+              count,
+              Expression.Literal.ofLong(DataType.BIGINT, limit.offset()));
       return planNode(PlanNode.Project.ofColumns(new PlanNode.Filter(counted, hasRow), List.of()));
     }
     PlanNode ordered = limit.input();

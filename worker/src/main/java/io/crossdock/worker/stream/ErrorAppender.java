@@ -28,15 +28,17 @@ final class ErrorAppender implements AutoCloseable {
   private static final String HEX_PREFIX = "\\x";
 
   private final FileAppender files;
-  
+
   private final PendingRowErrors rowErrors;
   private final RowBuffer rows =
       new RowBuffer(OutputSpec.ERROR_FIELDS.stream().map(DataType.Field::type).toList());
   private long bufferedBytes;
 
-  ErrorAppender(WorkerContext worker, OutputSpec spec, WriteTarget target, OperatorContext context) {
+  ErrorAppender(
+      WorkerContext worker, OutputSpec spec, WriteTarget target, OperatorContext context) {
     rowErrors =
-        new PendingRowErrors(context,
+        new PendingRowErrors(
+            context,
             (values, reason) ->
                 addRow(buildGroupRow(spec, values, reason), values.length() + reason.length()));
     files = new FileAppender(worker, target);
@@ -73,7 +75,7 @@ final class ErrorAppender implements AutoCloseable {
 
   void addWaitStep(StepQueue steps) {
     rowErrors.addInputStep(steps);
-files.addWaitStep(steps);
+    files.addWaitStep(steps);
   }
 
   /** See {@link SinkAppender#addFinishSteps}. */

@@ -2,6 +2,7 @@ package io.crossdock.worker.stream;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+
 import io.crossdock.exchange.channel.GateEvent;
 import io.crossdock.exchange.channel.InputGate;
 import io.crossdock.execution.operator.Resources;
@@ -13,8 +14,8 @@ import io.crossdock.execution.state.StateSnapshot;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StageHead;
-import io.crossdock.plan.stream.StateFileManifest.Table;
 import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StateFileManifest.Table;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.KeyGroupId;
@@ -221,9 +222,9 @@ final class KeyedTask extends StreamTask {
       requireNonNull(pipeline).addChanges(changes);
       pipelines.addFlushSteps(steps);
     } else {
- // An operator can report errors without emitting a row.
- requireNonNull(pipeline).getErrors().addWaitStep(steps);
-}
+      // An operator can report errors without emitting a row.
+      requireNonNull(pipeline).getErrors().addWaitStep(steps);
+    }
     return null;
   }
 

@@ -1,6 +1,7 @@
 package io.crossdock.worker.stream;
 
 import static java.util.Objects.requireNonNull;
+
 import io.crossdock.connectors.json.JsonDecoder;
 import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.connectors.kafka.RecordChunk;
@@ -38,7 +39,7 @@ final class SharedReader implements AutoCloseable {
   private static final long MAX_MERGE_DISTANCE = 100_000;
 
   /** The chunk, its decompressed batch and its decoded columns, as a multiple of the chunk. */
- private static final int CHUNK_COPY_COUNT = 4;
+  private static final int CHUNK_COPY_COUNT = 4;
 
   /**
    * Decoded records of one partition, valid until the next poll.
@@ -69,7 +70,6 @@ final class SharedReader implements AutoCloseable {
   private final boolean isBounded;
   private final CompletableFuture<?> startFuture;
   private boolean isCancelled;
-  
 
   /** A bounded reader returns only the records that the topic has now. */
   SharedReader(DeployedJob job, List<EventPipeline> pipelines, boolean isBounded) {
@@ -192,7 +192,8 @@ final class SharedReader implements AutoCloseable {
     if (chunk == null) {
       return List.of();
     }
-    memory.forceResize(reader.estimateFetchedBytes() + CHUNK_COPY_COUNT * chunk.getPayloads().getRetainedBytes());
+    memory.forceResize(
+        reader.estimateFetchedBytes() + CHUNK_COPY_COUNT * chunk.getPayloads().getRetainedBytes());
     return groups.stream().map(group -> decodeChunk(group, chunk)).toList();
   }
 

@@ -40,16 +40,19 @@ final class SinkAppender implements AutoCloseable {
 
   /** The columns of {@code rows} after those of the table are the partition values. */
   private IntervalSort createSort(RowBatch rows) {
- return new IntervalSort(rows.columns().stream().map(ColumnVector::getType).toList(), tableColumnIndexes.length, context);
- }
+    return new IntervalSort(
+        rows.columns().stream().map(ColumnVector::getType).toList(),
+        tableColumnIndexes.length,
+        context);
+  }
 
   /** Adds the steps that must follow calls of {@link #appendBatch}. */
   void addFlushSteps(StepQueue steps) {
     if (sort != null) {
- sort.addInputStep(steps);
-}
- files.addWaitStep(steps);
-}
+      sort.addInputStep(steps);
+    }
+    files.addWaitStep(steps);
+  }
 
   /**
    * Adds the steps that write the remaining rows and close the appender. Returns a future that
@@ -57,16 +60,18 @@ final class SinkAppender implements AutoCloseable {
    */
   CompletableFuture<List<WrittenFile>> addFinishSteps(StepQueue steps) {
     if (sort != null) {
- sort.addOutputSteps(steps, batch -> {
-      files.appendBatch(batch.selectColumns(tableColumnIndexes));
-      files.addWaitStep(steps);
- });
+      sort.addOutputSteps(
+          steps,
+          batch -> {
+            files.appendBatch(batch.selectColumns(tableColumnIndexes));
+            files.addWaitStep(steps);
+          });
     }
     steps.addAction(() -> {
- Resources.closeAll(sort);
- sort = null;
-});
- return files.addFinishStep(steps);
+      Resources.closeAll(sort);
+      sort = null;
+    });
+    return files.addFinishStep(steps);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.crossdock.worker.stream;
 
 import static java.util.Objects.requireNonNull;
+
 import io.crossdock.exchange.channel.OutputChannel;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.Resources;
@@ -123,7 +124,8 @@ final class StagePipeline implements AutoCloseable {
     files =
         new IntervalFiles(
             new SinkAppender(job.getWorker(), getIntervalTarget(spec.table()), context),
-            new ErrorAppender(job.getWorker(), spec, getIntervalTarget(spec.errorTable()), context));
+            new ErrorAppender(
+                job.getWorker(), spec, getIntervalTarget(spec.errorTable()), context));
     List<CheckpointInterval.JoinedTable> tables =
         next.changedTables().stream()
             .filter(table -> table.outputId().equals(getOutputId()))

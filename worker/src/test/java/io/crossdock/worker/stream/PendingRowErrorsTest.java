@@ -1,6 +1,7 @@
 package io.crossdock.worker.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.execution.testing.TestContext;
 import java.util.ArrayList;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class PendingRowErrorsTest {
   private final List<String> payloads = new ArrayList<>();
   private final TestContext context = new TestContext(4 << 20, 1 << 20);
- private final StepQueue steps = new StepQueue();
+  private final StepQueue steps = new StepQueue();
   private final PendingRowErrors errors =
       new PendingRowErrors(context, (payload, _) -> payloads.add(payload));
 
@@ -56,8 +57,8 @@ class PendingRowErrorsTest {
   private void addErrors(String payload, long... weights) {
     for (long weight : weights) {
       errors.addError(payload, "division by zero", weight);
- errors.addInputStep(steps);
- runSteps();
+      errors.addInputStep(steps);
+      runSteps();
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.crossdock.master.statement.query;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.execution.function.ResolvedFunction;
@@ -47,7 +48,8 @@ import org.jspecify.annotations.Nullable;
 /** Resolves the planner's names against a statement's view of the metadata. */
 public final class CatalogResolver implements PostgresCatalog.SessionView {
   /** A qualified column, or Flink's processing time. */
-  private static final Pattern ROW_TIME_PATTERN = Pattern.compile("(?i)[a-z_\"][\\w\"]*\\.[\\w\"]+|proctime\\(\\)");
+  private static final Pattern ROW_TIME_PATTERN =
+      Pattern.compile("(?i)[a-z_\"][\\w\"]*\\.[\\w\"]+|proctime\\(\\)");
 
   /**
    * Bound while a view is planned for its columns, since the view can read the catalog of columns.
