@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer.rule;
 
+import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
@@ -17,6 +18,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Extends the input of an aggregation by window functions that select the one or two rows that
@@ -48,39 +50,86 @@ final class PercentileWindows {
         filter == null
             ? input.order().column()
             : addColumn(Expressions.selectIf(filter, input.order().column()));
-    List<SortKey> order = List.of(new SortKey(value, input.order().isAscending(), false));
+    SortKey order = new SortKey(value, input.order().isAscending(), false);
     Column rowNumber = ids.createColumn("row_number", DataType.BIGINT);
     Column count = ids.createColumn("count", DataType.BIGINT);
     node =
         new PlanNode.Window(
             node,
             groupKeys,
-            order,
+            List.of(order),
             List.of(
                 new WindowCall(
                     rowNumber, "row_number", List.of(), null, false, LogicalNodes.DEFAULT_FRAME),
                 new WindowCall(
                     count, "count", List.of(value), null, false, LogicalNodes.WHOLE_PARTITION)));
     Expression rank = new Expression.Cast(rowNumber, DataType.DOUBLE);
+    return selectRanks(percentiles, order, rank, rank, count);
+  }
+
+  /**
+   * Like {@link #createCalls}, but first reduces the node to one row per group and value, so no
+   * other call can read it.
+   */
+  List<AggregateCall> createCountedCalls(
+      PercentileRewriter.Input input, List<Percentile> percentiles) {
+    ValueCounts counts = ValueCounts.countValues(node, groupKeys, input, ids);
+    WindowCall runningCount = createSum(counts.count(), LogicalNodes.DEFAULT_FRAME);
+    WindowCall totalCount = createSum(counts.count(), LogicalNodes.WHOLE_PARTITION);
+    node =
+        new PlanNode.Window(
+            counts.node(), groupKeys, counts.order(), List.of(runningCount, totalCount));
+    Column lastRank = addColumn(new Expression.Cast(runningCount.output(), DataType.DOUBLE));
+    Column firstRank = addColumn(createCall("+", createCall("-", lastRank, counts.count()), ONE));
+    Column count = addColumn(new Expression.Cast(totalCount.output(), DataType.DOUBLE));
+    return selectRanks(percentiles, counts.order().getFirst(), firstRank, lastRank, count);
+  }
+
+  private WindowCall createSum(Column count, WindowCall.Frame frame) {
+    DataType type = AggregateRegistry.resolve("sum", List.of(count.type())).resultType();
+    return new WindowCall(ids.createColumn("sum", type), "sum", List.of(count), null, false, frame);
+  }
+
+  /** Each row of the node stands for the values from {@code firstRank} to {@code lastRank}. */
+  private List<AggregateCall> selectRanks(
+      List<Percentile> percentiles,
+      SortKey order,
+      Expression firstRank,
+      Expression lastRank,
+      Column count) {
+    UnaryOperator<Expression> hasRank =
+        rank ->
+            new Expression.And(
+                List.of(
+                    new Expression.Comparison(ComparisonOperator.LESS_OR_EQUAL, firstRank, rank),
+                    new Expression.Comparison(ComparisonOperator.LESS_OR_EQUAL, rank, lastRank)));
     List<AggregateCall> calls = new ArrayList<>();
     for (Percentile percentile : percentiles) {
       Expression fraction = percentile.fraction();
+      Column value = order.column();
       Expression isSelected;
       if (percentile.isContinuous()) {
         Column position = addColumn(createCall("*", fraction, createCall("-", count, ONE)));
-        Expression index = createCall("-", rank, ONE);
-        isSelected =
-            new Expression.Or(
-                List.of(
-                    createEquality(index, createCall("floor", position)),
-                    createEquality(index, createCall("ceil", position))));
+        Column lowerRank = addColumn(createCall("+", createCall("floor", position), ONE));
+        Column upperRank = addColumn(createCall("+", createCall("ceil", position), ONE));
+        Expression hasLower = hasRank.apply(lowerRank);
+        Expression hasUpper = hasRank.apply(upperRank);
+        isSelected = new Expression.Or(List.of(hasLower, hasUpper));
         // Between the two selected rows, the fraction is the weight of the second.
         fraction = addColumn(createCall("-", position, createCall("floor", position)));
+        if (!firstRank.equals(lastRank)) {
+          Expression isInterpolated =
+              new Expression.Comparison(ComparisonOperator.LESS, lowerRank, upperRank);
+          value =
+              interpolateEqualValues(
+                  value, new Expression.And(List.of(isInterpolated, hasLower, hasUpper)));
+        }
       } else {
         isSelected =
-            createEquality(
-                rank,
-                createCall("greatest", ONE, createCall("ceil", createCall("*", fraction, count))));
+            hasRank.apply(
+                addColumn(
+                    createCall(
+                        "greatest", ONE, createCall("ceil", createCall("*", fraction, count)))));
       }
       calls.add(
           new AggregateCall(
@@ -89,10 +138,16 @@ final class PercentileWindows {
               List.of(fraction, value),
               false,
               addColumn(isSelected),
-              order,
+              List.of(new SortKey(value, order.isAscending(), false)),
               List.of()));
     }
     return calls;
+  }
+
+  /** Interpolation gives NaN between two equal infinities, and 0 between two negative zeros. */
+  private Column interpolateEqualValues(Column value, Expression condition) {
+    Expression result = createCall("+", value, createCall("-", value, value));
+    return addColumn(new Expression.Case(List.of(new Expression.When(condition, result)), value));
   }
 
   private Column addColumn(Expression expression) {
@@ -103,9 +158,5 @@ final class PercentileWindows {
 
   private static Expression createCall(String name, Expression... arguments) {
     return FunctionRegistry.createCall(name, List.of(arguments));
-  }
-
-  private static Expression createEquality(Expression left, Expression right) {
-    return new Expression.Comparison(ComparisonOperator.EQUAL, left, right);
   }
 }
