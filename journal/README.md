@@ -109,6 +109,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Retained snapshots, column changes and conflicts of rewrites](table-history.md)
 - [Metadata of tables with 250,000 files](large-tables.md)
 - [Readers outside the cluster](external-readers.md)
+- [Writers outside the cluster](external-writers.md)
 - [Files and tables of other systems](foreign-files.md)
 - [COPY and CSV files](text-files.md)
 - [Reading and writing one text file in parallel](parallel-text-files.md)

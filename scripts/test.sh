@@ -26,7 +26,11 @@ run_step() {
     echo "PASSED: $name in $((SECONDS - start_seconds)) s"
   else
     cat "$log_file"
-    echo "FAILED: $name; see $log_file" | tee -a "$log_directory/failures"
+    # The run ends with these lines, so that a truncated output still names the cause.
+    {
+      echo "FAILED: $name; see $log_file"
+      grep --text -E '^(\[ERROR\]  +[A-Z]|VIOLATION )' "$log_file" | cut -c -500 | awk '!seen[$0]++ && ++count <= 6' || true
+    } | tee -a "$log_directory/failures"
   fi
 }
 

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.FilePack;
@@ -93,8 +94,7 @@ final class VersionWriter {
     List<String> orphanedFiles = searchOrphansIfDue(listing);
     // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
     long firstRetainedVersion = getBaseVersion() - 2L * retainedSnapshotCount;
-    return writeVersion(
-        retainedSnapshotCount,
+    return writeVersion(retainedSnapshotCount, _ -> true,
         () ->
             Stream.concat(
                     selectVersionsBefore(listing.get().orElse(List.of()), firstRetainedVersion),
@@ -160,7 +160,9 @@ final class VersionWriter {
                 .map(TableMetadata.MetadataLogEntry::file)
                 .filter(staged::ownsFile)
                 .toList();
-    return writeVersion(1, () -> oldFiles);
+    // No other transaction may see a snapshot between two statements of this one.
+    return writeVersion(1, snapshot -> (isBaseCommitted || !snapshot.equals(base.getMetadata().currentSnapshot()))
+        && !(edit instanceof TableEdit.ExpireSnapshots(Instant cutoff) && Instant.ofEpochMilli(snapshot.timestampMillis()).isBefore(cutoff)), () -> oldFiles);
   }
 
   /** An edit that writes no rows keeps their snapshot id, even if it has rewritten manifests. */
@@ -273,13 +275,15 @@ final class VersionWriter {
         && staged.ownsFile(manifest.path());
   }
 
-  private TableStore.PreparedVersion writeVersion(
-      int retainedSnapshotCount, Supplier<List<String>> oldVersions) {
+  /** {@code ancestorFilter} ends the snapshots that are kept for incremental readers. */
+ private TableStore.PreparedVersion writeVersion(
+      int retainedSnapshotCount, Predicate<Snapshot> ancestorFilter, Supplier<List<String>> oldVersions) {
     Set<Long> retainedIds = new HashSet<>();
     SnapshotUtil.currentAncestorIds(staged.getTable()).stream()
         .limit(retainedSnapshotCount)
         .forEach(retainedIds::add);
-    restorePoints.forEach(point -> retainedIds.add(point.storedSnapshotId()));
+    new TableHistory(staged.current()).streamRecentAncestors(Instant.now()).takeWhile(ancestorFilter).forEach(snapshot -> retainedIds.add(snapshot.snapshotId()));
+ restorePoints.forEach(point -> retainedIds.add(point.storedSnapshotId()));
     Set<String> unreferencedFiles = SnapshotExpiry.expireSnapshots(staged, retainedIds);
     TableStore.PreparedVersion written = staged.writeVersion();
     unreferencedFiles.addAll(oldVersions.get());

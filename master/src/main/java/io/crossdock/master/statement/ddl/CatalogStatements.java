@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.ddl;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.TableChange;
@@ -59,6 +60,17 @@ public final class CatalogStatements {
   /** Stages the entry of a new table, whose directory is deleted unless the transaction commits. */
   public static void stageTable(
       Relation table, boolean ifNotExists, StatementScope scope, SqlTransaction transaction) {
+    stageTable(table, scope, transaction, view -> {
+      boolean isCreated = checkCreatable(new QualifiedName(table.schemaName(), table.name()), ifNotExists, scope.withTransaction(view));
+      if (isCreated) {
+        Relations.createRelation(view, table);
+      }
+      return isCreated;
+    });
+  }
+
+  /** {@code publisher} stores the entry of {@code table}, or returns false to discard the table. */
+  static void stageTable(Relation table, StatementScope scope, SqlTransaction transaction, Predicate<MetadataTransaction> publisher) {
     transaction.beginWrite(
         table.id(), scope.services().createIntent(requireNonNull(table.directory()), null));
     transaction.refreshView();
@@ -69,11 +81,7 @@ public final class CatalogStatements {
             "could not create table \"%s\": its master lost contact with the others"
                 .formatted(table.name()));
       }
-      if (checkCreatable(
-          new QualifiedName(table.schemaName(), table.name()),
-          ifNotExists,
-          scope.withTransaction(view))) {
-        Relations.createRelation(view, table);
+      if (publisher.test(view)) {
         view.remove(WriteIntent.KEYSPACE, table.id());
       } else {
         WriteIntent.abortWrite(view, table.id());

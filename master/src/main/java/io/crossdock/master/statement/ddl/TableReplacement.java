@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.ddl;
 
+import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
@@ -115,6 +116,15 @@ public final class TableReplacement {
     Relations.removeRelation(transaction, replaced);
     ReplacedTables.addPredecessor(transaction, replaced, table, Instant.now());
     return table.withOwnerName(replaced.ownerName());
+  }
+
+  /** Replaces the table {@code name} by the new {@code table}. The user must own it. */
+  public static void stageReplacement(QualifiedName name, Relation table, StatementScope scope, SqlTransaction transaction) {
+    CatalogStatements.stageTable(table, scope, transaction, view -> {
+      
+      Relations.putRelation(view, replaceTable(view, scope.withTransaction(view).getWritableTable(name), table));
+      return true;
+    });
   }
 
   private static void checkReplaceable(MetadataTransaction transaction, Relation table) {
