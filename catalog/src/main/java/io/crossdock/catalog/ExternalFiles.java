@@ -1,23 +1,24 @@
 package io.crossdock.catalog;
 
-import java.util.LinkedHashSet;
-import java.util.HashSet;
-import org.apache.iceberg.Schema;
-import java.util.Set;
-import org.apache.iceberg.DataFile;
-import org.jspecify.annotations.Nullable;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.types.Types.NestedField;
-import java.util.LinkedHashMap;
-import org.apache.iceberg.FileFormat;
-import java.util.List;
 import com.google.common.collect.Sets;
-import java.util.Map;
-import org.apache.iceberg.AppendFiles;
-import org.apache.iceberg.Snapshot;
 import io.crossdock.vector.QueryException;
-import org.apache.iceberg.TableMetadata;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
 /** The data files that the snapshots of another engine add to a table and remove from it. */
 public final class ExternalFiles {
   private final TableMetadata target;
@@ -26,13 +27,24 @@ public final class ExternalFiles {
   private final Set<String> removedLocations;
   private final Set<String> stagedLocations = new HashSet<>();
 
-  /** {@code parent} is the snapshot that {@code addedSnapshots} follow; null if they start from no rows. */
-  ExternalFiles(TableMetadata target, @Nullable Snapshot parent, List<Snapshot> addedSnapshots, StagingDirectory staging, TableStore store) {
+  /**
+   * {@code parent} is the snapshot that {@code addedSnapshots} follow; null if they start from no
+   * rows.
+   */
+  ExternalFiles(
+      TableMetadata target,
+      @Nullable Snapshot parent,
+      List<Snapshot> addedSnapshots,
+      StagingDirectory staging,
+      TableStore store) {
     this.target = target;
     this.store = store;
     // The client's manifest lists must not decide what the shared cache holds for a manifest.
-    StagedFileIo fileIo = new StagedFileIo(new MetadataFiles(store.getBlobStore(), new ManifestCache(0), _ -> {}));
-    Set<Manifest> before = Set.copyOf(addedSnapshots.isEmpty() ? List.of() : Manifest.listManifests(target, parent, fileIo));
+    StagedFileIo fileIo =
+        new StagedFileIo(new MetadataFiles(store.getBlobStore(), new ManifestCache(0), _ -> {}));
+    Set<Manifest> before =
+        Set.copyOf(
+            addedSnapshots.isEmpty() ? List.of() : Manifest.listManifests(target, parent, fileIo));
     Set<Manifest> after = before;
     Map<String, DataFile> newFiles = new LinkedHashMap<>();
     for (Snapshot snapshot : addedSnapshots) {
@@ -58,7 +70,8 @@ public final class ExternalFiles {
   private static Map<String, DataFile> readDataFiles(Set<Manifest> manifests) {
     List<Manifest> live = manifests.stream().filter(Manifest::hasLiveFiles).toList();
     if (!live.stream().allMatch(Manifest::isDataManifest)) {
-      throw QueryException.createUnsupported("a commit that adds or removes Iceberg delete files; use copy-on-write");
+      throw QueryException.createUnsupported(
+          "a commit that adds or removes Iceberg delete files; use copy-on-write");
     }
     Map<String, DataFile> files = new LinkedHashMap<>();
     IcebergTable.streamDataFiles(live).forEachOrdered(file -> files.put(file.location(), file));
@@ -83,23 +96,40 @@ public final class ExternalFiles {
   }
 
   /**
-   * Writes a table of the added files, and returns its metadata location. It has no constraint, partition value or bound, so no result depends on what the client states about its rows.
+   * Writes a table of the added files, and returns its metadata location. It has no constraint,
+   * partition value or bound, so no result depends on what the client states about its rows.
    *
    * @param keepsEncodings whether the files use the encodings of the existing table's columns
    */
   public String writeSourceTable(String rootDirectory, boolean keepsEncodings) {
-    Schema schema = new Schema(target.schema().columns().stream().map(NestedField::asOptional).toList());
-    StagedTable staged = new StagedTable(store.getMetadataFiles(),
-        TableMetadata.buildFromEmpty(3).assignUUID().setLocation(rootDirectory).setCurrentSchema(schema, target.lastColumnId())
-            .setDefaultPartitionSpec(PartitionSpec.unpartitioned()).setDefaultSortOrder(SortOrder.unsorted())
-            .setProperties(keepsEncodings ? IcebergTypes.selectEncodingProperties(target.properties()) : Map.of()).build());
+    Schema schema =
+        new Schema(target.schema().columns().stream().map(NestedField::asOptional).toList());
+    StagedTable staged =
+        new StagedTable(
+            store.getMetadataFiles(),
+            TableMetadata.buildFromEmpty(3)
+                .assignUUID()
+                .setLocation(rootDirectory)
+                .setCurrentSchema(schema, target.lastColumnId())
+                .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
+                .setDefaultSortOrder(SortOrder.unsorted())
+                .setProperties(
+                    keepsEncodings
+                        ? IcebergTypes.selectEncodingProperties(target.properties())
+                        : Map.of())
+                .build());
     AppendFiles append = staged.getTable().newAppend();
     for (DataFile file : addedFiles) {
       if (file.format() != FileFormat.PARQUET) {
         throw QueryException.createUnsupported("Iceberg data files in the format " + file.format());
       }
-      append.appendFile(SnapshotWriter.createFileBuilder(staged.current().spec(), List.of()).withPath(file.location())
-          .withFileSizeInBytes(file.fileSizeInBytes()).withRecordCount(file.recordCount()).withSplitOffsets(file.splitOffsets()).build());
+      append.appendFile(
+          SnapshotWriter.createFileBuilder(staged.current().spec(), List.of())
+              .withPath(file.location())
+              .withFileSizeInBytes(file.fileSizeInBytes())
+              .withRecordCount(file.recordCount())
+              .withSplitOffsets(file.splitOffsets())
+              .build());
     }
     SnapshotWriter.commitUpdate(append);
     return staged.writeMetadata();

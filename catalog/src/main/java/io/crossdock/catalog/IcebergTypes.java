@@ -1,8 +1,8 @@
 package io.crossdock.catalog;
 
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
@@ -100,12 +100,18 @@ final class IcebergTypes {
     staged.setProperties(properties);
   }
 
-  /** Returns those of {@code properties} that change how a stored value is decoded. The other type properties are constraints. */
+  /**
+   * Returns those of {@code properties} that change how a stored value is decoded. The other type
+   * properties are constraints.
+   */
   static Map<String, String> selectEncodingProperties(Map<String, String> properties) {
-    return Maps.filterEntries(properties, entry ->
-        entry.getKey().startsWith(TYPE_PROPERTY_PREFIX)
-            ? Set.of("NUMERIC", "INTERVAL").contains(entry.getValue())
-            : entry.getKey().startsWith(MODIFIER_PROPERTY_PREFIX) && TypeModifier.parseText(entry.getValue()).hasInferredScale());
+    return Maps.filterEntries(
+        properties,
+        entry ->
+            entry.getKey().startsWith(TYPE_PROPERTY_PREFIX)
+                ? Set.of("NUMERIC", "INTERVAL").contains(entry.getValue())
+                : entry.getKey().startsWith(MODIFIER_PROPERTY_PREFIX)
+                    && TypeModifier.parseText(entry.getValue()).hasInferredScale());
   }
 
   private static List<NestedField> toFields(List<TableColumn> columns, AtomicInteger lastId) {

@@ -286,7 +286,9 @@ public final class TableStore implements ScanPlanner {
         });
   }
 
-  MetadataFiles getMetadataFiles() { return metadataFiles; }
+  MetadataFiles getMetadataFiles() {
+    return metadataFiles;
+  }
 
   BlobStore getBlobStore() {
     return blobStore;

@@ -1,6 +1,5 @@
 package io.crossdock.catalog;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.FilePack;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -94,7 +94,9 @@ final class VersionWriter {
     List<String> orphanedFiles = searchOrphansIfDue(listing);
     // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
     long firstRetainedVersion = getBaseVersion() - 2L * retainedSnapshotCount;
-    return writeVersion(retainedSnapshotCount, _ -> true,
+    return writeVersion(
+        retainedSnapshotCount,
+        _ -> true,
         () ->
             Stream.concat(
                     selectVersionsBefore(listing.get().orElse(List.of()), firstRetainedVersion),
@@ -161,8 +163,13 @@ final class VersionWriter {
                 .filter(staged::ownsFile)
                 .toList();
     // No other transaction may see a snapshot between two statements of this one.
-    return writeVersion(1, snapshot -> (isBaseCommitted || !snapshot.equals(base.getMetadata().currentSnapshot()))
-        && !(edit instanceof TableEdit.ExpireSnapshots(Instant cutoff) && Instant.ofEpochMilli(snapshot.timestampMillis()).isBefore(cutoff)), () -> oldFiles);
+    return writeVersion(
+        1,
+        snapshot ->
+            (isBaseCommitted || !snapshot.equals(base.getMetadata().currentSnapshot()))
+                && !(edit instanceof TableEdit.ExpireSnapshots(Instant cutoff)
+                    && Instant.ofEpochMilli(snapshot.timestampMillis()).isBefore(cutoff)),
+        () -> oldFiles);
   }
 
   /** An edit that writes no rows keeps their snapshot id, even if it has rewritten manifests. */
@@ -276,14 +283,19 @@ final class VersionWriter {
   }
 
   /** {@code ancestorFilter} ends the snapshots that are kept for incremental readers. */
- private TableStore.PreparedVersion writeVersion(
-      int retainedSnapshotCount, Predicate<Snapshot> ancestorFilter, Supplier<List<String>> oldVersions) {
+  private TableStore.PreparedVersion writeVersion(
+      int retainedSnapshotCount,
+      Predicate<Snapshot> ancestorFilter,
+      Supplier<List<String>> oldVersions) {
     Set<Long> retainedIds = new HashSet<>();
     SnapshotUtil.currentAncestorIds(staged.getTable()).stream()
         .limit(retainedSnapshotCount)
         .forEach(retainedIds::add);
-    new TableHistory(staged.current()).streamRecentAncestors(Instant.now()).takeWhile(ancestorFilter).forEach(snapshot -> retainedIds.add(snapshot.snapshotId()));
- restorePoints.forEach(point -> retainedIds.add(point.storedSnapshotId()));
+    new TableHistory(staged.current())
+        .streamRecentAncestors(Instant.now())
+        .takeWhile(ancestorFilter)
+        .forEach(snapshot -> retainedIds.add(snapshot.snapshotId()));
+    restorePoints.forEach(point -> retainedIds.add(point.storedSnapshotId()));
     Set<String> unreferencedFiles = SnapshotExpiry.expireSnapshots(staged, retainedIds);
     TableStore.PreparedVersion written = staged.writeVersion();
     unreferencedFiles.addAll(oldVersions.get());

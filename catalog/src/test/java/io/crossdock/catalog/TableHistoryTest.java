@@ -1,6 +1,5 @@
 package io.crossdock.catalog;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.table.TableColumn;
@@ -27,7 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TableHistoryTest {
   @TempDir Path directory;
@@ -75,8 +74,11 @@ class TableHistoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,false", "2,false", "3,true"}) void keepsExactlyTheFilesOfRetainedVersions(int seed, boolean setsRetention) throws IOException {
-    if (setsRetention) { commitEdit(new TableEdit.SetOptions(Map.of("snapshot_retention", "1 hour"))); }
+  @CsvSource({"1,false", "2,false", "3,true"})
+  void keepsExactlyTheFilesOfRetainedVersions(int seed, boolean setsRetention) throws IOException {
+    if (setsRetention) {
+      commitEdit(new TableEdit.SetOptions(Map.of("snapshot_retention", "1 hour")));
+    }
     Random random = new Random(seed);
     commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
     for (int step = 0; step < 200; step++) {
@@ -225,7 +227,6 @@ class TableHistoryTest {
     assertThat(listVersions().getLast().validFrom()).isBeforeOrEqualTo(Instant.now());
     assertThat(new TableStore(blobStore).loadTable(location).countRows()).isEqualTo(2);
   }
-
 
   @Test
   void explicitRetentionKeepsTheSnapshotsOfStreamCommitsUntilAnErasure() throws IOException {

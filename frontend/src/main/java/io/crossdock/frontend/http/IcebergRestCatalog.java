@@ -1,42 +1,48 @@
 package io.crossdock.frontend.http;
 
-import java.net.URLEncoder;
-import io.crossdock.master.session.SessionFactory;
-import io.crossdock.sql.QualifiedName;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Set;
-import com.sun.net.httpserver.HttpExchange;
-import java.io.IOException;
-import tools.jackson.databind.json.JsonMapper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.sun.net.httpserver.HttpExchange;
 import io.crossdock.master.catalog.ExternalCatalog;
+import io.crossdock.master.session.SessionFactory;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.util.RawValue;
 
 /**
- * The Iceberg REST catalog protocol. A namespace is a schema, and has no
- * children. Lists are never paged, which the protocol permits.
+ * The Iceberg REST catalog protocol. A namespace is a schema, and has no children. Lists are never
+ * paged, which the protocol permits.
  */
 final class IcebergRestCatalog {
   static final String PATH_PREFIX = "/iceberg/";
 
- private static final Logger LOGGER = LoggerFactory.getLogger(IcebergRestCatalog.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(IcebergRestCatalog.class);
 
   /** A client does not call the endpoints that are absent here, such as those for views. */
   private static final List<String> ENDPOINTS =
       List.of(
-          "GET /v1/{prefix}/namespaces", "POST /v1/{prefix}/namespaces", "DELETE /v1/{prefix}/namespaces/{namespace}", "POST /v1/{prefix}/namespaces/{namespace}/tables", "POST /v1/{prefix}/namespaces/{namespace}/tables/{table}", "DELETE /v1/{prefix}/namespaces/{namespace}/tables/{table}", "POST /v1/{prefix}/tables/rename",
+          "GET /v1/{prefix}/namespaces",
+          "POST /v1/{prefix}/namespaces",
+          "DELETE /v1/{prefix}/namespaces/{namespace}",
+          "POST /v1/{prefix}/namespaces/{namespace}/tables",
+          "POST /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+          "DELETE /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+          "POST /v1/{prefix}/tables/rename",
           "GET /v1/{prefix}/namespaces/{namespace}",
           "HEAD /v1/{prefix}/namespaces/{namespace}",
           "GET /v1/{prefix}/namespaces/{namespace}/tables",
@@ -50,7 +56,8 @@ final class IcebergRestCatalog {
   private static final JsonMapper JSON = new JsonMapper();
 
   /** The classes of SQLSTATE that a repetition of the request would get again. */
-  private static final Set<String> CLIENT_ERROR_CLASSES = Set.of("0A", "22", "23", "2B", "42", "54", "55");
+  private static final Set<String> CLIENT_ERROR_CLASSES =
+      Set.of("0A", "22", "23", "2B", "42", "54", "55");
 
   private final ExternalCatalog catalog;
   private final CatalogLogin login;
@@ -64,13 +71,17 @@ final class IcebergRestCatalog {
     String address = exchange.getRemoteAddress().getAddress().getHostAddress();
     String authorization = exchange.getRequestHeaders().getFirst("Authorization");
     try {
-      if (exchange.getRequestMethod().equals("POST") && exchange.getRequestURI().getPath().equals(PATH_PREFIX + "v1/oauth/tokens")) {
+      if (exchange.getRequestMethod().equals("POST")
+          && exchange.getRequestURI().getPath().equals(PATH_PREFIX + "v1/oauth/tokens")) {
         return login.issueToken(address, authorization, readBody(exchange, MAX_FORM_BYTES));
       }
       Optional<String> userName = login.findUserName(address, authorization);
       return userName.isPresent()
           ? routeRequest(exchange, new ExternalCatalog.Client(userName.get(), address))
-          : createError(401, "NotAuthorizedException", "log in with the name and password of a SQL user (HTTP Basic authentication or OAuth 2)");
+          : createError(
+              401,
+              "NotAuthorizedException",
+              "log in with the name and password of a SQL user (HTTP Basic authentication or OAuth 2)");
     } catch (RuntimeException exception) {
       QueryException failure = QueryException.from(exception);
       if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
@@ -80,22 +91,36 @@ final class IcebergRestCatalog {
     }
   }
 
-  private Reply routeRequest(HttpExchange exchange, ExternalCatalog.Client client) throws IOException {
+  private Reply routeRequest(HttpExchange exchange, ExternalCatalog.Client client)
+      throws IOException {
     // Routes have the form "GET /v1/namespaces/*/tables/*".
-    List<String> segments = Splitter.on('/').omitEmptyStrings().splitToStream(exchange.getRequestURI().getRawPath().substring(PATH_PREFIX.length()))
-        .map(IcebergRestCatalog::decodeName).toList();
+    List<String> segments =
+        Splitter.on('/')
+            .omitEmptyStrings()
+            .splitToStream(exchange.getRequestURI().getRawPath().substring(PATH_PREFIX.length()))
+            .map(IcebergRestCatalog::decodeName)
+            .toList();
     boolean isHead = exchange.getRequestMethod().equals("HEAD");
-    StringBuilder route = new StringBuilder(isHead ? "GET" : exchange.getRequestMethod()).append(' ');
+    StringBuilder route =
+        new StringBuilder(isHead ? "GET" : exchange.getRequestMethod()).append(' ');
     for (int i = 0; i < segments.size(); i++) {
-      route.append('/').append(i > 0 && i % 2 == 0 && segments.get(1).equals("namespaces") ? "*" : URLEncoder.encode(segments.get(i), UTF_8));
+      route
+          .append('/')
+          .append(
+              i > 0 && i % 2 == 0 && segments.get(1).equals("namespaces")
+                  ? "*"
+                  : URLEncoder.encode(segments.get(i), UTF_8));
     }
     String body = readBody(exchange, MAX_BODY_BYTES);
     return switch (route.toString()) {
-      case "GET /v1/config" -> Reply.ofJson(200, Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", ENDPOINTS));
+      case "GET /v1/config" ->
+          Reply.ofJson(
+              200, Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", ENDPOINTS));
       case "GET /v1/namespaces" -> listNamespaces(exchange.getRequestURI());
       case "GET /v1/namespaces/*" -> loadNamespace(segments.get(2), isHead);
       case "GET /v1/namespaces/*/tables" -> listTables(segments.get(2));
-      case "GET /v1/namespaces/*/tables/*" -> loadTable(client.userName(), segments.get(2), segments.get(4), isHead);
+      case "GET /v1/namespaces/*/tables/*" ->
+          loadTable(client.userName(), segments.get(2), segments.get(4), isHead);
       case "POST /v1/namespaces" -> {
         String schemaName = parseSchemaName(parseJson(body));
         catalog.createSchema(client, schemaName);
@@ -116,7 +141,10 @@ final class IcebergRestCatalog {
       }
       case "POST /v1/tables/rename" -> {
         JsonNode request = parseJson(body);
-        catalog.renameTable(client, parseTableName(request.path("source")), parseTableName(request.path("destination")));
+        catalog.renameTable(
+            client,
+            parseTableName(request.path("source")),
+            parseTableName(request.path("destination")));
         yield NO_CONTENT;
       }
       default -> createError(404, "RESTException", "the catalog has no such endpoint");
@@ -164,7 +192,8 @@ final class IcebergRestCatalog {
   private Reply createTable(ExternalCatalog.Client client, String schemaName, String body) {
     JsonNode request = parseJson(body);
     if (request.path("stage-create").asBoolean(false)) {
-      return Reply.ofJson(200, Map.of("metadata", new RawValue(catalog.prepareTable(client, schemaName, body))));
+      return Reply.ofJson(
+          200, Map.of("metadata", new RawValue(catalog.prepareTable(client, schemaName, body))));
     }
     String tableName = parseName(request.path("name"));
     catalog.createTable(client, new QualifiedName(schemaName, tableName), body);
@@ -172,11 +201,15 @@ final class IcebergRestCatalog {
   }
 
   /** A status below 500 would tell the client that its commit has failed. */
-  private Reply loadCommittedTable(ExternalCatalog.Client client, String schemaName, String tableName) {
+  private Reply loadCommittedTable(
+      ExternalCatalog.Client client, String schemaName, String tableName) {
     try {
       return loadTable(client.userName(), schemaName, tableName, false);
     } catch (QueryException failure) {
-      return createError(500, "CommitStateUnknownException", "the commit succeeded, but the table could not be loaded: " + failure.getMessage());
+      return createError(
+          500,
+          "CommitStateUnknownException",
+          "the commit succeeded, but the table could not be loaded: " + failure.getMessage());
     }
   }
 
@@ -190,10 +223,11 @@ final class IcebergRestCatalog {
 
   private Reply loadNamespace(String schemaName, boolean isHead) {
     catalog.checkSchemaExists(schemaName);
-    return isHead
-        ? NO_CONTENT : describeNamespace(schemaName); }
+    return isHead ? NO_CONTENT : describeNamespace(schemaName);
+  }
 
- private static Reply describeNamespace(String schemaName) { return Reply.ofJson(200, Map.of("namespace", List.of(schemaName), "properties", Map.of()));
+  private static Reply describeNamespace(String schemaName) {
+    return Reply.ofJson(200, Map.of("namespace", List.of(schemaName), "properties", Map.of()));
   }
 
   private Reply listTables(String schemaName) {
@@ -234,9 +268,12 @@ final class IcebergRestCatalog {
       case UNDEFINED_TABLE -> createError(404, "NoSuchTableException", message);
       case DUPLICATE_TABLE, DUPLICATE_SCHEMA -> createError(409, "AlreadyExistsException", message);
       case SERIALIZATION_FAILURE -> createError(409, "CommitFailedException", message);
-      case INTERNAL_ERROR, STATEMENT_COMPLETION_UNKNOWN -> createError(500, "RESTException", message);
-      default -> CLIENT_ERROR_CLASSES.contains(failure.getSqlState().getCode().substring(0, 2))
-          ? createError(400, "BadRequestException", message) : createError(503, "ServiceUnavailableException", message);
+      case INTERNAL_ERROR, STATEMENT_COMPLETION_UNKNOWN ->
+          createError(500, "RESTException", message);
+      default ->
+          CLIENT_ERROR_CLASSES.contains(failure.getSqlState().getCode().substring(0, 2))
+              ? createError(400, "BadRequestException", message)
+              : createError(503, "ServiceUnavailableException", message);
     };
   }
 

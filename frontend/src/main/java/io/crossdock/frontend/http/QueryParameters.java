@@ -1,12 +1,12 @@
 package io.crossdock.frontend.http;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the query string of a request. */
 final class QueryParameters {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -97,8 +96,10 @@ public final class WebServer implements AutoCloseable {
   private Reply createReply(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     Set<String> allowedMethods = path.equals(CANCEL_PATH) ? Set.of("POST") : Set.of("GET", "HEAD");
-    if (exchange.getRequestURI().getRawPath().startsWith(IcebergRestCatalog.PATH_PREFIX)) { return restCatalog.createReply(exchange); }
-if ( !allowedMethods.contains(exchange.getRequestMethod())) {
+    if (exchange.getRequestURI().getRawPath().startsWith(IcebergRestCatalog.PATH_PREFIX)) {
+      return restCatalog.createReply(exchange);
+    }
+    if (!allowedMethods.contains(exchange.getRequestMethod())) {
       exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
       return Reply.ofError(405, "method not allowed");
     }
@@ -112,9 +113,10 @@ if ( !allowedMethods.contains(exchange.getRequestMethod())) {
                 exchange.getRequestHeaders().getFirst("Authorization"))
             .orElse(null)) {
       if (client == null) {
-        return Reply.ofError(401, "log in with the name and password of a SQL user (HTTP Basic authentication)");
+        return Reply.ofError(
+            401, "log in with the name and password of a SQL user (HTTP Basic authentication)");
       }
-      return  routeRequest(path, exchange, client);
+      return routeRequest(path, exchange, client);
     } catch (RuntimeException exception) {
       QueryException error = QueryException.from(exception);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {

@@ -1,25 +1,19 @@
 package io.crossdock.master.catalog;
 
-import io.crossdock.catalog.StagingDirectory;
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
-import java.io.UncheckedIOException;
-import java.util.Objects;
-import io.crossdock.sql.QualifiedName;
-import io.crossdock.metastore.Garbage;
-import io.crossdock.catalog.ExternalUpdate;
-import io.crossdock.catalog.ExternalDefinition;
-import java.time.ZoneOffset;
-import io.crossdock.master.statement.query.StatementServices;
-import java.time.LocalDate;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.ConcurrentCalls;
+import io.crossdock.catalog.ExternalDefinition;
+import io.crossdock.catalog.ExternalUpdate;
 import io.crossdock.catalog.PortableMetadata;
+import io.crossdock.catalog.StagingDirectory;
+import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -27,13 +21,18 @@ import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.garbage.ReaderLeases;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.scheduler.MasterContext;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.storage.FilePack;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -42,7 +41,7 @@ import java.util.Set;
  */
 public final class ExternalCatalog implements AutoCloseable {
   private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(1);
- private static final Duration STAGING_CHECK_INTERVAL = Duration.ofHours(1);
+  private static final Duration STAGING_CHECK_INTERVAL = Duration.ofHours(1);
 
   /** One version of a table: the location and the content of its metadata file. */
   public record TableVersion(String metadataLocation, String metadataJson) {}
@@ -54,10 +53,12 @@ public final class ExternalCatalog implements AutoCloseable {
   private final MasterContext context;
   private final ReaderLeases leases;
   private final PeriodicTask leaseTask = new PeriodicTask();
- private final PeriodicTask stagingTask = new PeriodicTask();
+  private final PeriodicTask stagingTask = new PeriodicTask();
 
   /** The files of a loaded version are not deleted for {@code leaseDuration}. */
-  public ExternalCatalog(StatementServices services, Duration leaseDuration) { this.services = services; context = services.context();
+  public ExternalCatalog(StatementServices services, Duration leaseDuration) {
+    this.services = services;
+    context = services.context();
     leases = new ReaderLeases(context.log(), leaseDuration, Ticker.systemTicker());
     leaseTask.start("reader-leases", LEASE_CHECK_INTERVAL, leases::releaseExpiredLeases);
     stagingTask.start("staging-expiry", STAGING_CHECK_INTERVAL, this::deleteAbandonedFiles);
@@ -66,8 +67,12 @@ public final class ExternalCatalog implements AutoCloseable {
   private void deleteAbandonedFiles() {
     if (context.log().isLeader()) {
       try {
-        StagingDirectory.listExpiredDirectories(context.blobStore(), context.config().warehouseLocation(), LocalDate.now(ZoneOffset.UTC))
-            .forEach(directory -> context.log().update(entry -> Garbage.addDirectory(entry, directory)));
+        StagingDirectory.listExpiredDirectories(
+                context.blobStore(),
+                context.config().warehouseLocation(),
+                LocalDate.now(ZoneOffset.UTC))
+            .forEach(
+                directory -> context.log().update(entry -> Garbage.addDirectory(entry, directory)));
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
@@ -81,7 +86,8 @@ public final class ExternalCatalog implements AutoCloseable {
   /** Returns the metadata for a CreateTableRequest whose table a later commit creates. */
   public String prepareTable(Client client, String schemaName, String requestJson) {
     checkSchemaExists(schemaName);
-    new AccessControl(context.log().getLocalSnapshot(), client.userName()).checkSchema(schemaName, Privilege.CREATE);
+    new AccessControl(context.log().getLocalSnapshot(), client.userName())
+        .checkSchema(schemaName, Privilege.CREATE);
     ExternalDefinition definition = parseCreation(client, requestJson);
     definition.checkSupported(null);
     return definition.formatJson();
@@ -93,12 +99,14 @@ public final class ExternalCatalog implements AutoCloseable {
   }
 
   private ExternalDefinition parseCreation(Client client, String requestJson) {
-    return ExternalDefinition.parseCreation(requestJson, getStagingDirectory(client.userName()).getCurrentLocation());
+    return ExternalDefinition.parseCreation(
+        requestJson, getStagingDirectory(client.userName()).getCurrentLocation());
   }
 
   /** Executes a CommitTableRequest. */
   public void updateTable(Client client, QualifiedName name, String requestJson) {
-    new ExternalCommit(services, client, name).commitUpdate(new ExternalUpdate(requestJson), getStagingDirectory(client.userName()));
+    new ExternalCommit(services, client, name)
+        .commitUpdate(new ExternalUpdate(requestJson), getStagingDirectory(client.userName()));
   }
 
   public void createSchema(Client client, String schemaName) {
@@ -121,7 +129,8 @@ public final class ExternalCatalog implements AutoCloseable {
   }
 
   private void commitSql(Client client, String command, QualifiedName name, String clause) {
-    new ExternalCommit(services, client, name).commitSql(command + " " + ExternalCommit.quoteName(name) + clause);
+    new ExternalCommit(services, client, name)
+        .commitSql(command + " " + ExternalCommit.quoteName(name) + clause);
   }
 
   public AccessTokens getAccessTokens() {
@@ -159,14 +168,18 @@ public final class ExternalCatalog implements AutoCloseable {
     var _ = authorizeRead(userName, schemaName, tableName);
     leases.acquireLease();
     String location;
- boolean isWritable;
- try (SnapshotPins.Pin _ = context.pins().acquirePin()) {
+    boolean isWritable;
+    try (SnapshotPins.Pin _ = context.pins().acquirePin()) {
       Relation table = authorizeRead(userName, schemaName, tableName);
       location = requireNonNull(table.metadataLocation());
       unpackVersion(table.id(), location);
- isWritable = table.kind() == Relation.Kind.TABLE && table.jobId() == null;
+      isWritable = table.kind() == Relation.Kind.TABLE && table.jobId() == null;
     }
-    return new TableVersion(location, PortableMetadata.formatMetadata(context.tableStore().loadTable(location), isWritable ? getStagingDirectory(userName).getCurrentLocation() : null));
+    return new TableVersion(
+        location,
+        PortableMetadata.formatMetadata(
+            context.tableStore().loadTable(location),
+            isWritable ? getStagingDirectory(userName).getCurrentLocation() : null));
   }
 
   /** Other engines need each file at its own location. */
@@ -218,6 +231,6 @@ public final class ExternalCatalog implements AutoCloseable {
   @Override
   public void close() {
     leaseTask.close();
- stagingTask.close();
+    stagingTask.close();
   }
 }

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.ddl;
 
-import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
@@ -119,12 +118,17 @@ public final class TableReplacement {
   }
 
   /** Replaces the table {@code name} by the new {@code table}. The user must own it. */
-  public static void stageReplacement(QualifiedName name, Relation table, StatementScope scope, SqlTransaction transaction) {
-    CatalogStatements.stageTable(table, scope, transaction, view -> {
-      
-      Relations.putRelation(view, replaceTable(view, scope.withTransaction(view).getWritableTable(name), table));
-      return true;
-    });
+  public static void stageReplacement(
+      QualifiedName name, Relation table, StatementScope scope, SqlTransaction transaction) {
+    CatalogStatements.stageTable(
+        table,
+        scope,
+        transaction,
+        view -> {
+          Relations.putRelation(
+              view, replaceTable(view, scope.withTransaction(view).getWritableTable(name), table));
+          return true;
+        });
   }
 
   private static void checkReplaceable(MetadataTransaction transaction, Relation table) {
