@@ -118,6 +118,8 @@ public enum FeatureFlag {
   TASK_DIVISION,
   /** A task fetches its partitions in groups, and one group ahead. */
   SHUFFLE_READ_AHEAD,
+  /** From 32 workers, the small shuffles and broadcasts of a query pass through relays. */
+  SHUFFLE_RELAYS,
   /** A consumer starts while its producers run. */
   STAGE_OVERLAP,
   /** A reader waits for the replacement of a lost segment, and does not restart. */

@@ -148,8 +148,7 @@ final class ShuffleInputs implements AutoCloseable {
             read.isReplicated() ? 0 : partitions.first(),
             read.isReplicated() ? Integer.MAX_VALUE : partitions.end(),
             context.getIoClass(),
-            false,
-            maxBytes);
+            false, maxBytes).withRoute(assignment.relayRoutes().get(read.stageId()));
     return commits.getDeployment().hasSmallInputs() ? options.withLane(Lane.SHORT_QUERY) : options;
   }
 

@@ -97,8 +97,8 @@ final class Hedging {
       }
     }
     if (hasMovedOutput) {
-      // Their pending reads from the worker would end only when it is declared lost.
-      taskCount += stage.consumers.stream().mapToInt(StageRun::restartAttempts).sum();
+      // A reader that gets no new commit would wait until the worker is declared lost.
+taskCount += stage.consumers.stream().filter(consumer -> !consumer.canAwaitReplacement()).mapToInt(StageRun::restartAttempts).sum();
     }
     stage.getPendingTasks().expireQueue(worker.getWorker().name());
     return taskCount;

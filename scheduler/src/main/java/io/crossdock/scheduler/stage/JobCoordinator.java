@@ -66,7 +66,10 @@ final class JobCoordinator {
   private static final int MAX_WORKERS_FOR_CHEAP_EVENTS = 32;
   private static final int MAX_PLAN_BYTES_FOR_CHEAP_EVENTS = 64 << 10;
 
-  private final JobSpec spec;
+  /** A job that ends sooner frees its wide stages with its own release, one message per worker. */
+private static final int FINISH_DELAY_TICKS = 10;
+
+private final JobSpec spec;
   private final JobWorkers workers;
   private final CopyInventory copyInventory;
   private final RetryBudgets budgets;
@@ -82,7 +85,8 @@ final class JobCoordinator {
   private @Nullable QueryException failure;
 
   private volatile boolean hasCheapEvents;
-  private boolean mayHaveOrphanedReplicas;
+  private long tickCount;
+private boolean mayHaveOrphanedReplicas;
   private boolean retainsOutputs = FeatureFlag.OUTPUT_RETENTION.isEnabled();
 
   /** {@code eventSink} runs an action as an event of this job; any thread may call it. */
@@ -354,7 +358,10 @@ final class JobCoordinator {
   /** {@code isDiskShort} is true if any worker needs the space of outputs that nothing reads. */
   void handleTick(boolean isDiskShort) {
     retainsOutputs = !isDiskShort && FeatureFlag.OUTPUT_RETENTION.isEnabled();
-    result.handleTick();
+    if (++tickCount == FINISH_DELAY_TICKS) {
+stages.forEach(stage -> stage.deployment.sendFinishMessages());
+}
+result.handleTick();
     dispatcher.handleTick();
     for (StageRun stage : stages) {
       if (stage.copyInputs != null
@@ -423,7 +430,10 @@ final class JobCoordinator {
     }
     for (StageRun stage : stages) {
       if (!stage.isNeeded && !stage.isRoot()) {
-        stage.stopOnWorkers();
+if (tickCount < FINISH_DELAY_TICKS && stage.isComplete() && stage.deployment.countWorkers() > MAX_WORKERS_FOR_CHEAP_EVENTS) {
+stage.deployment.endDeployment();
+}
+stage.stopOnWorkers();
         if (!retainsOutputs
             && stage.consumers.stream()
                 .allMatch(consumer -> !consumer.isRoot() && consumer.isCompleteAndReplicated())) {

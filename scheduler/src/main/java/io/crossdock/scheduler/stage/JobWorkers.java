@@ -52,7 +52,11 @@ final class JobWorkers {
     return freed;
   }
 
-  boolean allowsRerun() {
+  int getStarvationFactor() {
+return budgets.getStarvationFactor();
+}
+
+boolean allowsRerun() {
     return budgets.allowsRerun(job.workloadClass(), rerunDriverCount);
   }
 

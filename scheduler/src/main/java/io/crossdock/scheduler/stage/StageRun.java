@@ -94,7 +94,8 @@ final class StageRun {
   private final OutputSizes outputSizes;
 
   private PendingTasks pending = new PendingTasks(0);
-  private int committedCount;
+  private @Nullable RelayPlan relayPlan;
+private int committedCount;
   private int unreplicatedCount;
 
   /** The committed tasks that have rows. */
@@ -115,7 +116,7 @@ final class StageRun {
             .map(PlanNode.TableScan::scanId)
             .toList();
     outputSizes = new OutputSizes(stage.partitionCount());
-    deployment = new StageDeployment(job, this);
+    deployment = new StageDeployment(job, this, workers);
     needsCacheAffinity =
         !isRoot()
             && dividedScanIds.stream()
@@ -274,9 +275,9 @@ final class StageRun {
     if (copyOutput != null) {
       copyOutput.listSkippedTasks().mapToObj(tasks::get).forEach(this::commitWithoutRows);
     } else if (isOutputEmpty) {
-      tasks.forEach(this::commitWithoutRows);
-    }
-    rebuildPendingTasks();
+      tasks.forEach(this::commitWithoutRows); }
+relayPlan = isComplete() ? null : RelayPlan.createPlan(job, this, workers);
+rebuildPendingTasks();
   }
 
   private void commitWithoutRows(Task task) {
@@ -344,8 +345,9 @@ final class StageRun {
         getProducerRanges(task.input.producerSlice()),
         isolatedTasks.contains(task),
         driverCount,
-        task.input.inputBytes(),
-        List.of());
+        task.input.inputBytes(), List.of(),
+// A later attempt runs alone, so a relay would fetch partitions that no task reads.
+ relayPlan == null || id.attemptNumber() > 0 ? Map.of() : relayPlan.createRoutes(task, worker));
   }
 
   /** Ends an attempt without a result. The task is pending unless it has another attempt. */
@@ -451,12 +453,10 @@ final class StageRun {
       task.holders.sort(Comparator.comparing(holder::equals));
       publishHolders(task);
     } else {
-      deleteStoredOutput(task);
-      discardOutput(task);
-    }
-  }
+// The segment stays, so that its readers finish if the holder answers before the rerun ends.
+discardOutput(task); } }
 
-  /** Requeues the worker's attempts, and discards the outputs of which it held the last copy. */
+ /** Requeues the worker's attempts, and discards the outputs of which it held the last copy. */
   void removeWorker(WorkerSlots worker) {
     usedWorkers.remove(worker);
     deployment.forgetWorker(worker);
