@@ -25,3 +25,8 @@ Every check held, and each master declared only the one real loss. **We expected
   CPU time. Its producers took 100 to 560 ms. Requests doubled, because a consumer now asks as each producer commits.
 - **The blob store bounds freshness.** Beside the nightly join's writes, a checkpoint's PUT took 0.6 s on average, and a query's read 0.9 s.
 - A worker spent as much CPU time in the JIT compilers (38 s) as in tasks (40 s), and 18 s in network threads.
+
+## Second question
+
+[Relays](shuffle-relays.md) cut a small shuffle's requests in the tests, but a request costs several times more between machines than on one, and a stage
+waits for the slowest of 200 processes. What p95 do they give, against `20858241` on the same machines and tables, and what bounds it then?

@@ -1,24 +1,24 @@
 package io.crossdock.exchange;
 
-import io.crossdock.storage.IoClass;
-import java.util.IdentityHashMap;
-import java.util.Set;
-import java.util.Collection;
 import io.crossdock.exchange.SegmentClient.BlockSource;
 import io.crossdock.exchange.SegmentMessage.PageHeader;
 import io.crossdock.exchange.SegmentMessage.ReadBlocks;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.Lane;
+import io.crossdock.storage.IoClass;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -61,9 +61,9 @@ final class BlockFetcher {
   }
 
   /** A request for the first cursors of {@code queue}. */
-private record Request(ReadBlocks message, Deque<Cursor> queue, List<Cursor> cursors) {}
+  private record Request(ReadBlocks message, Deque<Cursor> queue, List<Cursor> cursors) {}
 
-private final SegmentFeed feed;
+  private final SegmentFeed feed;
   private final Function<SegmentRef, List<BlockSource>> sourceLister;
   private final ReadOptions options;
   private final int pageBytes;
@@ -76,7 +76,7 @@ private final SegmentFeed feed;
 
   private final Map<Cursor, SegmentLostException> unreadableCursors = new LinkedHashMap<>();
   private final Set<Request> pendingRequests = Collections.newSetFromMap(new IdentityHashMap<>(4));
-private final Deque<Block> readyBlocks = new ArrayDeque<>();
+  private final Deque<Block> readyBlocks = new ArrayDeque<>();
   private CompletableFuture<?> feedChange;
   private long readyBytes;
   private long requestedBytes;
@@ -103,9 +103,12 @@ private final Deque<Block> readyBlocks = new ArrayDeque<>();
 
   /** Takes new segments and replacements from the feed, and returns whether there were any. */
   private boolean pollFeed() {
-CompletableFuture<?> previousChange = feedChange;
-feedChange = feed.getChangeFuture();
-boolean hasAbandonedReads = feedChange != previousChange && options.ioClass() == IoClass.QUERY && abandonSupersededReads();
+    CompletableFuture<?> previousChange = feedChange;
+    feedChange = feed.getChangeFuture();
+    boolean hasAbandonedReads =
+        feedChange != previousChange
+            && options.ioClass() == IoClass.QUERY
+            && abandonSupersededReads();
     List<Cursor> cursors = new ArrayList<>();
     for (SegmentRef segment : feed.pollSegments()) {
       cursors.add(new Cursor(segment, sourceLister.apply(segment)));
@@ -126,29 +129,33 @@ boolean hasAbandonedReads = feedChange != previousChange && options.ioClass() ==
     }
     addQueues(cursors);
     return hasAbandonedReads || !cursors.isEmpty();
-}
+  }
 
-/** Returns whether segments must be requested again, because their request was abandoned. */
-private boolean abandonSupersededReads() {
-for (Request request : List.copyOf(pendingRequests)) {
-if (request.queue().stream().anyMatch(cursor -> feed.isSuperseded(cursor.segment))) {
-removeRequest(request);
-idleQueues.add(request.queue());
-}
-}
-List<Cursor> superseded = idleQueues.stream().flatMap(Deque::stream).filter(cursor -> feed.isSuperseded(cursor.segment)).toList();
-superseded.forEach(cursor -> markUnreadable(cursor, "its holder does not answer"));
-idleQueues.forEach(queue -> queue.removeAll(superseded));
-idleQueues.removeIf(Deque::isEmpty);
-return !idleQueues.isEmpty();
-}
+  /** Returns whether segments must be requested again, because their request was abandoned. */
+  private boolean abandonSupersededReads() {
+    for (Request request : List.copyOf(pendingRequests)) {
+      if (request.queue().stream().anyMatch(cursor -> feed.isSuperseded(cursor.segment))) {
+        removeRequest(request);
+        idleQueues.add(request.queue());
+      }
+    }
+    List<Cursor> superseded =
+        idleQueues.stream()
+            .flatMap(Deque::stream)
+            .filter(cursor -> feed.isSuperseded(cursor.segment))
+            .toList();
+    superseded.forEach(cursor -> markUnreadable(cursor, "its holder does not answer"));
+    idleQueues.forEach(queue -> queue.removeAll(superseded));
+    idleQueues.removeIf(Deque::isEmpty);
+    return !idleQueues.isEmpty();
+  }
 
-/** Returns false if the request has been abandoned. */
-private boolean removeRequest(Request request) {
-boolean isPending = pendingRequests.remove(request);
-requestedBytes -= isPending ? request.message().maxBytes() : 0;
-return isPending;
-}
+  /** Returns false if the request has been abandoned. */
+  private boolean removeRequest(Request request) {
+    boolean isPending = pendingRequests.remove(request);
+    requestedBytes -= isPending ? request.message().maxBytes() : 0;
+    return isPending;
+  }
 
   private Collection<Deque<Cursor>> groupBySource(Collection<Cursor> cursors) {
     Map<Object, Deque<Cursor>> queues = new LinkedHashMap<>();
@@ -161,12 +168,12 @@ return isPending;
       }
     }
     return queues.values();
-}
+  }
 
-private void addQueues(List<Cursor> cursors) {
-Collection<Deque<Cursor>> queues = groupBySource(cursors);
-// Concurrent readers start at different holders.
-List<Deque<Cursor>> shuffledQueues = new ArrayList<>(queues);
+  private void addQueues(List<Cursor> cursors) {
+    Collection<Deque<Cursor>> queues = groupBySource(cursors);
+    // Concurrent readers start at different holders.
+    List<Deque<Cursor>> shuffledQueues = new ArrayList<>(queues);
     Collections.shuffle(shuffledQueues, ThreadLocalRandom.current());
     idleQueues.addAll(shuffledQueues);
     unrequestedQueueCount += queues.size();
@@ -216,8 +223,8 @@ List<Deque<Cursor>> shuffledQueues = new ArrayList<>(queues);
     }
     if (blockingFuture == null) {
       blockingFuture = new CompletableFuture<>();
-}
-return CompletableFuture.anyOf(blockingFuture, feedChange);
+    }
+    return CompletableFuture.anyOf(blockingFuture, feedChange);
   }
 
   private boolean isBlocked() {
@@ -250,7 +257,8 @@ return CompletableFuture.anyOf(blockingFuture, feedChange);
               .limit(MAX_SEGMENTS_PER_REQUEST)
               .takeWhile(cursor -> cursor.sources.element().equals(source))
               .toList();
-      ReadBlocks message = new ReadBlocks(
+      ReadBlocks message =
+          new ReadBlocks(
               cursors.stream().map(cursor -> cursor.segment.id()).toList(),
               cursors.stream().mapToInt(cursor -> cursor.frameCount).toArray(),
               options.firstPartition(),
@@ -259,8 +267,8 @@ return CompletableFuture.anyOf(blockingFuture, feedChange);
               getNextPageBytes(),
               options.ioClass());
       Request request = new Request(message, queue, cursors);
-pendingRequests.add(request);
-requestedBytes += message.maxBytes();
+      pendingRequests.add(request);
+      requestedBytes += message.maxBytes();
       unrequestedQueueCount = Math.max(0, unrequestedQueueCount - 1);
       CompletableFuture<BlockPage> page = source.readPage(message, selectLane());
       if (page.state() == Future.State.SUCCESS) {
@@ -279,10 +287,7 @@ requestedBytes += message.maxBytes();
         : options.lane();
   }
 
-  private void handleReply(
-      Request request,
-      @Nullable BlockPage page,
-      @Nullable Throwable cause) {
+  private void handleReply(Request request, @Nullable BlockPage page, @Nullable Throwable cause) {
     synchronized (this) {
       try {
         finishRequest(request, page, cause);
@@ -306,13 +311,12 @@ requestedBytes += message.maxBytes();
     future.complete(null);
   }
 
-  private void finishRequest(
-      Request request,
-      @Nullable BlockPage page,
-      @Nullable Throwable cause) {
-    if (!removeRequest(request) || isClosed) { return; }
-Deque<Cursor> queue = request.queue();
-List<Cursor> cursors = request.cursors();
+  private void finishRequest(Request request, @Nullable BlockPage page, @Nullable Throwable cause) {
+    if (!removeRequest(request) || isClosed) {
+      return;
+    }
+    Deque<Cursor> queue = request.queue();
+    List<Cursor> cursors = request.cursors();
     if (page == null) {
       String error = Failures.unwrap(Objects.requireNonNull(cause)).toString();
       cursors.forEach(cursor -> moveToNextSource(cursor, error));
@@ -323,9 +327,11 @@ List<Cursor> cursors = request.cursors();
       queue.removeIf(cursor -> cursor.sources.isEmpty());
     }
     if (hasFailedCopy && !options.isOrdered()) {
-// The next sources of the segments can differ, and are then read concurrently.
-idleQueues.addAll(groupBySource(queue));
-} else if (!queue.isEmpty()) { idleQueues.add(queue); }
+      // The next sources of the segments can differ, and are then read concurrently.
+      idleQueues.addAll(groupBySource(queue));
+    } else if (!queue.isEmpty()) {
+      idleQueues.add(queue);
+    }
   }
 
   private void acceptPage(Deque<Cursor> queue, List<Cursor> cursors, BlockPage page) {

@@ -23,7 +23,8 @@ public record ReadOptions(
     boolean isOrdered,
     int prefetchBytes,
     int @Nullable [] blockNumbers,
-    Lane lane, @Nullable RelayRoute route) {
+    Lane lane,
+    @Nullable RelayRoute route) {
   public ReadOptions(
       int firstPartition,
       int endPartition,
@@ -38,7 +39,8 @@ public record ReadOptions(
         isOrdered,
         prefetchBytes,
         blockNumbers,
-        Lanes.getLane(ioClass), null);
+        Lanes.getLane(ioClass),
+        null);
   }
 
   public ReadOptions(
@@ -48,13 +50,32 @@ public record ReadOptions(
 
   public ReadOptions withLane(Lane newLane) {
     return new ReadOptions(
-        firstPartition, endPartition, ioClass, isOrdered, prefetchBytes, blockNumbers, newLane, route); }
+        firstPartition,
+        endPartition,
+        ioClass,
+        isOrdered,
+        prefetchBytes,
+        blockNumbers,
+        newLane,
+        route);
+  }
 
-/** Ignores a route that lacks some of the partitions. */
-public ReadOptions withRoute(@Nullable RelayRoute newRoute) {
-return newRoute == null || newRoute.firstPartition() > firstPartition || newRoute.endPartition() < endPartition ? this :
-new ReadOptions(firstPartition, endPartition, ioClass, isOrdered, prefetchBytes, blockNumbers, lane, newRoute);
-}
+  /** Ignores a route that lacks some of the partitions. */
+  public ReadOptions withRoute(@Nullable RelayRoute newRoute) {
+    return newRoute == null
+            || newRoute.firstPartition() > firstPartition
+            || newRoute.endPartition() < endPartition
+        ? this
+        : new ReadOptions(
+            firstPartition,
+            endPartition,
+            ioClass,
+            isOrdered,
+            prefetchBytes,
+            blockNumbers,
+            lane,
+            newRoute);
+  }
 
   /** Reads all partitions of all segments in order. */
   public static ReadOptions forAllInOrder(IoClass ioClass) {

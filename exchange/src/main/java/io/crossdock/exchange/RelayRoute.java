@@ -14,7 +14,10 @@ public record RelayRoute(
     List<NodeAddress> relays, int firstPartition, int endPartition, int timeoutMillis) {
   /** A holder has the same relay in every query, so that few connections are in use. */
   NodeAddress selectRelay(NodeAddress holder) {
-    int hash = Hashing.murmur3_32_fixed().hashInt(holder.host().hashCode() * 65_537 + holder.port()).asInt();
+    int hash =
+        Hashing.murmur3_32_fixed()
+            .hashInt(holder.host().hashCode() * 65_537 + holder.port())
+            .asInt();
     return relays.contains(holder) ? holder : relays.get(Math.floorMod(hash, relays.size()));
   }
 }

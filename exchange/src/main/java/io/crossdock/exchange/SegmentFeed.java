@@ -24,11 +24,11 @@ public interface SegmentFeed {
   @Nullable SegmentRef findReplacement(SegmentRef segment, SegmentLostException cause);
 
   /** Returns whether {@link #findReplacement} would return a segment with another first holder. */
-default boolean isSuperseded(SegmentRef segment) {
-return false;
-}
+  default boolean isSuperseded(SegmentRef segment) {
+    return false;
+  }
 
-/** Returns a future that completes at the next arrival or replacement. It never fails. */
+  /** Returns a future that completes at the next arrival or replacement. It never fails. */
   CompletableFuture<?> getChangeFuture();
 
   /** Returns a feed of a final list. */

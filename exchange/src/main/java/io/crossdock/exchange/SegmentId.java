@@ -8,16 +8,25 @@ import com.google.common.base.CharMatcher;
  */
 public record SegmentId(String jobId, String name) {
   private static final int MAX_PART_LENGTH = 120;
-private static final CharMatcher PART_CHARACTERS = CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('A', 'Z')).or(CharMatcher.anyOf("0123456789_.:-")).precomputed();
+  private static final CharMatcher PART_CHARACTERS =
+      CharMatcher.inRange('a', 'z')
+          .or(CharMatcher.inRange('A', 'Z'))
+          .or(CharMatcher.anyOf("0123456789_.:-"))
+          .precomputed();
 
   public SegmentId {
     if (!isValidPart(jobId) || !isValidPart(name)) {
       throw new IllegalArgumentException(
-          "jobId '%s' and name '%s' must each match [A-Za-z0-9_.:-]{1,%d}".formatted(jobId, name, MAX_PART_LENGTH)); } }
+          "jobId '%s' and name '%s' must each match [A-Za-z0-9_.:-]{1,%d}"
+              .formatted(jobId, name, MAX_PART_LENGTH));
+    }
+  }
 
-private static boolean isValidPart(String part) {
-return !part.isEmpty() && part.length() <= MAX_PART_LENGTH && PART_CHARACTERS.matchesAllOf(part);
-}
+  private static boolean isValidPart(String part) {
+    return !part.isEmpty()
+        && part.length() <= MAX_PART_LENGTH
+        && PART_CHARACTERS.matchesAllOf(part);
+  }
 
   @Override
   public String toString() {

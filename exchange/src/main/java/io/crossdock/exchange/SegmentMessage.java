@@ -32,7 +32,8 @@ sealed interface SegmentMessage {
    * @param holders the holder of each segment
    * @param firstPartition with {@code endPartition}, what the receiver fetches for all its readers
    */
-  record RelayBlocks(ReadBlocks read, List<NodeAddress> holders, int firstPartition, int endPartition, Lane lane)
+  record RelayBlocks(
+      ReadBlocks read, List<NodeAddress> holders, int firstPartition, int endPartition, Lane lane)
       implements SegmentMessage {}
 
   /**

@@ -5,7 +5,11 @@ import io.crossdock.exchange.SegmentMessage.ReadBlocks;
 import io.crossdock.exchange.SegmentMessage.RelayBlocks;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.BlobReader; import io.crossdock.storage.IoScheduler; import io.crossdock.vector.memory.MemoryClass; import io.crossdock.vector.memory.MemoryPool; import io.crossdock.vector.memory.MemoryReservation; 
+import io.crossdock.storage.BlobReader;
+import io.crossdock.storage.IoScheduler;
+import io.crossdock.vector.memory.MemoryClass;
+import io.crossdock.vector.memory.MemoryPool;
+import io.crossdock.vector.memory.MemoryReservation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -22,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches the partitions of a group of readers from a holder once, and answers each reader for many
  * holders at a time. In a shuffle between N workers, each then sends about 2 * sqrt(N) requests
- * instead of N. It is only a cache: after any failure, a reader continues at the holder. Thread-safe,
- * and never blocks. See journal/shuffle-relays.md.
+ * instead of N. It is only a cache: after any failure, a reader continues at the holder.
+ * Thread-safe, and never blocks. See journal/shuffle-relays.md.
  */
 final class SegmentRelay implements AutoCloseable {
   /** A larger slice pays for direct requests. */
@@ -32,7 +36,8 @@ final class SegmentRelay implements AutoCloseable {
   /** The readers of a group start together. A later one causes another fetch. */
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record SliceKey(SegmentId segment, NodeAddress holder, int firstPartition, int endPartition) {}
+  private record SliceKey(
+      SegmentId segment, NodeAddress holder, int firstPartition, int endPartition) {}
 
   /** The frames of one segment in a route's partitions. */
   private static final class Slice {
@@ -65,7 +70,8 @@ final class SegmentRelay implements AutoCloseable {
     for (int index = 0; index < request.holders().size(); index++) {
       SegmentId id = request.read().segments().get(index);
       SliceKey key =
-          new SliceKey(id, request.holders().get(index), request.firstPartition(), request.endPartition());
+          new SliceKey(
+              id, request.holders().get(index), request.firstPartition(), request.endPartition());
       contents.put(id, getSlice(key, request));
     }
     BlockPage.SegmentLookup lookup =
@@ -93,8 +99,13 @@ final class SegmentRelay implements AutoCloseable {
     }
     ReadBlocks read =
         new ReadBlocks(
-            List.of(key.segment()), new int[1], key.firstPartition(), key.endPartition(), null,
-            MAX_SLICE_BYTES, request.read().ioClass());
+            List.of(key.segment()),
+            new int[1],
+            key.firstPartition(),
+            key.endPartition(),
+            null,
+            MAX_SLICE_BYTES,
+            request.read().ioClass());
     sourceFactory
         .apply(key.holder())
         .readPage(read, request.lane())

@@ -53,7 +53,7 @@ public final class SegmentStore implements AutoCloseable {
   private final PeerSelector peers;
   private final SegmentReplicator replicator;
   private final SegmentClient client;
-private final SegmentRelay relay;
+  private final SegmentRelay relay;
 
   /** By job id, then by name. Guarded by this. */
   private final Map<String, Map<String, StoredSegment>> segments = new HashMap<>();
@@ -92,8 +92,8 @@ private final SegmentRelay relay;
                 (segment.isReplica() ? orphanListener : replicaListener)
                     .accept(segment.getId(), holder));
     relay = new SegmentRelay(holder -> getClient().getSource(holder), ioScheduler, memoryPool);
-client = new SegmentClient(transport, blobStore, ioScheduler, this::getReadableSegment, relay);
-timer.scheduleWithFixedDelay(relay::expireSlices, 500, 500, TimeUnit.MILLISECONDS);
+    client = new SegmentClient(transport, blobStore, ioScheduler, this::getReadableSegment, relay);
+    timer.scheduleWithFixedDelay(relay::expireSlices, 500, 500, TimeUnit.MILLISECONDS);
     transport.registerHandler(SegmentMessage.class, this::handleMessage);
   }
 
@@ -440,8 +440,10 @@ timer.scheduleWithFixedDelay(relay::expireSlices, 500, 500, TimeUnit.MILLISECOND
 
   private void handleMessage(SegmentMessage message, MessageContext context) {
     switch (message) {
-      case ReadBlocks request -> replyPage(context, BlockPage.read(request, this::getReadableSegment, resources.ioScheduler()));
-case SegmentMessage.RelayBlocks request -> replyPage(context, relay.readPage(request));
+      case ReadBlocks request ->
+          replyPage(
+              context, BlockPage.read(request, this::getReadableSegment, resources.ioScheduler()));
+      case SegmentMessage.RelayBlocks request -> replyPage(context, relay.readPage(request));
       case AppendReplica append ->
           appendReplica(append, context.getPayload())
               .thenAccept(context::reply)
@@ -451,11 +453,12 @@ case SegmentMessage.RelayBlocks request -> replyPage(context, relay.readPage(req
   }
 
   private static void replyPage(MessageContext context, CompletableFuture<BlockPage> reading) {
-reading.thenAccept( page -> context.reply(page.header(), page.frames().toArray(ByteBuffer[]::new)))
-.exceptionally(failure -> replyFailure(context, failure));
-}
+    reading
+        .thenAccept(page -> context.reply(page.header(), page.frames().toArray(ByteBuffer[]::new)))
+        .exceptionally(failure -> replyFailure(context, failure));
+  }
 
-private static @Nullable Void replyFailure(MessageContext context, Throwable failure) {
+  private static @Nullable Void replyFailure(MessageContext context, Throwable failure) {
     context.replyFailure(failure);
     return null;
   }
@@ -496,7 +499,7 @@ private static @Nullable Void replyFailure(MessageContext context, Throwable fai
   public void close() {
     resources.timer().shutdownNow();
     resources.memory().close();
-relay.close();
+    relay.close();
   }
 
   /**

@@ -1,10 +1,10 @@
 package io.crossdock.protocol;
 
 import io.crossdock.exchange.RelayRoute;
-import java.util.Objects;
 import io.crossdock.plan.Split;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The share of a stage's input that one attempt reads.
@@ -29,11 +29,12 @@ public record TaskAssignment(
     boolean isIsolated,
     int driverCount,
     long inputBytes,
-    List<Map<Integer, List<Split>>> rangeSplits, Map<Integer, RelayRoute> relayRoutes) {
-public TaskAssignment {
-// A master of an earlier version sends none.
-relayRoutes = Objects.requireNonNullElse(relayRoutes, Map.of());
-}
+    List<Map<Integer, List<Split>>> rangeSplits,
+    Map<Integer, RelayRoute> relayRoutes) {
+  public TaskAssignment {
+    // A master of an earlier version sends none.
+    relayRoutes = Objects.requireNonNullElse(relayRoutes, Map.of());
+  }
 
   /** Creates the assignment of an attempt that has one driver and is not isolated. */
   public TaskAssignment(
@@ -42,7 +43,17 @@ relayRoutes = Objects.requireNonNullElse(relayRoutes, Map.of());
       int firstPartition,
       int endPartition,
       Map<Integer, ProducerRange> producerRanges) {
-    this(attempt, splits, firstPartition, endPartition, producerRanges, false, 1, 0, List.of(), Map.of());
+    this(
+        attempt,
+        splits,
+        firstPartition,
+        endPartition,
+        producerRanges,
+        false,
+        1,
+        0,
+        List.of(),
+        Map.of());
   }
 
   /** Creates an assignment of at most one key range, whose input has an unknown size. */
@@ -61,7 +72,10 @@ relayRoutes = Objects.requireNonNullElse(relayRoutes, Map.of());
         endPartition,
         producerRanges,
         isIsolated,
-        driverCount, 0, List.of(), Map.of());
+        driverCount,
+        0,
+        List.of(),
+        Map.of());
   }
 
   /** Returns the splits of one of the attempt's key ranges, by scan id. */

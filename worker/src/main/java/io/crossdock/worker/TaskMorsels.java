@@ -78,12 +78,12 @@ final class TaskMorsels {
   private static int countHolders(StartStage message, TaskAssignment assignment) {
     Set<NodeAddress> holders = new HashSet<>();
     for (Map.Entry<Integer, CommitList> input : message.inputs().entrySet()) {
-RelayRoute route = assignment.relayRoutes().get(input.getKey());
-if (route != null) {
-holders.addAll(route.relays());
-continue;
-}
-for (TaskCommit commit : input.getValue().commits()) {
+      RelayRoute route = assignment.relayRoutes().get(input.getKey());
+      if (route != null) {
+        holders.addAll(route.relays());
+        continue;
+      }
+      for (TaskCommit commit : input.getValue().commits()) {
         if (commit.output() != null) {
           holders.addAll(commit.output().holders());
         }
@@ -92,7 +92,9 @@ for (TaskCommit commit : input.getValue().commits()) {
     return holders.size();
   }
 
-  /** Returns the number of workers that relay an input, or held it or its replica at the deployment. */
+  /**
+   * Returns the number of workers that relay an input, or held it or its replica at the deployment.
+   */
   int getHolderCount() {
     return holderCount;
   }

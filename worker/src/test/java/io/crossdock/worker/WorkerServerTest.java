@@ -246,7 +246,9 @@ class WorkerServerTest {
             Map.of(),
             false,
             1,
-            inputMegabytes << 20, List.of(), Map.of());
+            inputMegabytes << 20,
+            List.of(),
+            Map.of());
     consumer.send(Lane.CONTROL, new StartTasks(List.of(task)));
 
     assertThat(master.takeReport(TaskFinished.class).metrics().outputRowCount()).isEqualTo(10_000);

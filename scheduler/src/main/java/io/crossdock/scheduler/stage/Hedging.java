@@ -98,7 +98,11 @@ final class Hedging {
     }
     if (hasMovedOutput) {
       // A reader that gets no new commit would wait until the worker is declared lost.
-taskCount += stage.consumers.stream().filter(consumer -> !consumer.canAwaitReplacement()).mapToInt(StageRun::restartAttempts).sum();
+      taskCount +=
+          stage.consumers.stream()
+              .filter(consumer -> !consumer.canAwaitReplacement())
+              .mapToInt(StageRun::restartAttempts)
+              .sum();
     }
     stage.getPendingTasks().expireQueue(worker.getWorker().name());
     return taskCount;

@@ -67,9 +67,9 @@ final class JobCoordinator {
   private static final int MAX_PLAN_BYTES_FOR_CHEAP_EVENTS = 64 << 10;
 
   /** A job that ends sooner frees its wide stages with its own release, one message per worker. */
-private static final int FINISH_DELAY_TICKS = 10;
+  private static final int FINISH_DELAY_TICKS = 10;
 
-private final JobSpec spec;
+  private final JobSpec spec;
   private final JobWorkers workers;
   private final CopyInventory copyInventory;
   private final RetryBudgets budgets;
@@ -86,7 +86,7 @@ private final JobSpec spec;
 
   private volatile boolean hasCheapEvents;
   private long tickCount;
-private boolean mayHaveOrphanedReplicas;
+  private boolean mayHaveOrphanedReplicas;
   private boolean retainsOutputs = FeatureFlag.OUTPUT_RETENTION.isEnabled();
 
   /** {@code eventSink} runs an action as an event of this job; any thread may call it. */
@@ -359,9 +359,9 @@ private boolean mayHaveOrphanedReplicas;
   void handleTick(boolean isDiskShort) {
     retainsOutputs = !isDiskShort && FeatureFlag.OUTPUT_RETENTION.isEnabled();
     if (++tickCount == FINISH_DELAY_TICKS) {
-stages.forEach(stage -> stage.deployment.sendFinishMessages());
-}
-result.handleTick();
+      stages.forEach(stage -> stage.deployment.sendFinishMessages());
+    }
+    result.handleTick();
     dispatcher.handleTick();
     for (StageRun stage : stages) {
       if (stage.copyInputs != null
@@ -430,10 +430,12 @@ result.handleTick();
     }
     for (StageRun stage : stages) {
       if (!stage.isNeeded && !stage.isRoot()) {
-if (tickCount < FINISH_DELAY_TICKS && stage.isComplete() && stage.deployment.countWorkers() > MAX_WORKERS_FOR_CHEAP_EVENTS) {
-stage.deployment.endDeployment();
-}
-stage.stopOnWorkers();
+        if (tickCount < FINISH_DELAY_TICKS
+            && stage.isComplete()
+            && stage.deployment.countWorkers() > MAX_WORKERS_FOR_CHEAP_EVENTS) {
+          stage.deployment.endDeployment();
+        }
+        stage.stopOnWorkers();
         if (!retainsOutputs
             && stage.consumers.stream()
                 .allMatch(consumer -> !consumer.isRoot() && consumer.isCompleteAndReplicated())) {

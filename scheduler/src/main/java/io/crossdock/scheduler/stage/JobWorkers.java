@@ -53,10 +53,10 @@ final class JobWorkers {
   }
 
   int getStarvationFactor() {
-return budgets.getStarvationFactor();
-}
+    return budgets.getStarvationFactor();
+  }
 
-boolean allowsRerun() {
+  boolean allowsRerun() {
     return budgets.allowsRerun(job.workloadClass(), rerunDriverCount);
   }
 

@@ -26,7 +26,7 @@ final class LayoutChooser {
   private final StageRun run;
   private final JobWorkers workers;
   private final int workerCount;
-private final TaskSizer sizer;
+  private final TaskSizer sizer;
   private final List<StageRun> dividedInputs;
 
   /** Requires at least one of {@code layoutWorkers}. */
@@ -34,7 +34,7 @@ private final TaskSizer sizer;
     this.job = job;
     this.run = run;
     this.workers = workers;
-workerCount = layoutWorkers.size();
+    workerCount = layoutWorkers.size();
     sizer =
         new TaskSizer(
             removeSuspects(layoutWorkers).stream().map(WorkerSlots::getWorker).toList(),
@@ -152,7 +152,9 @@ workerCount = layoutWorkers.size();
             .map(Map.Entry::getKey)
             .orElse(null);
     long inputBytes = Arrays.stream(partitionBytes).sum();
-    long driverCount = sizer.choosePartitionDriverCount(inputBytes, RelayPlan.countSources(job, workerCount, bytesByWorker.size()));
+    long driverCount =
+        sizer.choosePartitionDriverCount(
+            inputBytes, RelayPlan.countSources(job, workerCount, bytesByWorker.size()));
     // A result is delivered, and a file is written, in the order of one driver.
     int driversPerTask = run.isRoot() ? 1 : sizer.getDriversPerTask();
     Optional<StageLayout> splitLayout =

@@ -2,8 +2,10 @@ package io.crossdock.scheduler.stage;
 
 import com.google.common.math.IntMath;
 import io.crossdock.exchange.RelayRoute;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.plan.PlanNode; import io.crossdock.storage.FeatureFlag; import io.crossdock.vector.WorkloadClass; 
+import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.WorkloadClass;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,9 +15,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes the small inputs of a wide stage through relays. The workers form a square grid. Tasks with
- * adjacent partitions run in one row, whose workers each fetch those partitions from a share of the
- * holders. A broadcast reaches each row once. See journal/shuffle-relays.md.
+ * Routes the small inputs of a wide stage through relays. The workers form a square grid. Tasks
+ * with adjacent partitions run in one row, whose workers each fetch those partitions from a share
+ * of the holders. A broadcast reaches each row once. See journal/shuffle-relays.md.
  */
 final class RelayPlan {
   /** With fewer workers, a direct request to each costs less than sending the bytes twice. */
@@ -74,7 +76,9 @@ final class RelayPlan {
       long holderCount =
           Math.min(
               grid.size(),
-              input.tasks.stream().filter(task -> task.committed == null || task.hasStoredOutput()).count());
+              input.tasks.stream()
+                  .filter(task -> task.committed == null || task.hasStoredOutput())
+                  .count());
       long inputBytes = input.getOutputSizes().getMeanTaskBytes() * input.tasks.size();
       long taskBytes = read.isReplicated() ? inputBytes : inputBytes / run.tasks.size();
       boolean isBroadcast = read.isReplicated() && run.tasks.size() > holderCount;
@@ -97,7 +101,9 @@ final class RelayPlan {
   }
 
   private RelayPlan(
-      JobWorkers workers, List<WorkerSlots> grid, Map<PlanNode.ExchangeRead, Long> taskBytesByRead) {
+      JobWorkers workers,
+      List<WorkerSlots> grid,
+      Map<PlanNode.ExchangeRead, Long> taskBytesByRead) {
     this.workers = workers;
     this.taskBytesByRead = taskBytesByRead;
     // Every master forms the same rows, so a worker's peers do not depend on the query.
@@ -117,14 +123,18 @@ final class RelayPlan {
     record RowLoad(List<WorkerSlots> row, double load, long startedTaskCount) {}
     List<List<WorkerSlots>> byLoad =
         rows.stream()
-            .map(row -> new RowLoad(
-                row,
-                row.stream().mapToDouble(WorkerSlots::getLoad).sum() / row.size(),
-                row.stream().mapToLong(WorkerSlots::getStartedTaskCount).sum() / row.size()))
-            .sorted(Comparator.comparingDouble(RowLoad::load).thenComparingLong(RowLoad::startedTaskCount))
+            .map(row ->
+                new RowLoad(
+                    row,
+                    row.stream().mapToDouble(WorkerSlots::getLoad).sum() / row.size(),
+                    row.stream().mapToLong(WorkerSlots::getStartedTaskCount).sum() / row.size()))
+            .sorted(
+                Comparator.comparingDouble(RowLoad::load)
+                    .thenComparingLong(RowLoad::startedTaskCount))
             .map(RowLoad::row)
             .toList();
-    List<Task> tasks = run.tasks.stream().filter(task -> task.input.producerSlice() == null).toList();
+    List<Task> tasks =
+        run.tasks.stream().filter(task -> task.input.producerSlice() == null).toList();
     for (int start = 0, bandIndex = 0; start < tasks.size(); bandIndex++) {
       List<WorkerSlots> row = byLoad.get(bandIndex % byLoad.size());
       int end = start + 1;
@@ -133,7 +143,10 @@ final class RelayPlan {
         end++;
       }
       Band band =
-          new Band(row, tasks.get(start).input.startPartition(), tasks.get(end - 1).input.endPartition());
+          new Band(
+              row,
+              tasks.get(start).input.startPartition(),
+              tasks.get(end - 1).input.endPartition());
       for (int index = start; index < end; index++) {
         bandsByTask.put(tasks.get(index), band);
         if (run.copyInputs == null) {
@@ -155,10 +168,12 @@ final class RelayPlan {
       List<NodeAddress> relays = band == null ? List.of() : listRelays(band.row());
       if (band != null && !relays.isEmpty()) {
         long timeoutMillis =
-            (MIN_TIMEOUT_MILLIS + taskBytes / BYTES_PER_TIMEOUT_MILLI) * workers.getStarvationFactor();
+            (MIN_TIMEOUT_MILLIS + taskBytes / BYTES_PER_TIMEOUT_MILLI)
+                * workers.getStarvationFactor();
         routes.put(
             read.stageId(),
-            new RelayRoute(relays, band.firstPartition(), band.endPartition(), (int) timeoutMillis));
+            new RelayRoute(
+                relays, band.firstPartition(), band.endPartition(), (int) timeoutMillis));
       }
     });
     return routes;
@@ -166,7 +181,8 @@ final class RelayPlan {
 
   private List<NodeAddress> listRelays(List<WorkerSlots> row) {
     return row.stream()
-        .filter(relay -> relay.isAvailable() && workers.findWorker(relay.getWorker().address()) == relay)
+        .filter(relay ->
+            relay.isAvailable() && workers.findWorker(relay.getWorker().address()) == relay)
         .map(relay -> relay.getWorker().address())
         .toList();
   }

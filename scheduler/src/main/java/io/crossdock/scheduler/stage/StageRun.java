@@ -95,7 +95,7 @@ final class StageRun {
 
   private PendingTasks pending = new PendingTasks(0);
   private @Nullable RelayPlan relayPlan;
-private int committedCount;
+  private int committedCount;
   private int unreplicatedCount;
 
   /** The committed tasks that have rows. */
@@ -275,9 +275,10 @@ private int committedCount;
     if (copyOutput != null) {
       copyOutput.listSkippedTasks().mapToObj(tasks::get).forEach(this::commitWithoutRows);
     } else if (isOutputEmpty) {
-      tasks.forEach(this::commitWithoutRows); }
-relayPlan = isComplete() ? null : RelayPlan.createPlan(job, this, workers);
-rebuildPendingTasks();
+      tasks.forEach(this::commitWithoutRows);
+    }
+    relayPlan = isComplete() ? null : RelayPlan.createPlan(job, this, workers);
+    rebuildPendingTasks();
   }
 
   private void commitWithoutRows(Task task) {
@@ -345,9 +346,12 @@ rebuildPendingTasks();
         getProducerRanges(task.input.producerSlice()),
         isolatedTasks.contains(task),
         driverCount,
-        task.input.inputBytes(), List.of(),
-// A later attempt runs alone, so a relay would fetch partitions that no task reads.
- relayPlan == null || id.attemptNumber() > 0 ? Map.of() : relayPlan.createRoutes(task, worker));
+        task.input.inputBytes(),
+        List.of(),
+        // A later attempt runs alone, so a relay would fetch partitions that no task reads.
+        relayPlan == null || id.attemptNumber() > 0
+            ? Map.of()
+            : relayPlan.createRoutes(task, worker));
   }
 
   /** Ends an attempt without a result. The task is pending unless it has another attempt. */
@@ -453,10 +457,12 @@ rebuildPendingTasks();
       task.holders.sort(Comparator.comparing(holder::equals));
       publishHolders(task);
     } else {
-// The segment stays, so that its readers finish if the holder answers before the rerun ends.
-discardOutput(task); } }
+      // The segment stays, so that its readers finish if the holder answers before the rerun ends.
+      discardOutput(task);
+    }
+  }
 
- /** Requeues the worker's attempts, and discards the outputs of which it held the last copy. */
+  /** Requeues the worker's attempts, and discards the outputs of which it held the last copy. */
   void removeWorker(WorkerSlots worker) {
     usedWorkers.remove(worker);
     deployment.forgetWorker(worker);

@@ -307,7 +307,8 @@ final class TaskSizer {
   }
 
   /**
-   * {@code holderCount} workers store or relay the input, and each driver sends a request to each of them.
+   * {@code holderCount} workers store or relay the input, and each driver sends a request to each
+   * of them.
    */
   long choosePartitionDriverCount(long totalBytes, int holderCount) {
     long memoryPerCore =

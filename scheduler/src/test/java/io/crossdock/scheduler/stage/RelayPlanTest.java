@@ -28,7 +28,9 @@ final class RelayPlanTest {
         new Stage(2, new PlanNode.ExchangeRead(1, List.of(), true), List.of(), 1, false));
     long[] sizes = new long[workerCount];
     Arrays.fill(sizes, bytesPerPair);
-    cluster.takeTasks().forEach(task -> cluster.finishTask(task, PartitionSizes.summarizeSizes(sizes, sizes)));
+    cluster
+        .takeTasks()
+        .forEach(task -> cluster.finishTask(task, PartitionSizes.summarizeSizes(sizes, sizes)));
     return cluster.takeTasks().stream().filter(task -> task.getStageId() == 1).toList();
   }
 
@@ -41,10 +43,14 @@ final class RelayPlanTest {
 
     assertThat(tasksByRoute).hasSize(rowSize);
     tasksByRoute.forEach((route, tasks) -> {
-      assertThat(route.relays()).hasSize(rowSize).hasSameElementsAs(tasks.stream().map(task -> task.worker().address()).toList());
+      assertThat(route.relays())
+          .hasSize(rowSize)
+          .hasSameElementsAs(tasks.stream().map(task -> task.worker().address()).toList());
       assertThat(route.endPartition() - route.firstPartition()).isEqualTo(rowSize);
-      assertThat(tasks).allMatch(task ->
-          task.assignment().firstPartition() >= route.firstPartition() && task.assignment().endPartition() <= route.endPartition());
+      assertThat(tasks)
+          .allMatch(task ->
+              task.assignment().firstPartition() >= route.firstPartition()
+                  && task.assignment().endPartition() <= route.endPartition());
     });
   }
 

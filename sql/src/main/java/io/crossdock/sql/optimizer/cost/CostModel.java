@@ -59,11 +59,11 @@ public final class CostModel {
 
   private static final int MIN_PARTITION_LIMIT = 256;
 
-/** This much input pays for a task on a further worker. */
-private static final long MIN_WORKER_PARTITION_BYTES = 256 << 10;
+  /** This much input pays for a task on a further worker. */
+  private static final long MIN_WORKER_PARTITION_BYTES = 256 << 10;
 
-/** Workers cache the hash table of a small table, so that several executions share its cost. */
-private static final double EXECUTIONS_PER_CACHED_BUILD = 4;
+  /** Workers cache the hash table of a small table, so that several executions share its cost. */
+  private static final double EXECUTIONS_PER_CACHED_BUILD = 4;
 
   private final OptimizerSettings settings;
 
@@ -109,7 +109,9 @@ private static final double EXECUTIONS_PER_CACHED_BUILD = 4;
     // The coordinator merges partitions that turn out small, so the minimum allows for a low
     // estimate.
     int minimum = Math.min(settings.coreCount(), SINGLE_PASS_PARTITION_COUNT);
-double forWidth = Math.min(byteCount / MIN_WORKER_PARTITION_BYTES, settings.workerCount() / minimum * minimum);
+    double forWidth =
+        Math.min(
+            byteCount / MIN_WORKER_PARTITION_BYTES, settings.workerCount() / minimum * minimum);
     return (int)
         Math.min(
             Math.max(coreMemoryBytes / CORE_BYTES_PER_PARTITION, MIN_PARTITION_LIMIT),
@@ -231,7 +233,10 @@ double forWidth = Math.min(byteCount / MIN_WORKER_PARTITION_BYTES, settings.work
     // Every worker builds the table on one core, while its other cores wait or run other jobs.
     // A large table also misses the CPU cache, which the partitions of a shuffle do not.
     boolean isLarge = build.rowCount() > CACHED_BUILD_ROW_COUNT;
-    double cacheFactor = isLarge ? 2 : isScannedLocally && settings.hostCount() > 1 ? 1 / EXECUTIONS_PER_CACHED_BUILD : 1;
+    double cacheFactor =
+        isLarge
+            ? 2
+            : isScannedLocally && settings.hostCount() > 1 ? 1 / EXECUTIONS_PER_CACHED_BUILD : 1;
     // The network cost of a shuffle counts every core that waits, so that of a long build must too.
     double occupiedCoreCount =
         settings.coreCount() / (isLarge && settings.hostCount() > 1 ? 1.0 : 4.0);
