@@ -100,9 +100,3 @@ replacement that succeeded or has an unknown outcome.
 stopped, and never rejoined, so the wait for a full cluster timed out. Its process stayed alive. **The cause was not found.**
 A static search found no cycle of locks or of class initializers, and 42 restarts with diagnostics did not reproduce it.
 The suite now takes thread dumps when that wait times out.
-
-## Stream joins and Kafka sinks are not in the workload yet
-
-The commit "Add a stream join, a chained view and a Kafka sink to the fault suite" had passed only `BROKER_FAULTS`, the one scenario with three brokers. With one
-broker, Kafka could not create `__transaction_state`, so the sink never published. `IsolatedCluster` must set `transaction.state.log.replication.factor` and
-`transaction.state.log.min.isr`. The commit was reverted until all scenarios have passed with these. The join had no violation in the three scenarios that had finished.
