@@ -113,7 +113,8 @@ final class FooterComparison {
               return listUnconfirmedColumns(file, footer).stream()
                   .filter(column ->
                       !column.isDerivedBucket(footer)
-                          || derivedValueCount.getAndAdd(file.recordCount()) < MAX_DERIVED_BUCKET_VALUES)
+                          || derivedValueCount.getAndAdd(file.recordCount())
+                              < MAX_DERIVED_BUCKET_VALUES)
                   .toList();
             });
     for (int i = 0; i < files.size(); i++) {

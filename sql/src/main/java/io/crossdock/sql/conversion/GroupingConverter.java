@@ -156,7 +156,8 @@ final class GroupingConverter {
     } else if (grouping.getGroupingSets().size() > 1
         && isOidCast(inputIndex) != isOidCast(keyInputs.get(keyIndex).nth(0))) {
       // PostgreSQL has two keys unless the operand is an oid, which a BIGINT does not show.
-      throw QueryException.createUnsupported("a value and its cast to oid as keys of grouping sets");
+      throw QueryException.createUnsupported(
+          "a value and its cast to oid as keys of grouping sets");
     }
     keyInputs.set(keyIndex, keyInputs.get(keyIndex).set(inputIndex));
     return keyIndex;
