@@ -147,14 +147,8 @@ class FilePartTest {
                           : selectElement(random, List.copyOf(VALUES_BY_TYPE.keySet()))))
               .toList();
       String text = generateFile(random, format, columns);
-      Path file = Files.writeString(directory.resolve("input"), text);
-      Outcome expected =
-          readParts(
-              file,
-              List.of(FilePart.WHOLE_FILE),
-              (input, part) ->
-                  readRows(
-                      new DelimitedReader(input, part, format, columns, ZoneOffset.UTC, 0, false)));
+      Path file = directory.resolve("input");
+      Outcome expected = readWholeFile(file, text, format, columns);
       Outcome actual =
           readParts(
               file,
@@ -165,22 +159,40 @@ class FilePartTest {
       if (expected.errors().isEmpty()) {
         validFileCount++;
         assertThat(actual).as("seed %d:%n%s", seed, text).isEqualTo(expected);
-      } else if (expected.errors().getFirst().contains("invalid quoting")) {
-        // After a stray quote, a part can end before the line at which the whole file fails.
-        assertThat(actual.errors())
-            .as("seed %d:%n%s", seed, text)
-            .first()
-            .asString()
-            .containsPattern("invalid quoting|end marker");
       } else {
-        assertThat(actual.errors())
+        assertThat(actual.errors()).as("seed %d:%n%s", seed, text).isNotEmpty();
+        int lastLine = parseLineNumber(expected.errors().getFirst());
+        int firstLine = lastLine;
+        if (expected.errors().getFirst().contains("invalid quoting")) {
+          // A part can end inside the invalid record, and then reports an earlier line of it. The
+          // record starts after the longest valid prefix.
+          List<String> lines = List.of(text.split("(?<=\\n)|(?<=\\r)(?!\\n)", -1));
+          while (!readWholeFile(file, String.join("", lines.subList(0, firstLine - 1)), format, columns)
+              .errors()
+              .isEmpty()) {
+            firstLine--;
+          }
+        }
+        assertThat(parseLineNumber(actual.errors().getFirst()))
             .as("seed %d:%n%s", seed, text)
-            .first()
-            .asString()
-            .startsWith(expected.errors().getFirst().split(":")[0] + ":");
+            .isBetween(firstLine, lastLine);
       }
     }
     assertThat(validFileCount).isBetween(SEED_COUNT / 3, SEED_COUNT - 1);
+  }
+
+  /** Writes {@code text} to {@code file}, and reads it with one character parser. */
+  private Outcome readWholeFile(
+      Path file, String text, TextFormat format, List<TableColumn> columns) throws IOException {
+    return readParts(
+        Files.writeString(file, text),
+        List.of(FilePart.WHOLE_FILE),
+        (input, part) ->
+            readRows(new DelimitedReader(input, part, format, columns, ZoneOffset.UTC, 0, false)));
+  }
+
+  private static int parseLineNumber(String error) {
+    return Integer.parseInt(error.substring(0, error.indexOf(':')).replaceAll("\\D", ""));
   }
 
   private static String generateFile(
