@@ -1,16 +1,16 @@
 package io.crossdock.cli;
 
-import io.crossdock.rpc.RecordCodec;
-import io.crossdock.vector.DataType;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
-import com.google.common.collect.Sets;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.vector.DataType;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 

@@ -167,7 +167,8 @@ class FilePartTest {
           // A part can end inside the invalid record, and then reports an earlier line of it. The
           // record starts after the longest valid prefix.
           List<String> lines = List.of(text.split("(?<=\\n)|(?<=\\r)(?!\\n)", -1));
-          while (!readWholeFile(file, String.join("", lines.subList(0, firstLine - 1)), format, columns)
+          while (!readWholeFile(
+                  file, String.join("", lines.subList(0, firstLine - 1)), format, columns)
               .errors()
               .isEmpty()) {
             firstLine--;

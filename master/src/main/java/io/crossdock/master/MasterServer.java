@@ -3,6 +3,7 @@ package io.crossdock.master;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.exchange.SegmentClient;
@@ -40,7 +41,6 @@ import io.crossdock.metastore.lease.LeaseManager;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.metastore.warehouse.WriteIntent;
-import io.crossdock.protocol.EvictFiles;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
 import io.crossdock.rpc.Connection;
@@ -56,6 +56,7 @@ import io.crossdock.scheduler.admission.DemandQueue;
 import io.crossdock.scheduler.derived.DerivedCatalog;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.scheduler.job.JobSummary;
+import io.crossdock.scheduler.membership.DeletionBroadcaster;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.MasterChanges;
 import io.crossdock.scheduler.membership.MasterGroup;
@@ -178,7 +179,12 @@ public final class MasterServer implements AutoCloseable {
             warehouse.getLease());
     GarbageCollector collector =
         new GarbageCollector(log, blobStore, context.tableStore(), masters::getPinnedFiles);
-    collector.setDeletionListener(this::evictCachedFiles);
+    DeletionBroadcaster deletions =
+        new DeletionBroadcaster(
+            Ticker.systemTicker(),
+            (worker, message) -> worker.connection().send(Lane.BATCH, message));
+    workers.addListener(deletions);
+    collector.setDeletionListener(deletions::publishDeletion);
 
     SnapshotExpirer expirer = new SnapshotExpirer(context);
     RecentQueries recentQueries = new RecentQueries();
@@ -431,13 +437,6 @@ public final class MasterServer implements AutoCloseable {
       case FindLiveJobs request ->
           Thread.startVirtualThread(() -> replyWithLiveJobs(request, context));
       default -> forwardToScheduler(message, context);
-    }
-  }
-
-  private void evictCachedFiles(List<String> locations) {
-    EvictFiles message = new EvictFiles(locations);
-    if (!message.locations().isEmpty()) {
-      workers.getLiveWorkers().forEach(worker -> worker.connection().send(Lane.CONTROL, message));
     }
   }
 

@@ -24,7 +24,8 @@ final class CopyRoundingTest {
         Session session = cluster.openSession("master-1")) {
       runSql(session, "CREATE TABLE scans (a timestamp(0), b timestamptz(1), c time(2))");
       runSql(session, "COPY scans FROM '%s' (FORMAT csv)".formatted(file));
-      assertThat(runSql(session, "SELECT a::text, (b AT TIME ZONE 'UTC')::text, c::text FROM scans"))
+      assertThat(
+              runSql(session, "SELECT a::text, (b AT TIME ZONE 'UTC')::text, c::text FROM scans"))
           .containsExactly("2026-01-01 10:00:01|2026-01-01 10:00:00.6|10:00:00.13");
     }
   }

@@ -178,7 +178,7 @@ public final class WorkerServer implements AutoCloseable {
         EvictFiles.class,
         (message, _) -> {
           diskCache.evictFiles(message.locations());
-          derivedData.evictFiles(message.locations());
+          derivedData.evictFiles(message);
           connectors.evictFiles(message.locations());
         });
     HeapGuard.addPool(memoryPool);

@@ -8,6 +8,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.crossdock.connectors.cache.ExtentFile.ExtentKey;
+import io.crossdock.storage.BlobLocations;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
@@ -377,12 +378,8 @@ final class DiskCache {
   }
 
   private boolean isRecentlyDeleted(String location) {
-    for (int end = location.length(); end > 0; end = location.lastIndexOf('/', end - 1)) {
-      if (deletedLocations.getIfPresent(location.substring(0, end)) != null) {
-        return true;
-      }
-    }
-    return false;
+    return BlobLocations.streamPrefixes(location)
+        .anyMatch(prefix -> deletedLocations.getIfPresent(prefix) != null);
   }
 
   synchronized Set<String> listLocations() {

@@ -1,9 +1,9 @@
 package io.crossdock.execution.aggregate;
 
-import io.crossdock.execution.aggregate.accumulator.KeyedExtremeAccumulator;
 import io.crossdock.execution.aggregate.accumulator.Accumulator;
 import io.crossdock.execution.aggregate.accumulator.BitwiseAccumulator;
 import io.crossdock.execution.aggregate.accumulator.CountAccumulator;
+import io.crossdock.execution.aggregate.accumulator.KeyedExtremeAccumulator;
 import io.crossdock.execution.aggregate.accumulator.PrimitiveExtremeAccumulator;
 import io.crossdock.execution.aggregate.accumulator.SingleValueAccumulator;
 import io.crossdock.execution.aggregate.accumulator.StateWords;

@@ -322,6 +322,7 @@ final class CopyPolicy {
             .orElse(null),
         bucketCount,
         List.copyOf(group.files()),
+        snapshot.hashDirectories(group.files()),
         snapshot.countRows(group.files()));
   }
 

@@ -165,7 +165,8 @@ final class ExpressionConverter {
     return switch (construct) {
       case Construct.Constant _, Construct.Parameter _ -> convertLeaf(construct);
       case Construct.OuterColumn reference -> context.getOuterColumn(reference);
-      case Construct.OuterAggregate _, Construct.BoundArgument _ -> context.getBoundValue(construct);
+      case Construct.OuterAggregate _, Construct.BoundArgument _ ->
+          context.getBoundValue(construct);
       case Construct.AggregateBinding(int id) ->
           convertBinding(new Construct.OuterAggregate(id), operands);
       case Construct.ArgumentBinding binding -> convertBinding(binding.reference(), operands);

@@ -1,7 +1,5 @@
 package io.crossdock.sql.validation;
 
-import io.crossdock.sql.syntax.SetReturningFunctions;
-import java.util.ArrayList;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.sql.FunctionDefinition;
 import io.crossdock.sql.QualifiedName;
@@ -12,6 +10,7 @@ import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +107,9 @@ final class FunctionExpander {
     for (int index : boundIndexes) {
       expansion =
           SyntaxNodes.createCall(
-              new Construct.ArgumentBinding(new Construct.BoundArgument(depth, index)), arguments.get(index), expansion);
+              new Construct.ArgumentBinding(new Construct.BoundArgument(depth, index)),
+              arguments.get(index),
+              expansion);
     }
     return expansion;
   }

@@ -1,10 +1,10 @@
 package io.crossdock.execution.aggregate.accumulator;
 
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowVector;
