@@ -165,12 +165,13 @@ class FilePartTest {
         int firstLine = lastLine;
         if (expected.errors().getFirst().contains("invalid quoting")) {
           // A part can end inside the invalid record, and then reports an earlier line of it. The
-          // record starts after the longest valid prefix.
+          // search for its end starts after the longest valid prefix that ends with a line feed.
           List<String> lines = List.of(text.split("(?<=\\n)|(?<=\\r)(?!\\n)", -1));
-          while (!readWholeFile(
-                  file, String.join("", lines.subList(0, firstLine - 1)), format, columns)
-              .errors()
-              .isEmpty()) {
+          while ((firstLine > 1 && lines.get(firstLine - 2).endsWith("\r"))
+              || !readWholeFile(
+                      file, String.join("", lines.subList(0, firstLine - 1)), format, columns)
+                  .errors()
+                  .isEmpty()) {
             firstLine--;
           }
         }

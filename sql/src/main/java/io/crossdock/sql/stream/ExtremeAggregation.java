@@ -88,63 +88,37 @@ final class ExtremeAggregation {
   }
 
   private static boolean isExtreme(AggregateCall call) {
-    return Set.of("min", "max").contains(call.name())
-        && call.arguments().size() == 1
-        && !call.output().type().containsType(DataType::isJson);
+    return Set.of("min", "max", "min_by", "max_by").contains(call.name())
+        && call.arguments().stream()
+            .noneMatch(argument -> argument.type().containsType(DataType::isJson));
   }
 
   private Extreme createExtreme(AggregateCall call, Column output) {
-    Expression argument = call.arguments().getFirst();
-    Expression value =
-        call.filter() == null
-            ? argument
-            : new Expression.Case(
-                List.of(new Expression.When(call.filter(), argument)),
-                Expression.Literal.ofNull(argument.type()));
-    // The store sorts by a prefix of the first key, which a row value does not have.
-    List<Expression> sortValues =
-        hasNonNullFirstField(argument)
-            ? List.of(new Expression.FieldAccess(value, 0), value)
-            : List.of(value);
-    List<SortKey> order =
-        sortValues.stream()
-            .map(sortValue ->
-                argumentColumns.computeIfAbsent(
-                    sortValue, _ -> ids.createColumn("value", sortValue.type())))
-            .map(column -> new SortKey(column, call.name().equals("min"), false))
-            .toList();
+    boolean isAscending = call.name().startsWith("min");
+    Expression argument = call.arguments().getLast();
+    Column key =
+        addArgumentColumn(
+            call.filter() == null
+                ? argument
+                : new Expression.Case(
+                    List.of(new Expression.When(call.filter(), argument)),
+                    Expression.Literal.ofNull(argument.type())));
+    SortKey keyOrder = new SortKey(key, isAscending, false);
+    if (call.arguments().size() == 1) {
+      return new Extreme(AggregateCall.of(output, call.name(), List.of(key)), List.of(keyOrder));
+    }
+    // The value decides between equal keys, with NULL as the largest.
+    Column value = addArgumentColumn(call.arguments().getFirst());
     return new Extreme(
-        AggregateCall.of(output, call.name(), List.of(order.getLast().column())), order);
+        AggregateCall.of(output, call.name(), List.of(value, key)),
+        value.equals(key)
+            ? List.of(keyOrder)
+            : List.of(keyOrder, new SortKey(value, isAscending, !isAscending)));
   }
 
-  /** Recognizes the argument that {@code max_by} and {@code min_by} expand to. */
-  private boolean hasNonNullFirstField(Expression argument) {
-    Expression definition = argument;
-    if (aggregate.input() instanceof PlanNode.Project project) {
-      definition =
-          project.assignments().stream()
-              .filter(assignment -> assignment.column().equals(argument))
-              .map(PlanNode.Assignment::expression)
-              .findFirst()
-              .orElse(argument);
-    }
-    return definition
-            instanceof Expression.Case(List<Expression.When> branches, Expression otherwise)
-        && otherwise.equals(Expression.Literal.ofNull(otherwise.type()))
-        && branches.size() == 1
-        && branches.getFirst()
-            instanceof
-            Expression.When(
-                Expression.Comparison(
-                    ComparisonOperator operator,
-                    Expression.Call nullCount,
-                    Expression zero),
-                Expression.Call row)
-        && operator == ComparisonOperator.EQUAL
-        && nullCount.name().equals("num_nulls")
-        && zero.equals(Expression.Literal.ofLong(nullCount.type(), 0))
-        && row.name().equals("row")
-        && nullCount.arguments().equals(row.arguments().stream().limit(1).toList());
+  private Column addArgumentColumn(Expression argument) {
+    return argumentColumns.computeIfAbsent(
+        argument, _ -> ids.createColumn("value", argument.type()));
   }
 
   /** The keys are first, so that their indexes also hold for a stage that stores fewer columns. */
