@@ -121,6 +121,7 @@ public final class InProcessCluster implements AutoCloseable {
             null,
             true,
             1L << 30,
+            0,
             null,
             CpuScheduler.DEFAULT_BATCH_SHARE);
     return WorkerServer.start(config, Duration.ZERO);

@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import java.io.File;
+import io.crossdock.storage.IoClass;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.ClusterCache;
 import io.crossdock.exchange.SegmentId;
@@ -75,6 +77,7 @@ import org.slf4j.LoggerFactory;
 /** One worker: its shared services, its registrations with the masters and its tasks. */
 public final class WorkerServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerServer.class);
+  private static final Duration DISK_CACHE_ADAPTATION_INTERVAL = Duration.ofMillis(500);
   private static final long HEARTBEAT_INTERVAL_MILLIS = 500;
   private static final long COLLECTION_INTERVAL_SECONDS = 10;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
@@ -119,7 +122,7 @@ public final class WorkerServer implements AutoCloseable {
     diskCache =
         new ClusterCache(
             new ClusterCache.Config(
-                dataDirectory.getCacheDirectory(), config.diskCacheBytes(), config.coreCount()),
+                dataDirectory.getCacheDirectory(), config.diskCacheBytes(), config.diskCacheBytes() + config.diskCacheGrowthBytes(), config.coreCount()),
             PeerDirectory.toCacheMember(info),
             blobStore,
             ioScheduler,
@@ -128,6 +131,7 @@ public final class WorkerServer implements AutoCloseable {
         new EntryStore(
             dataDirectory.getDerivedDirectory(),
             config.getDerivedDataLimitBytes(),
+            diskCache::getReclaimableBytes,
             Ticker.systemTicker());
     CopyReaders copyReaders = new CopyReaders(derivedEntries, transport);
     LocalBuckets buckets = new LocalBuckets(derivedEntries);
@@ -186,12 +190,12 @@ public final class WorkerServer implements AutoCloseable {
 
   /**
    * Deletes the segments that an earlier process has left in the data directory, and returns the
-   * usable bytes of its file system. Fails if a worker uses the directory.
+   * usable bytes of its file system, including those of the disk cache. Fails if a worker uses the directory.
    */
   public static long reclaimDiskSpace(Path dataDirectory) throws IOException {
     try (DataDirectory directory = DataDirectory.lock(dataDirectory)) {
       LocalFiles.deleteRecursively(directory.getSegmentDirectory());
-      return Files.getFileStore(dataDirectory).getUsableSpace();
+      return Files.getFileStore(dataDirectory).getUsableSpace() + ClusterCache.measureDirectory(directory.getCacheDirectory());
     }
   }
 
@@ -222,6 +226,9 @@ public final class WorkerServer implements AutoCloseable {
     transport.startAccepting();
     server.warmUp(warmUpDuration);
     server.masterLinks.applyList(new MasterList(0, config.masters()));
+    if (config.diskCacheGrowthBytes() > 0) {
+      server.scheduleRepeatedly(server::adaptDiskCache, DISK_CACHE_ADAPTATION_INTERVAL);
+    }
     server.scheduleRepeatedly(server::sendHeartbeats, Duration.ofMillis(HEARTBEAT_INTERVAL_MILLIS));
     server.scheduleRepeatedly(
         server::collectEndedJobs, Duration.ofSeconds(COLLECTION_INTERVAL_SECONDS));
@@ -257,6 +264,12 @@ public final class WorkerServer implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       LOG.warn("The warm-up failed, so the first tasks will be slower", e);
     }
+  }
+
+  /** Measures the free space on an I/O thread, so that a stalled disk delays no heartbeat. */
+  private void adaptDiskCache() {
+    File directory = context.config().dataDirectory().toFile();
+    context.ioScheduler().run(IoClass.QUERY, () -> diskCache.adaptCapacity(directory.getUsableSpace()));
   }
 
   private void scheduleRepeatedly(Runnable action, Duration interval) {

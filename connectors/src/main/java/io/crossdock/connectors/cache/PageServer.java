@@ -1,5 +1,6 @@
 package io.crossdock.connectors.cache;
 
+import io.crossdock.storage.IoClass;
 import io.crossdock.connectors.cache.CacheMessage.PagesReply;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
@@ -67,7 +68,12 @@ final class PageServer {
     if (cachedPages.isEmpty()) {
       origin.reply(new PagesReply(new int[0], false));
     } else {
-      ioScheduler.run(request.ioClass(), () -> sendPages(blob, cachedPages, origin));
+      ioScheduler.run(request.ioClass(), () -> {
+            sendPages(blob, cachedPages, origin);
+            if (request.ioClass() == IoClass.REPLICATION) {
+              disk.recordCopy(blob, cachedPages);
+            }
+          });
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.worker.derived;
 
+import java.util.function.LongSupplier;
 import com.google.common.base.Ticker;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.LocalFiles;
@@ -63,11 +64,16 @@ public final class EntryStore {
   final long limitBytes;
   private final Path directory;
   private final Ticker ticker;
+
+  /** The space that the disk cache yields on demand. */
+  private final LongSupplier reclaimableBytes;
+
   private final Map<String, Slot> slotsById = new ConcurrentHashMap<>();
   private final AtomicLong version = new AtomicLong();
 
   /** Deletes the entries of an earlier process, whose source files may have been erased since. */
-  public EntryStore(Path directory, long limitBytes, Ticker ticker) throws IOException {
+  public EntryStore(Path directory, long limitBytes, LongSupplier reclaimableBytes, Ticker ticker) throws IOException {
+    this.reclaimableBytes = reclaimableBytes;
     this.directory = directory;
     this.limitBytes = limitBytes;
     this.ticker = ticker;
@@ -160,7 +166,7 @@ public final class EntryStore {
   private long getAvailableBytes() {
     long usedBytes = slotsById.values().stream().mapToLong(slot -> slot.entry.getSizeBytes()).sum();
     return Math.min(
-            limitBytes, (directory.toFile().getParentFile().getUsableSpace() + usedBytes) / 3)
+            limitBytes, (directory.toFile().getParentFile().getUsableSpace() + reclaimableBytes.getAsLong() + usedBytes) / 3)
         - usedBytes;
   }
 
