@@ -103,6 +103,9 @@ public enum FeatureFlag {
   /** A lookup of stream rows skips the state files whose Bloom filter lacks the key. */
   STATE_KEY_FILTER,
 
+  /** A worker's JIT compiler does not inline the methods that process a whole batch. */
+  INLINING_DIRECTIVES,
+
   /** A new worker replays recent queries before it gets tasks. */
   WORKER_WARM_UP,
 

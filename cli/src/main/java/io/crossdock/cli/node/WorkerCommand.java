@@ -1,5 +1,6 @@
 package io.crossdock.cli.node;
 
+import io.crossdock.storage.FeatureFlag;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.cli.command.ByteSizeConverter;
@@ -120,6 +121,9 @@ public final class WorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     long freeBytes = WorkerServer.reclaimDiskSpace(node.createDataDirectory());
+    if (FeatureFlag.INLINING_DIRECTIVES.isEnabled()) {
+      InliningDirectives.installDirectives(node.dataDirectory);
+    }
     WorkerServer worker =
         WorkerServer.start(
             new WorkerConfig(
