@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * Assigns each section of a file to two owners, by rendezvous hashing of the worker names. Masters
  * and workers compute the same owners without a message. When a worker leaves, each of its sections
- * passes to its second owner, and no other section changes its first owner. Immutable.
+ * passes to its second owner, and no other section changes its first owner. Thread-safe.
  */
 public final class CachePlacement {
   /**
@@ -19,7 +19,12 @@ public final class CachePlacement {
 
   private static final HashFunction HASH = Hashing.farmHashFingerprint64();
 
+  private record LocationHash(String location, long hash) {}
+
   private final long[] workerHashes;
+
+  /** The sections of a file are placed consecutively, and hashing its location dominates. */
+  private volatile LocationHash lastLocation = hashLocation("");
 
   /** Requires at least one name. The order of the names does not affect the owners. */
   public CachePlacement(List<String> workerNames) {
@@ -29,7 +34,12 @@ public final class CachePlacement {
 
   /** Returns the owners of the section of {@code location} that starts at {@code startOffset}. */
   public Owners findOwners(String location, long startOffset) {
-    long sectionHash = mixBits(HASH.hashUnencodedChars(location).asLong() + startOffset);
+    LocationHash hashed = lastLocation;
+    if (!hashed.location().equals(location)) {
+      hashed = hashLocation(location);
+      lastLocation = hashed;
+    }
+    long sectionHash = mixBits(hashed.hash() + startOffset);
     int firstIndex = 0;
     int secondIndex = 0;
     long firstScore = Long.MIN_VALUE;
@@ -47,6 +57,10 @@ public final class CachePlacement {
       }
     }
     return new Owners(firstIndex, secondIndex, sectionHash);
+  }
+
+  private static LocationHash hashLocation(String location) {
+    return new LocationHash(location, HASH.hashUnencodedChars(location).asLong());
   }
 
   private static long mixBits(long value) {
