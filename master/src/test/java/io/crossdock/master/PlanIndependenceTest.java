@@ -143,9 +143,11 @@ class PlanIndependenceTest {
           """
           CREATE TABLE samples AS SELECT CASE WHEN i < 3 THEN 4 ELSE nullif(i % 4, 3) END AS g,
             CASE WHEN i % 4 > 0 THEN (i * 7919 % 101 - 50)::int END AS n, (i % 997 * 0.01)::numeric(9, 2) AS amount,
-            (ARRAY['-Infinity', '-0', '0', '2.5', 'Infinity', 'NaN', NULL])[i % 7 + 1]::float8 AS x, 'v' || i % 13 AS label
+            (ARRAY['-Infinity', '-0', '0', '2.5', 'Infinity', 'NaN', NULL])[i % 7 + 1]::float8 AS x, 'v' || i % 13 AS label,
+            CASE WHEN i % 4 > 0 THEN i::bigint * 7919 % 100003 - 30000 END AS wide
           FROM generate_series(1, 200000) i;
-          CREATE TABLE labels AS SELECT DISTINCT label FROM samples
+          CREATE TABLE labels AS SELECT DISTINCT label FROM samples;
+          SET disabled_rewrites = 'percentile_selection'
           """);
       String fractions = "(ARRAY[0, 0.1, 0.25, 0.33333, 0.45, 0.5, 0.75, 1])";
       Map<String, List<String>> expectedRows = new LinkedHashMap<>();
@@ -157,6 +159,11 @@ class PlanIndependenceTest {
               "percentile_cont%s WITHIN GROUP (ORDER BY x DESC) FROM samples",
               "percentile_disc%s WITHIN GROUP (ORDER BY x) FROM samples",
               "percentile_disc%s WITHIN GROUP (ORDER BY label) FROM samples",
+              "g, percentile_cont%s WITHIN GROUP (ORDER BY wide) FROM samples GROUP BY g ORDER BY g",
+              "g, max(n), percentile_disc%s WITHIN GROUP (ORDER BY wide DESC) FROM samples GROUP BY g ORDER BY g",
+              "percentile_cont%s WITHIN GROUP (ORDER BY x * wide) FILTER (WHERE n > 0) FROM samples",
+              "percentile_disc%s WITHIN GROUP (ORDER BY x * wide) FROM samples",
+              "percentile_cont%s WITHIN GROUP (ORDER BY wide) FILTER (WHERE g = 5) FROM samples",
               "percentile_cont%s WITHIN GROUP (ORDER BY amount) FILTER (WHERE amount IN (0.01, 5, 9)) FROM samples",
               "percentile_cont%s WITHIN GROUP (ORDER BY n) FILTER (WHERE g = 4) FROM samples",
               "percentile_disc%s WITHIN GROUP (ORDER BY n) FILTER (WHERE g = 5) FROM samples",

@@ -1,5 +1,6 @@
 package io.crossdock.execution.function;
 
+import io.crossdock.execution.function.kernel.Kernels;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
 import static io.crossdock.execution.function.kernel.Trait.ACCEPTS_NULL;
@@ -99,6 +100,9 @@ final class GeneralFunctions {
             "hash_bucket",
             "A hash of the other arguments, from 0 to below the first. Values that `GROUP BY` finds equal, NULL included, have the same bucket.")
         .add("integer, any... -> integer", _ -> createBucketKernel(), ACCEPTS_NULL);
+    table
+        .define("order_bucket", "A non-decreasing function with 256 results per power of two.")
+        .add("double -> integer", _ -> GeneralFunctions::computeOrderBuckets);
     table
         .define(
             "iceberg_transform",
@@ -253,6 +257,16 @@ final class GeneralFunctions {
       if (ValueOrder.compareRows(arguments[0], i, arguments[1], i) == 0) {
         result.setNull(i);
       }
+    }
+  }
+
+  private static void computeOrderBuckets(FlatVector[] arguments, int rowCount, FlatVector result) {
+    double[] values = Kernels.getDoubles(arguments[0]);
+    int[] buckets = Kernels.resetInts(result, rowCount);
+    for (int i = 0; i < rowCount; i++) {
+      // The sign, the exponent and 8 bits of the significand.
+      long bits = Double.doubleToLongBits(values[i]);
+      buckets[i] = (int) ((bits ^ ((bits >> 63) >>> 1)) >> 44);
     }
   }
 

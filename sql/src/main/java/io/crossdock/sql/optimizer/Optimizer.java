@@ -90,7 +90,7 @@ public final class Optimizer {
     if (settings.isEnabled(Rewrite.WINDOW_AGGREGATION)) {
       result = new WindowAggregationRewriter(estimator, idAllocator).rewritePlan(result);
     }
-    result = new PercentileRewriter(estimator, settings, idAllocator).separateCountedCalls(result);
+    result = new PercentileRewriter(estimator, settings, idAllocator).repeatLargeInputs(result);
     if (settings.isEnabled(Rewrite.DISTINCT_SPLITTING)) {
       result = new DistinctAggregateSplitter(estimator, idAllocator).rewritePlan(result);
     }

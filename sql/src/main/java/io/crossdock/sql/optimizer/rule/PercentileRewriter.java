@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer.rule;
 
+import io.crossdock.vector.TypeKind;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.AggregateCall;
@@ -43,6 +44,9 @@ public final class PercentileRewriter {
   /** Sorting a row costs about as much as counting this many. */
   private static final int MIN_ROWS_PER_COUNT = 16;
 
+  /** The results of {@code order_bucket} for values within a factor of 16. */
+  private static final int BUCKETS_PER_GROUP = 1024;
+
   private static final int MAX_SCAN_COUNT = 8;
 
   private static final Set<PhysicalType> SELECTABLE_TYPES =
@@ -80,10 +84,15 @@ public final class PercentileRewriter {
   }
 
   /**
-   * Gives the percentiles that can be counted an aggregation of their own, if they would otherwise
-   * sort all rows. Requires a plan whose joins are not planned.
+   * Scans an input several times if its percentiles would otherwise sort all rows. Requires a plan
+   * whose joins are not planned.
    */
-  public PlanNode separateCountedCalls(PlanNode plan) {
+  public PlanNode repeatLargeInputs(PlanNode plan) {
+    return narrowToBuckets(separateCountedCalls(plan));
+  }
+
+  /** Gives the percentiles of each input that can be counted an aggregation of their own. */
+  private PlanNode separateCountedCalls(PlanNode plan) {
     PlanNode node = Plans.mapChangedInputs(plan, this::separateCountedCalls);
     if (!(node instanceof Aggregate aggregate)) {
       return node;
@@ -91,7 +100,8 @@ public final class PercentileRewriter {
     Map<Optional<Input>, List<AggregateCall>> callsByInput = new LinkedHashMap<>();
     for (AggregateCall call : aggregate.calls()) {
       boolean isCounted =
-          !splitCall(call, new ArrayList<>()).isEmpty() && prefersCounts(aggregate, Input.of(call));
+          !splitCall(call, new ArrayList<>()).isEmpty()
+              && (prefersCounts(aggregate, Input.of(call)) || prefersBuckets(aggregate, Input.of(call)));
       callsByInput
           .computeIfAbsent(
               isCounted ? Optional.of(Input.of(call)) : Optional.empty(), _ -> new ArrayList<>())
@@ -99,25 +109,61 @@ public final class PercentileRewriter {
     }
     return callsByInput.size() > 1
             && callsByInput.size() <= MAX_SCAN_COUNT
-            && !fitsMemory(aggregate.input(), callsByInput.size())
-            && Repeatability.isRepeatable(aggregate.input())
-            && aggregate.findNodes(PlanNode.ExchangeRead.class).isEmpty()
-            && aggregate.groupKeys().stream().allMatch(Column::hasExactEquality)
+            && isWorthRepeating(aggregate, callsByInput.size())
             && aggregate.calls().stream().allMatch(AggregateBranches::hasCombinableResult)
         ? AggregateBranches.splitCalls(aggregate, callsByInput.values(), ids)
         : node;
   }
 
+  private boolean isWorthRepeating(Aggregate aggregate, int columnCount) {
+    return !(settings.isEnabled(Rewrite.PERCENTILE_SELECTION) && fitsMemory(aggregate.input(), columnCount))
+        && Repeatability.isRepeatable(aggregate.input())
+        && aggregate.findNodes(PlanNode.ExchangeRead.class).isEmpty()
+        && aggregate.groupKeys().stream().allMatch(Column::hasExactEquality);
+  }
+
+  /** Plans the aggregations that have only percentiles of one input with many distinct values. */
+  private PlanNode narrowToBuckets(PlanNode plan) {
+    PlanNode node = Plans.mapChangedInputs(plan, this::narrowToBuckets);
+    if (!(node instanceof Aggregate aggregate) || aggregate.calls().isEmpty()) {
+      return node;
+    }
+    List<Percentile> percentiles = new ArrayList<>();
+    List<Assignment> arrays = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      List<Percentile> parts = splitCall(call, arrays);
+      if (parts.isEmpty() || !Input.of(call).equals(Input.of(aggregate.calls().getFirst()))) {
+        return node;
+      }
+      percentiles.addAll(parts);
+    }
+    Input input = Input.of(aggregate.calls().getFirst());
+    if (prefersCounts(aggregate, input) || !prefersBuckets(aggregate, input) || !isWorthRepeating(aggregate, 1)) {
+      return node;
+    }
+    PercentileWindows windows = new PercentileWindows(aggregate.input(), aggregate.groupKeys(), ids);
+    List<AggregateCall> calls = windows.createBucketedCalls(input, percentiles);
+    PlanNode result = new Aggregate(windows.getNode(), aggregate.groupKeys(), calls, aggregate.step());
+    return Plans.selectColumns(Plans.addColumns(result, arrays), aggregate.getOutputColumns());
+  }
+
   private boolean prefersCounts(Aggregate aggregate, Input input) {
     Column value = input.order().column();
-    if (!settings.isEnabled(Rewrite.PERCENTILE_COUNTING) || !ValueCounts.isSupported(value)) {
-      return false;
-    }
-    Estimate estimate = estimator.getEstimate(aggregate.input());
-    double groupCount =
-        estimate.getGroupCount(Plans.concatenate(aggregate.groupKeys(), List.of(value)));
-    return estimate.rowCount()
-        >= Math.max(CostModel.SINGLE_TASK_ROW_COUNT, MIN_ROWS_PER_COUNT * groupCount);
+    return ValueCounts.isSupported(value)
+        && hasFewCounts(aggregate.input(), Plans.concatenate(aggregate.groupKeys(), List.of(value)), 1);
+  }
+
+  private boolean prefersBuckets(Aggregate aggregate, Input input) {
+    DataType type = input.order().column().type();
+    return (type.equals(DataType.DOUBLE) || type.isInteger() || ValueCounts.fitsDouble(type))
+        && hasFewCounts(aggregate.input(), aggregate.groupKeys(), BUCKETS_PER_GROUP);
+  }
+
+  private boolean hasFewCounts(PlanNode rows, List<Column> keys, int countsPerKey) {
+    Estimate estimate = estimator.getEstimate(rows);
+    double groupCount = estimate.getGroupCount(keys) * countsPerKey;
+    return settings.isEnabled(Rewrite.PERCENTILE_COUNTING)
+        && estimate.rowCount() >= Math.max(CostModel.SINGLE_TASK_ROW_COUNT, MIN_ROWS_PER_COUNT * groupCount);
   }
 
   public PlanNode rewritePlan(PlanNode plan) {

@@ -1,5 +1,10 @@
 package io.crossdock.sql.optimizer.rule;
 
+import static java.util.Objects.requireNonNull;
+import io.crossdock.sql.decorrelation.PlanCopier;
+import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.plan.JoinType;
+import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.AggregateCall;
@@ -28,6 +33,9 @@ final class PercentileWindows {
   private static final Expression ONE =
       new Literal(DataType.DOUBLE, new ScalarValue.DoubleValue(1));
 
+  /** A row stands for the ranks from {@code first} to {@code last} of {@code count} values. */
+  private record Ranks(SortKey order, Column first, Column last, Column count) {}
+
   private final List<Column> groupKeys;
   private final IdAllocator ids;
   private PlanNode node;
@@ -44,13 +52,8 @@ final class PercentileWindows {
 
   /** Returns the aggregate calls that compute {@code percentiles} from {@link #getNode}. */
   List<AggregateCall> createCalls(PercentileRewriter.Input input, List<Percentile> percentiles) {
-    Column filter = input.filter();
-    // A row that fails the filter is NULL, which sorts last and is not counted.
-    Column value =
-        filter == null
-            ? input.order().column()
-            : addColumn(Expressions.selectIf(filter, input.order().column()));
-    SortKey order = new SortKey(value, input.order().isAscending(), false);
+    SortKey order = filterValues(input);
+    Column value = order.column();
     Column rowNumber = ids.createColumn("row_number", DataType.BIGINT);
     Column count = ids.createColumn("count", DataType.BIGINT);
     node =
@@ -63,8 +66,18 @@ final class PercentileWindows {
                     rowNumber, "row_number", List.of(), null, false, LogicalNodes.DEFAULT_FRAME),
                 new WindowCall(
                     count, "count", List.of(value), null, false, LogicalNodes.WHOLE_PARTITION)));
-    Expression rank = new Expression.Cast(rowNumber, DataType.DOUBLE);
-    return selectRanks(percentiles, order, rank, rank, count);
+    Column rank = addColumn(new Expression.Cast(rowNumber, DataType.DOUBLE));
+    return selectRanks(percentiles, new Ranks(order, rank, rank, count));
+  }
+
+  /** A row that fails the filter is NULL, which sorts last and is not counted. */
+  private SortKey filterValues(PercentileRewriter.Input input) {
+    Column filter = input.filter();
+    Column value = input.order().column();
+    return new SortKey(
+        filter == null ? value : addColumn(Expressions.selectIf(filter, value)),
+        input.order().isAscending(),
+        false);
   }
 
   /**
@@ -73,6 +86,42 @@ final class PercentileWindows {
    */
   List<AggregateCall> createCountedCalls(
       PercentileRewriter.Input input, List<Percentile> percentiles) {
+    return selectRanks(percentiles, countValues(input));
+  }
+
+  /**
+   * Like {@link #createCountedCalls}, for numbers that seldom repeat. A copy of the node counts
+   * them in buckets, and only the rows of the buckets that hold a percentile are sorted.
+   */
+  List<AggregateCall> createBucketedCalls(PercentileRewriter.Input input, List<Percentile> percentiles) {
+    SortKey order = filterValues(input);
+    Column bucket = addColumn(createCall("order_bucket", TypeCoercion.coerce(order.column(), DataType.DOUBLE)));
+    PlanCopier copier = new PlanCopier(ids);
+    PercentileWindows buckets = new PercentileWindows(copier.copyPlan(node), copier.getCopies(groupKeys), ids);
+    SortKey bucketOrder = new SortKey(copier.getCopy(bucket), order.isAscending(), false);
+    Ranks ranks = buckets.countValues(new PercentileRewriter.Input(bucketOrder, null));
+    // A group without a value keeps its bucket of NULLs, so that it has a result row.
+    List<Expression> conditions = new ArrayList<>();
+    conditions.add(new Expression.Comparison(ComparisonOperator.LESS, ranks.count(), ONE));
+    buckets.selectRanks(percentiles, ranks).forEach(call -> conditions.add(requireNonNull(call.filter())));
+
+    List<Column> keys = Plans.concatenate(groupKeys, List.of(bucket));
+    PlanNode rows =
+        LogicalNodes.createJoin(
+            JoinType.INNER,
+            node,
+            new PlanNode.Filter(buckets.node, new Expression.Or(conditions)),
+            keys.stream()
+                .<Expression>map(key -> new Expression.Comparison(ComparisonOperator.NOT_DISTINCT, key, copier.getCopy(key)))
+                .toList(),
+            null);
+    Column rowNumber = ids.createColumn("row_number", DataType.BIGINT);
+    node = LogicalNodes.addRowNumber(rows, keys, List.of(order), rowNumber);
+    Column rank = addColumn(createCall("+", createCall("-", ranks.first(), ONE), rowNumber));
+    return selectRanks(percentiles, new Ranks(order, rank, rank, ranks.count()));
+  }
+
+  private Ranks countValues(PercentileRewriter.Input input) {
     ValueCounts counts = ValueCounts.countValues(node, groupKeys, input, ids);
     WindowCall runningCount = createSum(counts.count(), LogicalNodes.DEFAULT_FRAME);
     WindowCall totalCount = createSum(counts.count(), LogicalNodes.WHOLE_PARTITION);
@@ -82,7 +131,7 @@ final class PercentileWindows {
     Column lastRank = addColumn(new Expression.Cast(runningCount.output(), DataType.DOUBLE));
     Column firstRank = addColumn(createCall("+", createCall("-", lastRank, counts.count()), ONE));
     Column count = addColumn(new Expression.Cast(totalCount.output(), DataType.DOUBLE));
-    return selectRanks(percentiles, counts.order().getFirst(), firstRank, lastRank, count);
+    return new Ranks(counts.order().getFirst(), firstRank, lastRank, count);
   }
 
   private WindowCall createSum(Column count, WindowCall.Frame frame) {
@@ -90,13 +139,11 @@ final class PercentileWindows {
     return new WindowCall(ids.createColumn("sum", type), "sum", List.of(count), null, false, frame);
   }
 
-  /** Each row of the node stands for the values from {@code firstRank} to {@code lastRank}. */
-  private List<AggregateCall> selectRanks(
-      List<Percentile> percentiles,
-      SortKey order,
-      Expression firstRank,
-      Expression lastRank,
-      Column count) {
+  private List<AggregateCall> selectRanks(List<Percentile> percentiles, Ranks ranks) {
+    SortKey order = ranks.order();
+    Column firstRank = ranks.first();
+    Column lastRank = ranks.last();
+    Column count = ranks.count();
     UnaryOperator<Expression> hasRank =
         rank ->
             new Expression.And(

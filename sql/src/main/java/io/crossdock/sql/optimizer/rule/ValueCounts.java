@@ -41,7 +41,7 @@ record ValueCounts(PlanNode node, List<SortKey> order, Column count) {
     if (rows instanceof PlanNode.Project project
         && !groupKeys.contains(value)
         && Plans.getDefinitions(project).get(value) instanceof Expression.Cast cast
-        && isLossless(cast)) {
+        && cast.type().equals(DataType.DOUBLE) && fitsDouble(cast.operand().type())) {
       // Integers index an array, which is several times faster than hashing their conversions.
       counted = ids.createColumn("value", cast.operand().type());
       keyedRows =
@@ -79,15 +79,12 @@ record ValueCounts(PlanNode node, List<SortKey> order, Column count) {
         count);
   }
 
-  /** Returns true if {@code cast} maps distinct exact numbers to distinct doubles. */
-  private static boolean isLossless(Expression.Cast cast) {
-    DataType source = cast.operand().type();
-    return cast.type().equals(DataType.DOUBLE)
-        && switch (source.kind()) {
-          case SMALLINT, INTEGER -> true;
-          case NUMERIC ->
-              !source.isUnconstrainedNumeric() && source.precision() <= MAX_DOUBLE_DIGITS;
-          default -> false;
-        };
+  /** Returns true if distinct numbers of {@code type} are converted to distinct doubles. */
+  static boolean fitsDouble(DataType type) {
+    return switch (type.kind()) {
+      case SMALLINT, INTEGER -> true;
+      case NUMERIC -> !type.isUnconstrainedNumeric() && type.precision() <= MAX_DOUBLE_DIGITS;
+      default -> false;
+    };
   }
 }
