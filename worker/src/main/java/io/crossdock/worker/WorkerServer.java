@@ -1,7 +1,5 @@
 package io.crossdock.worker;
 
-import java.io.File;
-import io.crossdock.storage.IoClass;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.ClusterCache;
 import io.crossdock.exchange.SegmentId;
@@ -41,6 +39,7 @@ import io.crossdock.rpc.TransportConfig;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.FeatureFlag;
+import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.storage.LocalFiles;
 import io.crossdock.storage.PackingBlobStore;
@@ -56,6 +55,7 @@ import io.crossdock.worker.derived.DerivedDataService;
 import io.crossdock.worker.derived.EntryStore;
 import io.crossdock.worker.derived.LocalBuckets;
 import io.crossdock.worker.stream.StreamWorker;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,7 +122,10 @@ public final class WorkerServer implements AutoCloseable {
     diskCache =
         new ClusterCache(
             new ClusterCache.Config(
-                dataDirectory.getCacheDirectory(), config.diskCacheBytes(), config.diskCacheBytes() + config.diskCacheGrowthBytes(), config.coreCount()),
+                dataDirectory.getCacheDirectory(),
+                config.diskCacheBytes(),
+                config.diskCacheBytes() + config.diskCacheGrowthBytes(),
+                config.coreCount()),
             PeerDirectory.toCacheMember(info),
             blobStore,
             ioScheduler,
@@ -190,12 +193,14 @@ public final class WorkerServer implements AutoCloseable {
 
   /**
    * Deletes the segments that an earlier process has left in the data directory, and returns the
-   * usable bytes of its file system, including those of the disk cache. Fails if a worker uses the directory.
+   * usable bytes of its file system, including those of the disk cache. Fails if a worker uses the
+   * directory.
    */
   public static long reclaimDiskSpace(Path dataDirectory) throws IOException {
     try (DataDirectory directory = DataDirectory.lock(dataDirectory)) {
       LocalFiles.deleteRecursively(directory.getSegmentDirectory());
-      return Files.getFileStore(dataDirectory).getUsableSpace() + ClusterCache.measureDirectory(directory.getCacheDirectory());
+      return Files.getFileStore(dataDirectory).getUsableSpace()
+          + ClusterCache.measureDirectory(directory.getCacheDirectory());
     }
   }
 
@@ -269,7 +274,9 @@ public final class WorkerServer implements AutoCloseable {
   /** Measures the free space on an I/O thread, so that a stalled disk delays no heartbeat. */
   private void adaptDiskCache() {
     File directory = context.config().dataDirectory().toFile();
-    context.ioScheduler().run(IoClass.QUERY, () -> diskCache.adaptCapacity(directory.getUsableSpace()));
+    context
+        .ioScheduler()
+        .run(IoClass.QUERY, () -> diskCache.adaptCapacity(directory.getUsableSpace()));
   }
 
   private void scheduleRepeatedly(Runnable action, Duration interval) {

@@ -182,7 +182,8 @@ public final class DashboardLoad {
       }
     }
     requireNonNull(streamTotals.get(refresh.range().tile()))
-        .forEach((label, totals) -> totalsByLabel.merge(DashboardTile.formatKey(label), totals, Totals::addTotals));
+        .forEach((label, totals) ->
+            totalsByLabel.merge(DashboardTile.formatKey(label), totals, Totals::addTotals));
     return QueryResult.of(
         totalsByLabel.entrySet().stream()
             .sorted(

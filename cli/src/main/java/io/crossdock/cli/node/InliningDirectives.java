@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stops the optimizing compiler from inlining the methods that process a whole batch. One call per
- * batch costs almost nothing, whereas an inlined loop is compiled again with each caller. Outside the
- * JDK, no annotation has this effect. See journal/runtime-overhead.md.
+ * batch costs almost nothing, whereas an inlined loop is compiled again with each caller. Outside
+ * the JDK, no annotation has this effect. See journal/runtime-overhead.md.
  */
 final class InliningDirectives {
   private static final Logger LOG = LoggerFactory.getLogger(InliningDirectives.class);

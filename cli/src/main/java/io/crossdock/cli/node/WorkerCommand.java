@@ -1,11 +1,11 @@
 package io.crossdock.cli.node;
 
-import io.crossdock.storage.FeatureFlag;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.cli.command.ByteSizeConverter;
 import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.worker.WorkerServer;
 import io.crossdock.worker.context.WorkerConfig;
 import java.io.IOException;
@@ -139,7 +139,8 @@ public final class WorkerCommand implements Callable<Integer> {
                 node.readS3Config(),
                 isColumnCacheEnabled,
                 computeDiskCacheBytes(freeBytes, MIN_DISK_CACHE_FRACTION),
-                computeDiskCacheBytes(freeBytes, MAX_DISK_CACHE_FRACTION) - computeDiskCacheBytes(freeBytes, MIN_DISK_CACHE_FRACTION),
+                computeDiskCacheBytes(freeBytes, MAX_DISK_CACHE_FRACTION)
+                    - computeDiskCacheBytes(freeBytes, MIN_DISK_CACHE_FRACTION),
                 node.tls.createContext(),
                 batchShare),
             Duration.ofSeconds(warmUpSeconds));
@@ -161,7 +162,8 @@ public final class WorkerCommand implements Callable<Integer> {
   private long computeDiskCacheBytes(long freeBytes, double fraction) {
     return requireNonNullElse(
         diskCacheBytes,
-        Math.min((long) (freeBytes * fraction), poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE));
+        Math.min(
+            (long) (freeBytes * fraction), poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE));
   }
 
   private static long computePoolBytes(long heapBytes) {

@@ -34,7 +34,8 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
    * @param minCapacityBytes what {@code directory} may hold even if its file system is nearly full
    * @param maxCapacityBytes its limit while there is free space; 0 admits nothing
    */
-  public record Config(Path directory, long minCapacityBytes, long maxCapacityBytes, int coreCount) {}
+  public record Config(
+      Path directory, long minCapacityBytes, long maxCapacityBytes, int coreCount) {}
 
   /** A file up to this size is fetched whole with its footer, in one request. */
   private static final int SMALL_FILE_BYTES = 512 << 10;
@@ -68,7 +69,9 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
       Transport transport) {
     this.transport = transport;
     members = new CacheMembers(localMember, List.of());
-    disk = new DiskCache(config.directory(), config.minCapacityBytes(), config.maxCapacityBytes(), ioScheduler);
+    disk =
+        new DiskCache(
+            config.directory(), config.minCapacityBytes(), config.maxCapacityBytes(), ioScheduler);
     history = new ScanHistory(config.maxCapacityBytes() / CAPACITY_BYTES_PER_REMEMBERED_SECTION);
     fetcher = new PageFetcher(disk, blobStore, ioScheduler, transport, () -> members);
     server = new PageServer(disk, fetcher, ioScheduler);

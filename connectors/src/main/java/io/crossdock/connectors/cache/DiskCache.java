@@ -1,6 +1,5 @@
 package io.crossdock.connectors.cache;
 
-import java.util.concurrent.CompletableFuture;
 import static io.crossdock.connectors.cache.ExtentFile.EXTENT_BYTES;
 import static io.crossdock.connectors.cache.ExtentFile.PAGE_COUNT;
 
@@ -24,13 +23,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -220,7 +219,8 @@ final class DiskCache {
 
   /** Grows the cache into the {@code freeBytes} of its file system, or yields space to others. */
   synchronized void adaptCapacity(long freeBytes) {
-    long spareBytes = freeBytes + evictingBytes.get() - (long) (maxCapacityBytes * FREE_SPACE_SHARE);
+    long spareBytes =
+        freeBytes + evictingBytes.get() - (long) (maxCapacityBytes * FREE_SPACE_SHARE);
     capacityBytes = Math.clamp(getSizeBytes() + spareBytes, minCapacityBytes, maxCapacityBytes);
     evictExtents();
   }

@@ -1,6 +1,5 @@
 package io.crossdock.execution.function;
 
-import io.crossdock.execution.function.kernel.Kernels;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
 import static io.crossdock.execution.function.kernel.Trait.ACCEPTS_NULL;
@@ -13,6 +12,7 @@ import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.CallSite;
 import io.crossdock.execution.function.kernel.Kernel;
+import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.table.PartitionTransforms;
 import io.crossdock.plan.table.StoredNumerics;

@@ -1,7 +1,7 @@
 package io.crossdock.execution.hash;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Maps dense codes to ids by indexing an array. The code -1 is always absent. */
 final class CodeArray {
@@ -57,7 +57,8 @@ final class CodeArray {
     int exceptionCount = 0;
     for (int block = 0; block < offsets.length; block++) {
       offsets[block] = computeRunOffset(block << RUN_BITS, (block + 1) << RUN_BITS);
-      if (offsets[block] == NO_RUN && ++exceptionCount > offsets.length / MIN_BLOCKS_PER_EXCEPTION) {
+      if (offsets[block] == NO_RUN
+          && ++exceptionCount > offsets.length / MIN_BLOCKS_PER_EXCEPTION) {
         return;
       }
     }

@@ -5,7 +5,6 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
-import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.PhysicalType;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +127,8 @@ public final class ColumnStore {
     }
     return interner == null
         ? values
-        : FlatVector.create(type).selectRows(values, valueIds.copyRange(0, valueIds.getSize()), valueIds.getSize());
+        : FlatVector.create(type)
+            .selectRows(values, valueIds.copyRange(0, valueIds.getSize()), valueIds.getSize());
   }
 
   public long getBytesWithFlatView() {

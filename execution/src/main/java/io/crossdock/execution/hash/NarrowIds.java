@@ -24,7 +24,10 @@ final class NarrowIds {
     }
   }
 
-  /** Appends the first {@code count} of {@code ids}. They and all earlier ids are below {@code idLimit}. */
+  /**
+   * Appends the first {@code count} of {@code ids}. They and all earlier ids are below {@code
+   * idLimit}.
+   */
   void appendIds(int[] ids, int count, int idLimit) {
     ensureCapacity(size + count);
     storeBytes(ids, count, 0, lowBytes, size);

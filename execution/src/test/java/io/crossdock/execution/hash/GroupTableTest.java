@@ -57,7 +57,10 @@ class GroupTableTest {
   @Test
   void sealedIndexFindsKeysInRunsAndInTheirGaps() {
     // Two runs in descending order, with one missing key.
-    int[] codes = IntStream.concat(IntStream.range(70_001, 200_000), IntStream.range(0, 69_000)).filter(code -> code != 1234).toArray();
+    int[] codes =
+        IntStream.concat(IntStream.range(70_001, 200_000), IntStream.range(0, 69_000))
+            .filter(code -> code != 1234)
+            .toArray();
     CodeArray array = new CodeArray();
     array.reset(200_000);
     array.addCodes(codes, codes.length, new int[codes.length], new int[codes.length], 0);

@@ -193,9 +193,12 @@ final class OptimizerTest {
 
   @Test
   void looksUpFewGroupsInALargeDimensionBeforeItAggregates() {
-    String query = "SELECT sum(charge) FROM shipment_events JOIN customers USING (customer_id) GROUP BY %s";
-    assertThat(explainQuery(query.formatted("segment, country"))).contains("Aggregate partial by [segment, country]");
-    assertThat(explainQuery(query.formatted("name, country"))).contains("Aggregate partial by [customer_id]");
+    String query =
+        "SELECT sum(charge) FROM shipment_events JOIN customers USING (customer_id) GROUP BY %s";
+    assertThat(explainQuery(query.formatted("segment, country")))
+        .contains("Aggregate partial by [segment, country]");
+    assertThat(explainQuery(query.formatted("name, country")))
+        .contains("Aggregate partial by [customer_id]");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.crossdock.worker.derived;
 
-import java.util.function.LongSupplier;
 import com.google.common.base.Ticker;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.LocalFiles;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,7 +72,8 @@ public final class EntryStore {
   private final AtomicLong version = new AtomicLong();
 
   /** Deletes the entries of an earlier process, whose source files may have been erased since. */
-  public EntryStore(Path directory, long limitBytes, LongSupplier reclaimableBytes, Ticker ticker) throws IOException {
+  public EntryStore(Path directory, long limitBytes, LongSupplier reclaimableBytes, Ticker ticker)
+      throws IOException {
     this.reclaimableBytes = reclaimableBytes;
     this.directory = directory;
     this.limitBytes = limitBytes;
@@ -166,7 +167,11 @@ public final class EntryStore {
   private long getAvailableBytes() {
     long usedBytes = slotsById.values().stream().mapToLong(slot -> slot.entry.getSizeBytes()).sum();
     return Math.min(
-            limitBytes, (directory.toFile().getParentFile().getUsableSpace() + reclaimableBytes.getAsLong() + usedBytes) / 3)
+            limitBytes,
+            (directory.toFile().getParentFile().getUsableSpace()
+                    + reclaimableBytes.getAsLong()
+                    + usedBytes)
+                / 3)
         - usedBytes;
   }
 

@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer.rule;
 
-import io.crossdock.vector.TypeKind;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.AggregateCall;
@@ -101,7 +100,8 @@ public final class PercentileRewriter {
     for (AggregateCall call : aggregate.calls()) {
       boolean isCounted =
           !splitCall(call, new ArrayList<>()).isEmpty()
-              && (prefersCounts(aggregate, Input.of(call)) || prefersBuckets(aggregate, Input.of(call)));
+              && (prefersCounts(aggregate, Input.of(call))
+                  || prefersBuckets(aggregate, Input.of(call)));
       callsByInput
           .computeIfAbsent(
               isCounted ? Optional.of(Input.of(call)) : Optional.empty(), _ -> new ArrayList<>())
@@ -116,7 +116,8 @@ public final class PercentileRewriter {
   }
 
   private boolean isWorthRepeating(Aggregate aggregate, int columnCount) {
-    return !(settings.isEnabled(Rewrite.PERCENTILE_SELECTION) && fitsMemory(aggregate.input(), columnCount))
+    return !(settings.isEnabled(Rewrite.PERCENTILE_SELECTION)
+            && fitsMemory(aggregate.input(), columnCount))
         && Repeatability.isRepeatable(aggregate.input())
         && aggregate.findNodes(PlanNode.ExchangeRead.class).isEmpty()
         && aggregate.groupKeys().stream().allMatch(Column::hasExactEquality);
@@ -138,19 +139,24 @@ public final class PercentileRewriter {
       percentiles.addAll(parts);
     }
     Input input = Input.of(aggregate.calls().getFirst());
-    if (prefersCounts(aggregate, input) || !prefersBuckets(aggregate, input) || !isWorthRepeating(aggregate, 1)) {
+    if (prefersCounts(aggregate, input)
+        || !prefersBuckets(aggregate, input)
+        || !isWorthRepeating(aggregate, 1)) {
       return node;
     }
-    PercentileWindows windows = new PercentileWindows(aggregate.input(), aggregate.groupKeys(), ids);
+    PercentileWindows windows =
+        new PercentileWindows(aggregate.input(), aggregate.groupKeys(), ids);
     List<AggregateCall> calls = windows.createBucketedCalls(input, percentiles);
-    PlanNode result = new Aggregate(windows.getNode(), aggregate.groupKeys(), calls, aggregate.step());
+    PlanNode result =
+        new Aggregate(windows.getNode(), aggregate.groupKeys(), calls, aggregate.step());
     return Plans.selectColumns(Plans.addColumns(result, arrays), aggregate.getOutputColumns());
   }
 
   private boolean prefersCounts(Aggregate aggregate, Input input) {
     Column value = input.order().column();
     return ValueCounts.isSupported(value)
-        && hasFewCounts(aggregate.input(), Plans.concatenate(aggregate.groupKeys(), List.of(value)), 1);
+        && hasFewCounts(
+            aggregate.input(), Plans.concatenate(aggregate.groupKeys(), List.of(value)), 1);
   }
 
   private boolean prefersBuckets(Aggregate aggregate, Input input) {
@@ -163,7 +169,8 @@ public final class PercentileRewriter {
     Estimate estimate = estimator.getEstimate(rows);
     double groupCount = estimate.getGroupCount(keys) * countsPerKey;
     return settings.isEnabled(Rewrite.PERCENTILE_COUNTING)
-        && estimate.rowCount() >= Math.max(CostModel.SINGLE_TASK_ROW_COUNT, MIN_ROWS_PER_COUNT * groupCount);
+        && estimate.rowCount()
+            >= Math.max(CostModel.SINGLE_TASK_ROW_COUNT, MIN_ROWS_PER_COUNT * groupCount);
   }
 
   public PlanNode rewritePlan(PlanNode plan) {

@@ -1,12 +1,10 @@
 package io.crossdock.sql.optimizer.rule;
 
 import static java.util.Objects.requireNonNull;
-import io.crossdock.sql.decorrelation.PlanCopier;
-import io.crossdock.sql.optimizer.analysis.Plans;
-import io.crossdock.plan.JoinType;
-import io.crossdock.execution.function.cast.TypeCoercion;
+
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -14,10 +12,13 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.WindowCall;
 import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.sql.decorrelation.PlanCopier;
+import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.rule.PercentileRewriter.Percentile;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
@@ -93,17 +94,22 @@ final class PercentileWindows {
    * Like {@link #createCountedCalls}, for numbers that seldom repeat. A copy of the node counts
    * them in buckets, and only the rows of the buckets that hold a percentile are sorted.
    */
-  List<AggregateCall> createBucketedCalls(PercentileRewriter.Input input, List<Percentile> percentiles) {
+  List<AggregateCall> createBucketedCalls(
+      PercentileRewriter.Input input, List<Percentile> percentiles) {
     SortKey order = filterValues(input);
-    Column bucket = addColumn(createCall("order_bucket", TypeCoercion.coerce(order.column(), DataType.DOUBLE)));
+    Column bucket =
+        addColumn(createCall("order_bucket", TypeCoercion.coerce(order.column(), DataType.DOUBLE)));
     PlanCopier copier = new PlanCopier(ids);
-    PercentileWindows buckets = new PercentileWindows(copier.copyPlan(node), copier.getCopies(groupKeys), ids);
+    PercentileWindows buckets =
+        new PercentileWindows(copier.copyPlan(node), copier.getCopies(groupKeys), ids);
     SortKey bucketOrder = new SortKey(copier.getCopy(bucket), order.isAscending(), false);
     Ranks ranks = buckets.countValues(new PercentileRewriter.Input(bucketOrder, null));
     // A group without a value keeps its bucket of NULLs, so that it has a result row.
     List<Expression> conditions = new ArrayList<>();
     conditions.add(new Expression.Comparison(ComparisonOperator.LESS, ranks.count(), ONE));
-    buckets.selectRanks(percentiles, ranks).forEach(call -> conditions.add(requireNonNull(call.filter())));
+    buckets
+        .selectRanks(percentiles, ranks)
+        .forEach(call -> conditions.add(requireNonNull(call.filter())));
 
     List<Column> keys = Plans.concatenate(groupKeys, List.of(bucket));
     PlanNode rows =
@@ -112,7 +118,9 @@ final class PercentileWindows {
             node,
             new PlanNode.Filter(buckets.node, new Expression.Or(conditions)),
             keys.stream()
-                .<Expression>map(key -> new Expression.Comparison(ComparisonOperator.NOT_DISTINCT, key, copier.getCopy(key)))
+                .<Expression>map(key ->
+                    new Expression.Comparison(
+                        ComparisonOperator.NOT_DISTINCT, key, copier.getCopy(key)))
                 .toList(),
             null);
     Column rowNumber = ids.createColumn("row_number", DataType.BIGINT);

@@ -41,7 +41,8 @@ record ValueCounts(PlanNode node, List<SortKey> order, Column count) {
     if (rows instanceof PlanNode.Project project
         && !groupKeys.contains(value)
         && Plans.getDefinitions(project).get(value) instanceof Expression.Cast cast
-        && cast.type().equals(DataType.DOUBLE) && fitsDouble(cast.operand().type())) {
+        && cast.type().equals(DataType.DOUBLE)
+        && fitsDouble(cast.operand().type())) {
       // Integers index an array, which is several times faster than hashing their conversions.
       counted = ids.createColumn("value", cast.operand().type());
       keyedRows =
