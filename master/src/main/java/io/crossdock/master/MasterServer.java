@@ -208,7 +208,7 @@ public final class MasterServer implements AutoCloseable {
           }
         });
     DerivedCatalog derivedCatalog =
-        new DerivedCatalog(context, scheduler, masters::getPeerConnections);
+        new DerivedCatalog(context, scheduler, workers, masters::getPeerConnections);
     ClusterHistory history =
         new ClusterHistory(
             context,

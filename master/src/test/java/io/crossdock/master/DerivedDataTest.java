@@ -250,6 +250,18 @@ final class DerivedDataTest {
         .noneMatch(line -> line.contains("bucketed copy"));
   }
 
+  @Test
+  void aScanThatEndsAtItsLimitRequestsNoCopy() {
+    for (int i = 1; i <= 20; i++) {
+      assertThat(
+              runSql(derived, "SELECT * FROM scans WHERE depot = 'depot-%d' LIMIT 5".formatted(i)))
+          .hasSize(5);
+    }
+    // Requests for sorted copies would have reached the workers before those for these indexes.
+    compareUntilUsed(LOOKUP, INDEX_COUNTER);
+    assertThat(compareAndCount(FREQUENT_FILTER.formatted(1), COPY_COUNTER)).isZero();
+  }
+
   /** Each query has another constant, because a repeated one would read partial aggregates. */
   private void compareFrequentFilters() {
     waitUntil(() ->
