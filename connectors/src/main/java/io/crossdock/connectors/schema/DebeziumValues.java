@@ -1,7 +1,6 @@
 package io.crossdock.connectors.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.crossdock.plan.SourceEncoding;
 import java.util.Arrays;
 import java.util.List;
@@ -27,9 +26,9 @@ final class DebeziumValues {
 
   private DebeziumValues() {}
 
-  /** Rejects the placeholder for a TOAST value that an update has not changed. */
-  static void checkAvailable(@Nullable Object value) {
-    boolean isUnavailable =
+  /** Returns true for the placeholder of a TOAST value that an update has not changed. */
+static boolean isUnavailable(@Nullable Object value) {
+ return
         switch (value) {
           case String text -> UNAVAILABLE_STRINGS.contains(text);
           case MessageJson.JsonText(String text) -> UNAVAILABLE_STRINGS.contains(text);
@@ -40,7 +39,10 @@ final class DebeziumValues {
                       .allMatch(i -> equalsInteger(elements.get(i), UNAVAILABLE_BYTES[i]));
           case null, default -> false;
         };
-    if (isUnavailable) {
+    }
+
+static void checkAvailable(@Nullable Object value) {
+ if (isUnavailable(value)) {
       throw new UnsupportedChangeException(
           "the change lacks an unchanged large value (%s); set REPLICA IDENTITY FULL on the table"
               .formatted(UNAVAILABLE_TEXT));

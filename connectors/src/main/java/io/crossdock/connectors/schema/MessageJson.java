@@ -1,7 +1,6 @@
 package io.crossdock.connectors.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.crossdock.connectors.json.FieldNames;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -162,8 +161,7 @@ public final class MessageJson {
                 : DataType.UNKNOWN);
         return;
       }
-      int exactIndex = names.findExact(name);
-      int index = exactIndex >= 0 ? exactIndex : names.findIgnoringCase(name);
+      int index = names.findField(name);
       if (index < 0) {
         json.writeNull();
       } else {
