@@ -1,14 +1,15 @@
 package io.crossdock.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.crossdock.connectors.schema.ConnectJson;
 import io.crossdock.connectors.schema.MessageJson;
 import io.crossdock.connectors.schema.PlainChanges;
 import io.crossdock.connectors.schema.SchemaRegistry;
 import io.crossdock.connectors.schema.UnsupportedChangeException;
 import io.crossdock.plan.SourceDefinition;
-import io.crossdock.plan.SourceEncoding.Envelope;
 import io.crossdock.plan.SourceEncoding;
+import io.crossdock.plan.SourceEncoding.Envelope;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.nio.ByteBuffer;
@@ -33,7 +34,7 @@ final class RecordMessages {
   private final BitSet tombstones = new BitSet();
   private final NavigableMap<Integer, String> unsupportedChanges = new TreeMap<>();
   private final PlainChanges plainChanges;
-private final MessageJson formatter;
+  private final MessageJson formatter;
   private final MessageJson base64Formatter = new MessageJson(true, true);
 
   RecordMessages(SourceDefinition source, List<String> columnNames) {
@@ -52,7 +53,7 @@ private final MessageJson formatter;
             columns,
             name -> columnNames.contains(name) || source.primaryKey().contains(name));
     plainChanges = new PlainChanges(columns);
-keys = new MessageColumns(source, keyColumns, _ -> true);
+    keys = new MessageColumns(source, keyColumns, _ -> true);
     oldKeys = new MessageColumns(source, keyColumns, _ -> true);
   }
 
@@ -131,7 +132,10 @@ keys = new MessageColumns(source, keyColumns, _ -> true);
         newRows.setJson(recordIndex, message);
         return;
       }
-      PlainChanges.Change change = registry == null && envelope == Envelope.DEBEZIUM ? plainChanges.findChange(message) : null;
+      PlainChanges.Change change =
+          registry == null && envelope == Envelope.DEBEZIUM
+              ? plainChanges.findChange(message)
+              : null;
       if (change != null) {
         newRows.setJson(recordIndex, change.newRow());
         if (change.oldRow() != null) {
@@ -200,7 +204,9 @@ keys = new MessageColumns(source, keyColumns, _ -> true);
     Object value;
     if (hasPrefix && registry != null) {
       value = registry.decodeMessage(key);
-    } else if (isObject && !keyJson.isWrapped(key) && (envelope == Envelope.UPSERT || plainChanges.isPlainRow(key))) {
+    } else if (isObject
+        && !keyJson.isWrapped(key)
+        && (envelope == Envelope.UPSERT || plainChanges.isPlainRow(key))) {
       keys.setJson(recordIndex, key);
       return;
     } else if (hasPrefix || isObject || firstByte == '"') {

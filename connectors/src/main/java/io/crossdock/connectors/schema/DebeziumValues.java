@@ -1,6 +1,7 @@
 package io.crossdock.connectors.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.crossdock.plan.SourceEncoding;
 import java.util.Arrays;
 import java.util.List;
@@ -27,22 +28,21 @@ final class DebeziumValues {
   private DebeziumValues() {}
 
   /** Returns true for the placeholder of a TOAST value that an update has not changed. */
-static boolean isUnavailable(@Nullable Object value) {
- return
-        switch (value) {
-          case String text -> UNAVAILABLE_STRINGS.contains(text);
-          case MessageJson.JsonText(String text) -> UNAVAILABLE_STRINGS.contains(text);
-          case byte[] bytes -> Arrays.equals(bytes, UNAVAILABLE_BYTES);
-          case List<?> elements ->
-              elements.size() == UNAVAILABLE_BYTES.length
-                  && IntStream.range(0, elements.size())
-                      .allMatch(i -> equalsInteger(elements.get(i), UNAVAILABLE_BYTES[i]));
-          case null, default -> false;
-        };
-    }
+  static boolean isUnavailable(@Nullable Object value) {
+    return switch (value) {
+      case String text -> UNAVAILABLE_STRINGS.contains(text);
+      case MessageJson.JsonText(String text) -> UNAVAILABLE_STRINGS.contains(text);
+      case byte[] bytes -> Arrays.equals(bytes, UNAVAILABLE_BYTES);
+      case List<?> elements ->
+          elements.size() == UNAVAILABLE_BYTES.length
+              && IntStream.range(0, elements.size())
+                  .allMatch(i -> equalsInteger(elements.get(i), UNAVAILABLE_BYTES[i]));
+      case null, default -> false;
+    };
+  }
 
-static void checkAvailable(@Nullable Object value) {
- if (isUnavailable(value)) {
+  static void checkAvailable(@Nullable Object value) {
+    if (isUnavailable(value)) {
       throw new UnsupportedChangeException(
           "the change lacks an unchanged large value (%s); set REPLICA IDENTITY FULL on the table"
               .formatted(UNAVAILABLE_TEXT));

@@ -1,6 +1,7 @@
 package io.crossdock.connectors.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.crossdock.connectors.json.FieldNames;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows in a Debezium JSON message without building its {@linkplain MessageJson message
- * value}. It accepts only <i>plain</i> rows, whose declared values {@link MessageJson} would neither
- * convert nor reject. Not thread-safe. See journal/change-sources.md.
+ * value}. It accepts only <i>plain</i> rows, whose declared values {@link MessageJson} would
+ * neither convert nor reject. Not thread-safe. See journal/change-sources.md.
  */
 public final class PlainChanges {
   private static final int MAX_NUMBER_BYTES = 20;
@@ -57,7 +57,9 @@ public final class PlainChanges {
     byte[] oldRow = null;
     byte[] newRow = null;
     boolean isUpsert = false;
-    for (boolean hasMember = scanner.enterContainer('{'); hasMember; hasMember = scanner.advanceMember('}')) {
+    for (boolean hasMember = scanner.enterContainer('{');
+        hasMember;
+        hasMember = scanner.advanceMember('}')) {
       int token = readName();
       boolean isNewRow = hasText("after");
       if (isNewRow || hasText("before")) {
@@ -67,7 +69,10 @@ public final class PlainChanges {
         } else if (!skipPlainRow()) {
           return null;
         }
-        byte[] row = token == '{' ? Arrays.copyOfRange(scanner.getData(), start, scanner.getPosition()) : null;
+        byte[] row =
+            token == '{'
+                ? Arrays.copyOfRange(scanner.getData(), start, scanner.getPosition())
+                : null;
         newRow = isNewRow ? row : newRow;
         oldRow = isNewRow ? oldRow : row;
       } else if (hasText("op")) {
@@ -79,11 +84,15 @@ public final class PlainChanges {
         scanner.skipValue();
       }
     }
-    return isUpsert && newRow != null && scanner.peekToken() < 0 ? new Change(oldRow, newRow) : null;
+    return isUpsert && newRow != null && scanner.peekToken() < 0
+        ? new Change(oldRow, newRow)
+        : null;
   }
 
   private boolean skipPlainRow() {
-    for (boolean hasMember = scanner.enterContainer('{'); hasMember; hasMember = scanner.advanceMember('}')) {
+    for (boolean hasMember = scanner.enterContainer('{');
+        hasMember;
+        hasMember = scanner.advanceMember('}')) {
       if (!skipPlainMember()) {
         return false;
       }
@@ -109,7 +118,10 @@ public final class PlainChanges {
     }
     scanner.setPosition(start);
     scanner.readString(text);
-    return !(type.isNumber() || type.isJson() || type.kind() == TypeKind.BYTEA || DebeziumValues.isUnavailable(text.toString()));
+    return !(type.isNumber()
+        || type.isJson()
+        || type.kind() == TypeKind.BYTEA
+        || DebeziumValues.isUnavailable(text.toString()));
   }
 
   /** Returns true if the skipped value is a number that is formatted again as the same text. */

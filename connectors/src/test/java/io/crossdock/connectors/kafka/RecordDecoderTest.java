@@ -3,6 +3,7 @@ package io.crossdock.connectors.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Splitter;
 import io.crossdock.kafka.RecordCursor;
 import io.crossdock.plan.SourceDefinition;
@@ -58,11 +59,25 @@ class RecordDecoderTest {
   /** A message with a wrapper is always converted. */
   @Test
   void plainChangeEqualsConvertedChange() {
-    List<DataType> types = List.of(DataType.INTEGER, DataType.DOUBLE, DataType.ofNumeric(10, 2), DataType.BOOLEAN, DataType.TEXT, DataType.BYTEA, DataType.DATE, DataType.TIMESTAMP, DataType.JSONB, DataType.ofArray(DataType.DATE));
-    String values = "null true 0 -0 -0.0 0.00 -0.50 19000 1.50 1e2 1E-2 0.0000001 123456789012345678901234567890 '' 'AQID' '1234' '[1]' '2026-03-15' 'é\\n\\u0041' [19000] {'a':1.0e1} 1,'V':'AQID' 'x','v':7";
+    List<DataType> types =
+        List.of(
+            DataType.INTEGER,
+            DataType.DOUBLE,
+            DataType.ofNumeric(10, 2),
+            DataType.BOOLEAN,
+            DataType.TEXT,
+            DataType.BYTEA,
+            DataType.DATE,
+            DataType.TIMESTAMP,
+            DataType.JSONB,
+            DataType.ofArray(DataType.DATE));
+    String values =
+        "null true 0 -0 -0.0 0.00 -0.50 19000 1.50 1e2 1E-2 0.0000001 123456789012345678901234567890 '' 'AQID' '1234' '[1]' '2026-03-15' 'é\\n\\u0041' [19000] {'a':1.0e1} 1,'V':'AQID' 'x','v':7";
     for (DataType type : types) {
       for (String json : Splitter.on(' ').split(values)) {
-        assertThat(decodeValue(type, json)).as("%s as %s", json, type).isEqualTo(decodeValue(type, json, "{'schema': null, 'payload': %s}"));
+        assertThat(decodeValue(type, json))
+            .as("%s as %s", json, type)
+            .isEqualTo(decodeValue(type, json, "{'schema': null, 'payload': %s}"));
       }
     }
   }
@@ -73,10 +88,10 @@ class RecordDecoderTest {
 
   /** Returns the value or the error of a Debezium update. {@code json} has single quotes. */
   private static String decodeValue(DataType type, String json) {
- return decodeValue(type, json, "%s");
-}
+    return decodeValue(type, json, "%s");
+  }
 
-private static String decodeValue(DataType type, String json, String wrapper) {
+  private static String decodeValue(DataType type, String json, String wrapper) {
     SourceDefinition source =
         new SourceDefinition(
             "s",
@@ -92,7 +107,8 @@ private static String decodeValue(DataType type, String json, String wrapper) {
     RecordChunk chunk = new RecordChunk();
     chunk.reset(RecordChunk.Layout.ofSource(source), 0, 1);
     SimpleRecord record =
-        new SimpleRecord("1".getBytes(UTF_8), wrapper.formatted(change).replace('\'', '"').getBytes(UTF_8));
+        new SimpleRecord(
+            "1".getBytes(UTF_8), wrapper.formatted(change).replace('\'', '"').getBytes(UTF_8));
     try (RecordCursor cursor = new RecordCursor()) {
       FetchedRecords records =
           new FetchedRecords(

@@ -10,7 +10,6 @@ import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.JoinKey;
 import io.crossdock.plan.JoinType;
-import io.crossdock.plan.PlanNode.Join;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.KeyedFunction;
@@ -412,12 +411,10 @@ final class FlowPlanner {
 
   private Flow planStreamJoin(PlanNode.Join join, Flow leftInput) {
     JoinType type = join.type();
- if (type == JoinType.MARK) {
- return MarkJoins.planJoin(join, leftInput, ids, this::planStreamJoin);
-}
+    if (type == JoinType.MARK) {
+      return MarkJoins.planJoin(join, leftInput, ids, this::planStreamJoin);
+    }
 
-
-    
     List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(join.filter()));
     boolean emitsUnmatchedLeft =
         type == JoinType.LEFT || type == JoinType.FULL || type == JoinType.ANTI;

@@ -1,6 +1,7 @@
 package io.crossdock.sql.stream;
 
 import static java.util.Objects.requireNonNull;
+
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -25,10 +26,18 @@ final class MarkJoins {
   private MarkJoins() {}
 
   /** {@code joinPlanner} plans a join of streams, given the rows of its left input. */
-  static Flow planJoin(PlanNode.Join join, Flow left, IdAllocator ids, BiFunction<PlanNode.Join, Flow, Flow> joinPlanner) {
+  static Flow planJoin(
+      PlanNode.Join join,
+      Flow left,
+      IdAllocator ids,
+      BiFunction<PlanNode.Join, Flow, Flow> joinPlanner) {
     Flow flow = left;
-    for (PlanNode step : StreamPlan.listSteps(rewriteJoin(extractRightTerms(join, left.createLeaf(), ids), ids))) {
-      flow = step instanceof PlanNode.Join leftJoin ? joinPlanner.apply(leftJoin, flow) : flow.addNode(step);
+    for (PlanNode step :
+        StreamPlan.listSteps(rewriteJoin(extractRightTerms(join, left.createLeaf(), ids), ids))) {
+      flow =
+          step instanceof PlanNode.Join leftJoin
+              ? joinPlanner.apply(leftJoin, flow)
+              : flow.addNode(step);
     }
     return flow;
   }
@@ -37,31 +46,43 @@ final class MarkJoins {
     List<JoinKey> strictKeys = join.keys().stream().filter(key -> !key.matchesNull()).toList();
     List<Expression> terms = new ArrayList<>(Expressions.splitConjuncts(join.filter()));
     if (strictKeys.size() > 1
-        || !terms.stream().allMatch(term -> Plans.readsOnly(term, join.left().getOutputColumns()))) {
+        || !terms.stream()
+            .allMatch(term -> Plans.readsOnly(term, join.left().getOutputColumns()))) {
       throw StreamPlanner.refuse(
           "NOT IN, or IN or EXISTS within an expression, whose subquery reads a stream and has several columns or a correlation other than equality,");
     }
     Column isMatched = ids.createColumn("is_matched", DataType.BOOLEAN);
     PlanNode rows =
-        joinFlag(join.left(), groupRightRows(join, join.keys(), List.of()), join.keys(), new PlanNode.Assignment(isMatched, TRUE));
+        joinFlag(
+            join.left(),
+            groupRightRows(join, join.keys(), List.of()),
+            join.keys(),
+            new PlanNode.Assignment(isMatched, TRUE));
     List<Expression.When> cases = new ArrayList<>(List.of(new Expression.When(isMatched, TRUE)));
     for (JoinKey key : strictKeys) {
       Column hasNull = ids.createColumn("has_null", DataType.BOOLEAN);
       rows = joinNullFlag(rows, join, key.right(), hasNull, ids);
       Expression hasRows = new Expression.Not(new Expression.IsNull(hasNull));
       Expression isUnknown =
-          new Expression.Or(List.of(hasNull, new Expression.And(List.of(hasRows, new Expression.IsNull(key.left())))));
+          new Expression.Or(
+              List.of(
+                  hasNull,
+                  new Expression.And(List.of(hasRows, new Expression.IsNull(key.left())))));
       cases.add(new Expression.When(isUnknown, Expression.Literal.ofNull(DataType.BOOLEAN)));
     }
     terms.addFirst(new Expression.Case(cases, FALSE));
     PlanNode.Assignment mark =
-        new PlanNode.Assignment(requireNonNull(join.markColumn()), requireNonNull(Expressions.combineConjuncts(terms)));
+        new PlanNode.Assignment(
+            requireNonNull(join.markColumn()), requireNonNull(Expressions.combineConjuncts(terms)));
     return Plans.selectColumns(Plans.addColumns(rows, List.of(mark)), join.outputs());
   }
 
-  /** Turns the terms that read only right columns into a filter or, if they can be NULL, into a key. */
-  private static PlanNode.Join extractRightTerms(PlanNode.Join join, PlanNode leftRows, IdAllocator ids) {
- PlanNode left = leftRows;
+  /**
+   * Turns the terms that read only right columns into a filter or, if they can be NULL, into a key.
+   */
+  private static PlanNode.Join extractRightTerms(
+      PlanNode.Join join, PlanNode leftRows, IdAllocator ids) {
+    PlanNode left = leftRows;
     PlanNode right = join.right();
     List<JoinKey> keys = new ArrayList<>(join.keys());
     List<Expression> otherTerms = new ArrayList<>();
@@ -71,39 +92,73 @@ final class MarkJoins {
       } else if (term instanceof Expression.Not(Expression.IsNull _)) {
         right = new PlanNode.Filter(right, term);
       } else {
-        JoinKey key = new JoinKey(ids.createColumn("true", DataType.BOOLEAN), ids.createColumn("term", DataType.BOOLEAN), false);
+        JoinKey key =
+            new JoinKey(
+                ids.createColumn("true", DataType.BOOLEAN),
+                ids.createColumn("term", DataType.BOOLEAN),
+                false);
         left = Plans.addColumns(left, List.of(new PlanNode.Assignment(key.left(), TRUE)));
         right = Plans.addColumns(right, List.of(new PlanNode.Assignment(key.right(), term)));
         keys.add(key);
       }
     }
-    return new PlanNode.Join(join.type(), left, right, keys, Expressions.combineConjuncts(otherTerms), join.markColumn(), join.outputs(), false);
+    return new PlanNode.Join(
+        join.type(),
+        left,
+        right,
+        keys,
+        Expressions.combineConjuncts(otherTerms),
+        join.markColumn(),
+        join.outputs(),
+        false);
   }
 
   /** Adds whether the row's subquery has a NULL {@code value}, or NULL if the subquery is empty. */
-  private static PlanNode joinNullFlag(PlanNode rows, PlanNode.Join join, Column value, Column hasNull, IdAllocator ids) {
+  private static PlanNode joinNullFlag(
+      PlanNode rows, PlanNode.Join join, Column value, Column hasNull, IdAllocator ids) {
     List<JoinKey> correlation = join.keys().stream().filter(JoinKey::matchesNull).toList();
     Column rowCount = ids.createColumn("count", DataType.BIGINT);
     Column valueCount = ids.createColumn("count", DataType.BIGINT);
     PlanNode counts =
         new PlanNode.Filter(
-            groupRightRows(join, correlation,
-                List.of(AggregateCall.of(rowCount, "count", List.of()), AggregateCall.of(valueCount, "count", List.of(value)))),
+            groupRightRows(
+                join,
+                correlation,
+                List.of(
+                    AggregateCall.of(rowCount, "count", List.of()),
+                    AggregateCall.of(valueCount, "count", List.of(value)))),
             SignedSums.isPositive(rowCount));
-    return joinFlag(rows, counts, correlation,
-        new PlanNode.Assignment(hasNull, new Expression.Comparison(ComparisonOperator.GREATER, rowCount, valueCount)));
+    return joinFlag(
+        rows,
+        counts,
+        correlation,
+        new PlanNode.Assignment(
+            hasNull, new Expression.Comparison(ComparisonOperator.GREATER, rowCount, valueCount)));
   }
 
-  private static PlanNode groupRightRows(PlanNode.Join join, List<JoinKey> keys, List<AggregateCall> calls) {
-    return new PlanNode.Aggregate(join.right(), listRightColumns(keys), calls, PlanNode.AggregateStep.SINGLE);
+  private static PlanNode groupRightRows(
+      PlanNode.Join join, List<JoinKey> keys, List<AggregateCall> calls) {
+    return new PlanNode.Aggregate(
+        join.right(), listRightColumns(keys), calls, PlanNode.AggregateStep.SINGLE);
   }
 
   /** Only the keys and {@code flag} reach the join, so that a changed count revises no row. */
-  private static PlanNode joinFlag(PlanNode rows, PlanNode groups, List<JoinKey> keys, PlanNode.Assignment flag) {
+  private static PlanNode joinFlag(
+      PlanNode rows, PlanNode groups, List<JoinKey> keys, PlanNode.Assignment flag) {
     List<Column> flagColumns = List.of(flag.column());
     PlanNode flags =
-        Plans.selectColumns(Plans.addColumns(groups, List.of(flag)), Plans.concatenate(listRightColumns(keys), flagColumns));
-    return new PlanNode.Join(JoinType.LEFT, rows, flags, keys, null, null, Plans.concatenate(rows.getOutputColumns(), flagColumns), false);
+        Plans.selectColumns(
+            Plans.addColumns(groups, List.of(flag)),
+            Plans.concatenate(listRightColumns(keys), flagColumns));
+    return new PlanNode.Join(
+        JoinType.LEFT,
+        rows,
+        flags,
+        keys,
+        null,
+        null,
+        Plans.concatenate(rows.getOutputColumns(), flagColumns),
+        false);
   }
 
   private static List<Column> listRightColumns(List<JoinKey> keys) {
