@@ -30,3 +30,8 @@ Every check held, and each master declared only the one real loss. **We expected
 
 [Relays](shuffle-relays.md) cut a small shuffle's requests in the tests, but a request costs several times more between machines than on one, and a stage
 waits for the slowest of 200 processes. What p95 do they give, against `20858241` on the same machines and tables, and what bounds it then?
+
+## Third question
+
+The slowest task now bounds each stage. Does leaving the slowest machines out of short stages help, and what do relays gain by themselves?
+One machine has no stolen CPU time that differs by worker, so this needs separate ones; 50 are enough.

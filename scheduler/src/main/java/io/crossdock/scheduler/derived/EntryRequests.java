@@ -47,7 +47,7 @@ final class EntryRequests {
     workers = Suppliers.memoize(catalog.membership::getLiveWorkers);
     placement =
         Suppliers.memoize(
-            () -> new CachePlacement(workers.get().stream().map(LiveWorker::name).toList()));
+            () -> CachePlacement.getSharedPlacement(workers.get().stream().map(LiveWorker::name).toList()));
     connections =
         Suppliers.memoize(
             () -> workers.get().stream().map(LiveWorker::connection).collect(Collectors.toSet()));

@@ -19,7 +19,10 @@ final class Hedging {
   /** An older query has more work to lose, and can wait for failure detection. */
   private static final int LAST_PROBE_TICK = 20;
 
-  private static final long MAX_CPU_NANOS_PER_WORKER = 1_000_000_000;
+  /** A wider query probes only after a tick in which no attempt has ended. */
+private static final int MAX_WORKERS_FOR_EARLY_PROBES = 32;
+
+private static final long MAX_CPU_NANOS_PER_WORKER = 1_000_000_000;
 
   /** A scan of this many rows per core ends sooner than a suspicion usually does. */
   static final long MAX_SHORT_SCAN_ROWS_PER_CORE = 8_000_000;
@@ -30,6 +33,7 @@ final class Hedging {
   private final RetryBudgets budgets;
   private final boolean isEnabled;
   private long tickCount;
+private long lastCpuNanos;
 
   Hedging(JobSpec job, JobWorkers workers, List<StageRun> stages, RetryBudgets budgets) {
     plan = job.plan();
@@ -41,14 +45,17 @@ final class Hedging {
 
   /** Returns whether tasks have become runnable. */
   boolean handleTick(long cpuNanos, boolean hasDeliveredRows) {
-    if (!isEnabled
-        || ++tickCount < FIRST_PROBE_TICK
+    long previousCpuNanos = lastCpuNanos;
+lastCpuNanos = cpuNanos;
+if (!isEnabled || ++tickCount < FIRST_PROBE_TICK
         || tickCount > LAST_PROBE_TICK
         || cpuNanos > MAX_CPU_NANOS_PER_WORKER * workers.getUsedWorkers().size()) {
       return false;
     }
     boolean hasMovedWork = false;
-    workers.getUsedWorkers().forEach(worker -> worker.getSuspicion().probeWorker());
+    if (workers.getUsedWorkers().size() <= MAX_WORKERS_FOR_EARLY_PROBES || cpuNanos == previousCpuNanos) {
+workers.getUsedWorkers().forEach(worker -> worker.getSuspicion().probeWorker());
+}
     for (WorkerSlots worker : workers.getLiveWorkers()) {
       if (worker.getSuspicion().isSuspected() && budgets.allowsHedges() && isShort(worker)) {
         stages.forEach(stage -> budgets.recordHedges(hedgeStage(stage, worker, hasDeliveredRows)));

@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.stage;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.math.IntMath;
 import io.crossdock.exchange.RelayRoute;
 import io.crossdock.plan.PlanNode;
@@ -62,7 +64,7 @@ final class RelayPlan {
     if (run.reads.isEmpty() || !isEnabled(job, workers.getLiveWorkers().size())) {
       return null;
     }
-    List<WorkerSlots> grid = WorkerSlots.selectLayoutWorkers(workers.getLiveWorkers());
+    List<WorkerSlots> grid = WorkerSlots.selectLayoutWorkers(workers.getLiveWorkers()).stream().filter(worker -> !worker.delaysShortStages()).toList();
     if (!isEnabled(job, grid.size())) {
       return null;
     }
@@ -106,14 +108,14 @@ final class RelayPlan {
       Map<PlanNode.ExchangeRead, Long> taskBytesByRead) {
     this.workers = workers;
     this.taskBytesByRead = taskBytesByRead;
-    // Every master forms the same rows, so a worker's peers do not depend on the query.
-    List<WorkerSlots> sorted =
-        grid.stream().sorted(Comparator.comparing(worker -> worker.getWorker().name())).toList();
+    // A worker's row, and so its peers, depend neither on the master nor on the others' health.
+Set<WorkerSlots> members = new HashSet<>(grid);
+List<WorkerSlots> sorted = workers.getLiveWorkers().stream().sorted(Comparator.comparing(worker -> worker.getWorker().name())).toList();
     int rowCount = getRowSize(sorted.size());
     for (int index = 0; index < rowCount; index++) {
       List<WorkerSlots> row =
-          sorted.subList(sorted.size() * index / rowCount, sorted.size() * (index + 1) / rowCount);
-      rows.add(row);
+          sorted.subList(sorted.size() * index / rowCount, sorted.size() * (index + 1) / rowCount).stream().filter(members::contains).toList();
+if (!row.isEmpty()) { rows.add(row); }
       row.forEach(worker -> rowsByWorker.put(worker, row));
     }
   }

@@ -83,7 +83,7 @@ final class TaskSizer {
     this.workers = workers;
     placement =
         Suppliers.memoize(
-            () -> new CachePlacement(workers.stream().map(LiveWorker::name).toList()));
+            () -> CachePlacement.getSharedPlacement(workers.stream().map(LiveWorker::name).toList()));
     coreCount = workers.stream().mapToLong(LiveWorker::coreCount).sum();
   }
 

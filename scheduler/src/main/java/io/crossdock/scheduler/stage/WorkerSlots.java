@@ -111,7 +111,12 @@ final class WorkerSlots {
     return isEligibleForLayout() && !suspicion.isSuspected();
   }
 
-  /** Gives the worker no new tasks for a period. */
+  /** Returns whether a short stage would probably wait for this worker. */
+boolean delaysShortStages() {
+return suspicion.isSuspected() || cpuSlowdown.isStraggler();
+}
+
+/** Gives the worker no new tasks for a period. */
   void startExclusion() {
     remainingExclusionHeartbeats.set(EXCLUSION_HEARTBEAT_COUNT);
   }
@@ -150,11 +155,11 @@ final class WorkerSlots {
     return stalledAttempts.contains(attempt);
   }
 
-  /** Returns drivers per core, in which a batch driver counts less because it yields its core. */
+  /** Returns drivers per core, in which a batch driver counts less because it yields its core. A straggler counts as busy. */
   double getLoad() {
     return (driverCountsByClass.get(WorkloadClass.INTERACTIVE.ordinal())
             + driverCountsByClass.get(WorkloadClass.BATCH.ordinal()) / 4.0)
-        / worker.coreCount();
+        / worker.coreCount() + (cpuSlowdown.isStraggler() ? 2 : 0);
   }
 
   void takeSlots(WorkloadClass workloadClass, int driverCount) {
