@@ -35,3 +35,8 @@ waits for the slowest of 200 processes. What p95 do they give, against `20858241
 
 The slowest task now bounds each stage. Does leaving the slowest machines out of short stages help, and what do relays gain by themselves?
 One machine has no stolen CPU time that differs by worker, so this needs separate ones; 50 are enough.
+
+## Fourth question
+
+The storm no longer shows with five cold workers per core on one machine, which cannot hold 1,000 workers. With 1,000 nodes and the same data per worker,
+does every check hold through the loss of a worker and of the leader, and is p95 within 1.5 times that on 200?

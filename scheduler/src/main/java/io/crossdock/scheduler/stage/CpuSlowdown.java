@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.protocol.ClassUsage;
 import java.util.Comparator;
 import java.util.List;

@@ -318,10 +318,10 @@ final class StageRun {
 
   /**
    * Starts an attempt of a task that the caller has removed from the pending or stalled tasks. The
-   * caller sends the assignment.
+   * caller deploys the stage and sends the assignment.
    */
   TaskAssignment startAttempt(Task task, WorkerSlots worker, int driverCount) {
-    deployment.deployOn(worker);
+    
     usedWorkers.add(worker);
 
     retriedTaskCount += task.attemptCount > task.inheritedAttemptCount ? 1 : 0;
