@@ -121,7 +121,7 @@ public enum FeatureFlag {
   TASK_DIVISION,
   /** A task fetches its partitions in groups, and one group ahead. */
   SHUFFLE_READ_AHEAD,
-  /** From 32 workers, the small shuffles and broadcasts of a query pass through relays. */
+  /** From 64 workers, the small shuffles and broadcasts of a query pass through relays. */
   SHUFFLE_RELAYS,
   /** From 32 workers, short stages leave out those that get the least of their CPU. */
   STRAGGLER_AVOIDANCE,

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RelayPlan {
   /** With fewer workers, a direct request to each costs less than sending the bytes twice. */
-  static final int MIN_WORKER_COUNT = 32;
+  static final int MIN_WORKER_COUNT = 64;
 
   /** A worker's memory, divided by this, bounds what it relays of one input. */
   private static final int MEMORY_DIVISOR = 64;

@@ -55,7 +55,7 @@ final class RelayPlanTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"31, 2048", "196, 65536"})
+  @CsvSource({"63, 2048", "196, 65536"})
   void aSmallClusterOrALargeShuffleReadsDirectly(int workerCount, long bytesPerPair) {
     assertThat(startConsumers(workerCount, bytesPerPair))
         .isNotEmpty()
