@@ -123,8 +123,6 @@ public enum FeatureFlag {
   SHUFFLE_READ_AHEAD,
   /** From 64 workers, the small shuffles and broadcasts of a query pass through relays. */
   SHUFFLE_RELAYS,
-  /** From 32 workers, short stages leave out those that get the least of their CPU. */
-  STRAGGLER_AVOIDANCE,
   /** A consumer starts while its producers run. */
   STAGE_OVERLAP,
   /** A reader waits for the replacement of a lost segment, and does not restart. */

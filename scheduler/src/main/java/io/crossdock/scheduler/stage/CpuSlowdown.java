@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.protocol.ClassUsage;
 import java.util.Comparator;
 import java.util.List;
@@ -25,18 +24,7 @@ final class CpuSlowdown {
 
   private static final int MAX_AVOIDANCE_HEARTBEAT_COUNT = 8 * MIN_AVOIDANCE_HEARTBEAT_COUNT;
 
-  /** In a large cluster, each worker adds little capacity, and one is nearly always slow. */
-private static final int MIN_WORKER_COUNT_FOR_STRAGGLERS = 32;
-
-/** The gap between these two keeps the placement of cached splits stable. */
-private static final double STRAGGLER_START_SLOWDOWN = 1.35;
-
-private static final double STRAGGLER_END_SLOWDOWN = 1.1;
-
-/** 5 minutes. A straggler that gets no tasks has no newer sample. */
-private static final int MAX_STRAGGLER_HEARTBEAT_COUNT = 600;
-
-private final double sampleNanos;
+  private final double sampleNanos;
   private ClassUsage previousUsage = ClassUsage.NONE;
   private double elapsedNanos;
   private double cpuNanos;
@@ -44,9 +32,7 @@ private final double sampleNanos;
   /** Jobs read it without a lock. */
   private final AtomicInteger remainingHeartbeatCount = new AtomicInteger();
 
-  private final AtomicInteger stragglerHeartbeatCount = new AtomicInteger();
-
-private int avoidanceHeartbeatCount = MIN_AVOIDANCE_HEARTBEAT_COUNT;
+  private int avoidanceHeartbeatCount = MIN_AVOIDANCE_HEARTBEAT_COUNT;
 
   CpuSlowdown(int coreCount) {
     sampleNanos = SAMPLE_NANOS_PER_CORE * coreCount;
@@ -62,11 +48,7 @@ private int avoidanceHeartbeatCount = MIN_AVOIDANCE_HEARTBEAT_COUNT;
     if (sampled.size() < MIN_SAMPLED_WORKER_COUNT) {
       return;
     }
-    double medianRatio = sampled.get(sampled.size() / 2).getRatio();
-if (sampled.size() >= MIN_WORKER_COUNT_FOR_STRAGGLERS && FeatureFlag.STRAGGLER_AVOIDANCE.isEnabled()) {
-markStragglers(sampled, medianRatio);
-}
-double maxRatio = MIN_SLOWDOWN_TO_MEDIAN * medianRatio;
+    double maxRatio = MIN_SLOWDOWN_TO_MEDIAN * sampled.get(sampled.size() / 2).getRatio();
     for (CpuSlowdown worker : sampled) {
       if (worker.getRatio() <= maxRatio) {
         worker.avoidanceHeartbeatCount = MIN_AVOIDANCE_HEARTBEAT_COUNT;
@@ -79,24 +61,7 @@ double maxRatio = MIN_SLOWDOWN_TO_MEDIAN * medianRatio;
     }
   }
 
-  private static void markStragglers(List<CpuSlowdown> fastestFirst, double medianRatio) {
-long freeCount = fastestFirst.size() / WORKERS_PER_AVOIDED_WORKER - fastestFirst.stream().filter(CpuSlowdown::isStraggler).count();
-for (CpuSlowdown worker : fastestFirst.reversed()) {
-double slowdown = worker.getRatio() / medianRatio;
-if (slowdown < STRAGGLER_END_SLOWDOWN) {
-worker.stragglerHeartbeatCount.set(0);
-} else if (slowdown > STRAGGLER_START_SLOWDOWN && !worker.isStraggler() && freeCount-- > 0) {
-worker.stragglerHeartbeatCount.set(MAX_STRAGGLER_HEARTBEAT_COUNT);
-}
-}
-}
-
-/** A straggler keeps its buckets and long scans, which no other worker has cached. */
-boolean isStraggler() {
-return stragglerHeartbeatCount.get() > 0;
-}
-
-private void startAvoidance() {
+  private void startAvoidance() {
     remainingHeartbeatCount.set(avoidanceHeartbeatCount);
     avoidanceHeartbeatCount = Math.min(2 * avoidanceHeartbeatCount, MAX_AVOIDANCE_HEARTBEAT_COUNT);
     elapsedNanos = 0;
@@ -115,10 +80,6 @@ private void startAvoidance() {
   boolean recordHeartbeat(ClassUsage usage) {
     ClassUsage previous = previousUsage;
     previousUsage = usage;
-if (stragglerHeartbeatCount.getAndUpdate(count -> Math.max(0, count - 1)) == 1) {
-elapsedNanos = 0;
-cpuNanos = 0;
-}
     if (isAvoided()) {
       return remainingHeartbeatCount.decrementAndGet() == 0;
     }

@@ -37,7 +37,7 @@ final class LayoutChooser {
     workerCount = layoutWorkers.size();
     sizer =
         new TaskSizer(
-            removeSlowWorkers(layoutWorkers).stream().map(WorkerSlots::getWorker).toList(),
+            removeSuspects(layoutWorkers).stream().map(WorkerSlots::getWorker).toList(),
             job.plan().sizeFactor());
     dividedInputs =
         run.reads.stream()
@@ -47,11 +47,11 @@ final class LayoutChooser {
             .toList();
   }
 
-  /** A long scan keeps a slow or suspected worker, because its splits are cached nowhere else. */
-  private List<WorkerSlots> removeSlowWorkers(List<WorkerSlots> candidates) {
-    List<WorkerSlots> fastWorkers =
-        candidates.stream().filter(worker -> !worker.delaysShortStages()).toList();
-    if (fastWorkers.size() == candidates.size() || fastWorkers.isEmpty()) {
+  /** A long scan keeps a suspected worker, because its splits are cached nowhere else. */
+  private List<WorkerSlots> removeSuspects(List<WorkerSlots> candidates) {
+    List<WorkerSlots> answering =
+        candidates.stream().filter(worker -> !worker.getSuspicion().isSuspected()).toList();
+    if (answering.size() == candidates.size() || answering.isEmpty()) {
       return candidates;
     }
     long rowCount =
@@ -59,8 +59,8 @@ final class LayoutChooser {
             .flatMap(scanId -> job.plan().getSplits(scanId).stream())
             .mapToLong(Split::estimateRowCount)
             .sum();
-    long coreCount = fastWorkers.stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
-    return rowCount <= Hedging.MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount ? fastWorkers : candidates;
+    long coreCount = answering.stream().mapToLong(worker -> worker.getWorker().coreCount()).sum();
+    return rowCount <= Hedging.MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount ? answering : candidates;
   }
 
   /** Returns whether the stage has no rows, provided that the inputs without rows get none. */

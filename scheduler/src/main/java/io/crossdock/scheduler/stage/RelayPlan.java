@@ -64,7 +64,7 @@ final class RelayPlan {
     if (run.reads.isEmpty() || !isEnabled(job, workers.getLiveWorkers().size())) {
       return null;
     }
-    List<WorkerSlots> grid = WorkerSlots.selectLayoutWorkers(workers.getLiveWorkers()).stream().filter(worker -> !worker.delaysShortStages()).toList();
+    List<WorkerSlots> grid = WorkerSlots.selectLayoutWorkers(workers.getLiveWorkers()).stream().filter(worker -> !worker.getSuspicion().isSuspected()).toList();
     if (!isEnabled(job, grid.size())) {
       return null;
     }

@@ -111,12 +111,7 @@ final class WorkerSlots {
     return isEligibleForLayout() && !suspicion.isSuspected();
   }
 
-  /** Returns whether a short stage would probably wait for this worker. */
-boolean delaysShortStages() {
-return suspicion.isSuspected() || cpuSlowdown.isStraggler();
-}
-
-/** Gives the worker no new tasks for a period. */
+  /** Gives the worker no new tasks for a period. */
   void startExclusion() {
     remainingExclusionHeartbeats.set(EXCLUSION_HEARTBEAT_COUNT);
   }
@@ -155,11 +150,11 @@ return suspicion.isSuspected() || cpuSlowdown.isStraggler();
     return stalledAttempts.contains(attempt);
   }
 
-  /** Returns drivers per core, in which a batch driver counts less because it yields its core. A straggler counts as busy. */
+  /** Returns drivers per core, in which a batch driver counts less because it yields its core. */
   double getLoad() {
     return (driverCountsByClass.get(WorkloadClass.INTERACTIVE.ordinal())
             + driverCountsByClass.get(WorkloadClass.BATCH.ordinal()) / 4.0)
-        / worker.coreCount() + (cpuSlowdown.isStraggler() ? 2 : 0);
+        / worker.coreCount();
   }
 
   void takeSlots(WorkloadClass workloadClass, int driverCount) {

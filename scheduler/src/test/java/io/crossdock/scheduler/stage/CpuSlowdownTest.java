@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.protocol.ClassUsage;
@@ -12,12 +11,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CpuSlowdownTest {
-  private static final int MAX_WORKER_COUNT = 32;
+  private static final int WORKER_COUNT = 8;
   private static final long HEARTBEAT_NANOS = 500_000_000;
 
   private final List<CpuSlowdown> workers =
-      Stream.generate(() -> new CpuSlowdown(1)).limit(MAX_WORKER_COUNT).toList();
-  private final long[] cpuNanos = new long[MAX_WORKER_COUNT];
+      Stream.generate(() -> new CpuSlowdown(1)).limit(WORKER_COUNT).toList();
+  private final long[] cpuNanos = new long[WORKER_COUNT];
   private long elapsedNanos;
 
   @Test
@@ -40,23 +39,11 @@ class CpuSlowdownTest {
     assertThat(sendHeartbeats(20, 1, 1, 1, 1, 1, 1, 1, 1)).isEmpty();
   }
 
-  @Test
-void aLargeClusterHasAtMostAnEighthAsStragglersUntilTheyRecover() {
-int[] slowdowns = IntStream.range(0, MAX_WORKER_COUNT).map(i -> i < 6 ? 2 : 1).toArray();
-
-assertThat(sendHeartbeats(20, slowdowns)).isEmpty();
-assertThat(workers).filteredOn(CpuSlowdown::isStraggler).hasSize(4).isSubsetOf(workers.subList(0, 6));
-
-Arrays.fill(slowdowns, 1, 6, 1);
-sendHeartbeats(20, slowdowns);
-assertThat(workers).filteredOn(CpuSlowdown::isStraggler).containsExactly(workers.getFirst());
-}
-
-/** Returns the indexes of the workers that are avoided afterwards. */
+  /** Returns the indexes of the workers that are avoided afterwards. */
   private int[] sendHeartbeats(int heartbeatCount, int... slowdowns) {
     for (int heartbeat = 0; heartbeat < heartbeatCount; heartbeat++) {
       elapsedNanos += HEARTBEAT_NANOS;
-      for (int i = 0; i < slowdowns.length; i++) {
+      for (int i = 0; i < WORKER_COUNT; i++) {
         cpuNanos[i] += HEARTBEAT_NANOS / slowdowns[i];
         workers
             .get(i)
@@ -69,8 +56,8 @@ assertThat(workers).filteredOn(CpuSlowdown::isStraggler).containsExactly(workers
                     Map.of(),
                     Map.of()));
       }
-      CpuSlowdown.avoidSlowestWorker(workers.subList(0, slowdowns.length));
+      CpuSlowdown.avoidSlowestWorker(workers);
     }
-    return IntStream.range(0, slowdowns.length).filter(i -> workers.get(i).isAvoided()).toArray();
+    return IntStream.range(0, WORKER_COUNT).filter(i -> workers.get(i).isAvoided()).toArray();
   }
 }
