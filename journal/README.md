@@ -17,6 +17,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The scenarios and 100 workers, after the correctness fixes](scenario-runs.md)
 - [Measuring the main job on separate machines](cluster-run.md)
 - [The main job at 170 million events per core](dense-run.md)
+- [The dense run on separate machines](dense-on-separate-machines.md)
 - [The pipelined engine on 200 machines](wide-run.md)
 - [Table maintenance, job scripts and SQL functions](maintenance-and-jobs.md)
 - [Workers with a 512 MB heap](small-workers.md)
@@ -62,6 +63,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The exchange store](exchange-store.md)
 - [Shuffle encoding and partitioning](shuffle-encoding.md)
 - [Pushed against pulled shuffle](pushed-shuffle.md)
+- [Relays for small shuffles](shuffle-relays.md)
 - [Priorities on the network between workers](network-priorities.md)
 - [Sharing the blob store](store-congestion.md)
 - [Kafka and S3 as they are operated](real-services.md)

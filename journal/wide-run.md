@@ -31,10 +31,42 @@ Every check held, and each master declared only the one real loss. **We expected
 [Relays](shuffle-relays.md) cut a small shuffle's requests in the tests, but a request costs several times more between machines than on one, and a stage
 waits for the slowest of 200 processes. What p95 do they give, against `20858241` on the same machines and tables, and what bounds it then?
 
+### Result at `e40a87bf`
+
+The same sizes, with seed 31, 16 Kafka partitions and 8 tasks per view. `20858241` loaded the tables and ran first; the cluster was then upgraded, and kept its disk caches.
+Each version had two serial rounds of the templates, 50 s of warm-up and 150 s measured, once. Every check held in both.
+
+| Seconds | `20858241` | `e40a87bf` |
+| --- | ---: | ---: |
+| p50; **p95**; p99 of 341 queries | 0.20; **1.11**; 2.26 | 0.14; **0.82**; 1.52 |
+| p95 of short; medium; heavy; live queries | 0.38; 1.29; 2.37; 0.49 | 0.20; 0.86; 1.30; **2.03** |
+| Freshness p50; p99 | 11.0; 26.9 | 5.4; 13.1 |
+| Kill to the next checkpoint | 19.1 | 6.2 |
+| Nightly join under load; alone | 28.6; 26.7 | 25.4; 25.1 |
+| Tasks rerun | 415 | 67 |
+
+The first 75 s of the arrivals, repeated alone, had a p95 of 0.51. **Both targets are missed:** 0.74 times the release instead of 0.4, and 1.6 times the analysts alone instead of 1.3.
+The release took 1.11 s here and 0.75 s on the earlier machines, so part of the regression above may have been the machines.
+
+### Stragglers
+
+Workers were about 20% busy, and a scan stage's slowest task took 9 to 18 times the mean task's CPU time: 191 against 14 ms for q10, and 524 against 57 ms for q15.
+
+| Cause | Evidence | Attempt |
+| --- | --- | --- |
+| Stolen CPU time | In one sample, 14 machines lost 14 to 25% of the elapsed time to other guests, about as much as they used. Five workers had the slowest task of 82 stages | See below |
+| The optimizing compiler | 19 CPU-seconds against 24 in tasks, on one worker | With nice 19 for its thread, the queries alone waited 0.70 instead of 1.02 s for the CPU per CPU-second, and p95 was 0.48 instead of 0.51. That run was later, so more code was compiled. Not adopted: a saturated worker would never compile |
+| Young collections | 24 to 204 ms, about every 10 s on that worker. So most wide stages include one | None |
+| Many stages | q16 runs 13 in sequence, and its small ones add up to 250 ms | None |
+
 ## Third question
 
 The slowest task now bounds each stage. Does leaving the slowest machines out of short stages help, and what do relays gain by themselves?
 One machine has no stolen CPU time that differs by worker, so this needs separate ones; 50 are enough.
+
+The commit "Leave stragglers out of short wide stages" gave no short scans and no shuffle tasks to the workers whose elapsed time per CPU-second was 1.35 times the median, up to an
+eighth of all. [It gained nothing](shuffle-relays.md#results), also with four workers slowed, and was removed. The trial was weak: the busy loops did not slow the other variants either,
+and only this variant's placement could not reuse the aggregates that the others had stored. Stolen time stops a whole machine, which a busy loop does not imitate.
 
 ## Fourth question
 

@@ -15,7 +15,8 @@ class SharedPlacementTest {
 
     // Each section is looked up twice, and many share a slot.
     for (int i = 0; i < 100_000; i++) {
-      assertThat(shared.findOwners("file", i % 50_000)).isEqualTo(computed.findOwners("file", i % 50_000));
+      assertThat(shared.findOwners("file", i % 50_000))
+          .isEqualTo(computed.findOwners("file", i % 50_000));
     }
     assertThat(CachePlacement.getSharedPlacement(names)).isSameAs(shared);
   }

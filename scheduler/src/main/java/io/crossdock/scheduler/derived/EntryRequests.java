@@ -46,8 +46,9 @@ final class EntryRequests {
     this.sizeFactor = sizeFactor;
     workers = Suppliers.memoize(catalog.membership::getLiveWorkers);
     placement =
-        Suppliers.memoize(
-            () -> CachePlacement.getSharedPlacement(workers.get().stream().map(LiveWorker::name).toList()));
+        Suppliers.memoize(() ->
+            CachePlacement.getSharedPlacement(
+                workers.get().stream().map(LiveWorker::name).toList()));
     connections =
         Suppliers.memoize(
             () -> workers.get().stream().map(LiveWorker::connection).collect(Collectors.toSet()));

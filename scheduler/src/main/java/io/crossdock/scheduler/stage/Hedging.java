@@ -20,9 +20,9 @@ final class Hedging {
   private static final int LAST_PROBE_TICK = 20;
 
   /** A wider query probes only after a tick in which no attempt has ended. */
-private static final int MAX_WORKERS_FOR_EARLY_PROBES = 32;
+  private static final int MAX_WORKERS_FOR_EARLY_PROBES = 32;
 
-private static final long MAX_CPU_NANOS_PER_WORKER = 1_000_000_000;
+  private static final long MAX_CPU_NANOS_PER_WORKER = 1_000_000_000;
 
   /** A scan of this many rows per core ends sooner than a suspicion usually does. */
   static final long MAX_SHORT_SCAN_ROWS_PER_CORE = 8_000_000;
@@ -33,7 +33,7 @@ private static final long MAX_CPU_NANOS_PER_WORKER = 1_000_000_000;
   private final RetryBudgets budgets;
   private final boolean isEnabled;
   private long tickCount;
-private long lastCpuNanos;
+  private long lastCpuNanos;
 
   Hedging(JobSpec job, JobWorkers workers, List<StageRun> stages, RetryBudgets budgets) {
     plan = job.plan();
@@ -46,16 +46,18 @@ private long lastCpuNanos;
   /** Returns whether tasks have become runnable. */
   boolean handleTick(long cpuNanos, boolean hasDeliveredRows) {
     long previousCpuNanos = lastCpuNanos;
-lastCpuNanos = cpuNanos;
-if (!isEnabled || ++tickCount < FIRST_PROBE_TICK
+    lastCpuNanos = cpuNanos;
+    if (!isEnabled
+        || ++tickCount < FIRST_PROBE_TICK
         || tickCount > LAST_PROBE_TICK
         || cpuNanos > MAX_CPU_NANOS_PER_WORKER * workers.getUsedWorkers().size()) {
       return false;
     }
     boolean hasMovedWork = false;
-    if (workers.getUsedWorkers().size() <= MAX_WORKERS_FOR_EARLY_PROBES || cpuNanos == previousCpuNanos) {
-workers.getUsedWorkers().forEach(worker -> worker.getSuspicion().probeWorker());
-}
+    if (workers.getUsedWorkers().size() <= MAX_WORKERS_FOR_EARLY_PROBES
+        || cpuNanos == previousCpuNanos) {
+      workers.getUsedWorkers().forEach(worker -> worker.getSuspicion().probeWorker());
+    }
     for (WorkerSlots worker : workers.getLiveWorkers()) {
       if (worker.getSuspicion().isSuspected() && budgets.allowsHedges() && isShort(worker)) {
         stages.forEach(stage -> budgets.recordHedges(hedgeStage(stage, worker, hasDeliveredRows)));

@@ -1,7 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.math.IntMath;
 import io.crossdock.exchange.RelayRoute;
 import io.crossdock.plan.PlanNode;
@@ -12,8 +10,10 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +64,10 @@ final class RelayPlan {
     if (run.reads.isEmpty() || !isEnabled(job, workers.getLiveWorkers().size())) {
       return null;
     }
-    List<WorkerSlots> grid = WorkerSlots.selectLayoutWorkers(workers.getLiveWorkers()).stream().filter(worker -> !worker.getSuspicion().isSuspected()).toList();
+    List<WorkerSlots> grid =
+        WorkerSlots.selectLayoutWorkers(workers.getLiveWorkers()).stream()
+            .filter(worker -> !worker.getSuspicion().isSuspected())
+            .toList();
     if (!isEnabled(job, grid.size())) {
       return null;
     }
@@ -109,13 +112,22 @@ final class RelayPlan {
     this.workers = workers;
     this.taskBytesByRead = taskBytesByRead;
     // A worker's row, and so its peers, depend neither on the master nor on the others' health.
-Set<WorkerSlots> members = new HashSet<>(grid);
-List<WorkerSlots> sorted = workers.getLiveWorkers().stream().sorted(Comparator.comparing(worker -> worker.getWorker().name())).toList();
+    Set<WorkerSlots> members = new HashSet<>(grid);
+    List<WorkerSlots> sorted =
+        workers.getLiveWorkers().stream()
+            .sorted(Comparator.comparing(worker -> worker.getWorker().name()))
+            .toList();
     int rowCount = getRowSize(sorted.size());
     for (int index = 0; index < rowCount; index++) {
       List<WorkerSlots> row =
-          sorted.subList(sorted.size() * index / rowCount, sorted.size() * (index + 1) / rowCount).stream().filter(members::contains).toList();
-if (!row.isEmpty()) { rows.add(row); }
+          sorted
+              .subList(sorted.size() * index / rowCount, sorted.size() * (index + 1) / rowCount)
+              .stream()
+              .filter(members::contains)
+              .toList();
+      if (!row.isEmpty()) {
+        rows.add(row);
+      }
       row.forEach(worker -> rowsByWorker.put(worker, row));
     }
   }

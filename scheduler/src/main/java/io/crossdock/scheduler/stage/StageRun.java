@@ -321,7 +321,7 @@ final class StageRun {
    * caller deploys the stage and sends the assignment.
    */
   TaskAssignment startAttempt(Task task, WorkerSlots worker, int driverCount) {
-    
+
     usedWorkers.add(worker);
 
     retriedTaskCount += task.attemptCount > task.inheritedAttemptCount ? 1 : 0;

@@ -82,8 +82,8 @@ final class TaskSizer {
     this.sizeFactor = sizeFactor;
     this.workers = workers;
     placement =
-        Suppliers.memoize(
-            () -> CachePlacement.getSharedPlacement(workers.stream().map(LiveWorker::name).toList()));
+        Suppliers.memoize(() ->
+            CachePlacement.getSharedPlacement(workers.stream().map(LiveWorker::name).toList()));
     coreCount = workers.stream().mapToLong(LiveWorker::coreCount).sum();
   }
 
