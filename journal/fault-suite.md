@@ -100,3 +100,13 @@ replacement that succeeded or has an unknown outcome.
 stopped, and never rejoined, so the wait for a full cluster timed out. Its process stayed alive. **The cause was not found.**
 A static search found no cycle of locks or of class initializers, and 42 restarts with diagnostics did not reproduce it.
 The suite now takes thread dumps when that wait times out.
+
+## Statements near the clients' timeout
+
+`FaultScenarioTest` failed once in a whole run of `08d80972`, and the truncated output did not name the scenario. `scripts/test.sh` now ends with each failed test and violation.
+**That failure did not repeat, so its cause is inferred** from the margins of a later run that passed:
+
+- In all six scenarios, the self-join took 56 to 71 s without a fault, against a baseline of 4 s and a client timeout of 90 s. Later executions overtook it. Admission
+  permits that: a master reuses freed memory before its peers hear of it. A waiting query now ignores the jobs that arrived over 2 s after it.
+- The scenarios ran beside the other fault tests at a load average of 220, and took 765 s. Linux gives each session an equal CPU share. Every node of a local cluster has its own session,
+  while the 50 processes of the scenarios shared one. They now run alone, with unchanged limits, workload and seed.

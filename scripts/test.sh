@@ -84,11 +84,11 @@ run_unit_and_sql_tests() {
 }
 
 # These tests have timeouts and latency limits, so they do not run beside the CPU-bound unit and SQL tests.
-# FaultScenarioTest starts one cluster per five cores by itself.
+# FaultScenarioTest starts one cluster per five cores, and so fills the machine by itself.
 run_fault_and_compatibility_tests() {
+  run_test_classes fault-scenarios fault-tests FaultScenarioTest
   run_module_tests fault-tests FaultScenarioTest &
   wait_for_job_slot $((core_count / 8))
-  run_test_classes fault-scenarios fault-tests FaultScenarioTest
   run_module_tests compatibility-tests
   wait
 }

@@ -52,6 +52,21 @@ class DemandQueueTest {
   }
 
   @Test
+  void admitsAQueryThatLaterOnesOfAnotherMasterOvertake() {
+    JobDemand demand = createQuery(900, 0, 0);
+    queue.updateClusterState(BUDGET, List.of(demand, demand));
+    Permit waiting = queue.requestPermit("ann", demand);
+    nowNanos = Duration.ofSeconds(10).toNanos();
+    JobDemand earlier = demand.withAgeNanos(nowNanos);
+
+    queue.updateClusterState(BUDGET, List.of(earlier, earlier));
+    assertThat(waiting.getAdmission()).isNotDone();
+
+    queue.updateClusterState(BUDGET, List.of(earlier, demand));
+    assertThat(waiting.getAdmission()).isDone();
+  }
+
+  @Test
   void admitsALargeQueryWhileSmallOnesFillTheBudget() {
     assertThat(countAdmitted(submitJobs("ann", createQuery(100, 0, 0), 30))).isEqualTo(10);
     assertThat(countAdmitted(submitJobs("ann", createQuery(900, 0, 0), 2))).isEqualTo(1);
