@@ -76,6 +76,9 @@ public interface BlobStore extends AutoCloseable {
     }
   }
 
+  /** Removes the earlier contents of an overwritten object from a versioned bucket. */
+  default void deleteOldVersions(String location) throws IOException {}
+
   /** Deletes every object below {@code directory}. */
   default void deleteDirectory(String directory) throws IOException {
     deleteAll(list(directory).stream().map(BlobInfo::location).toList());

@@ -1,5 +1,6 @@
 package io.crossdock.storage;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -94,6 +95,38 @@ class S3BlobStoreTest {
       assertThatThrownBy(() -> reader.readFully(bytes.length - 10, range, 0, 11))
           .isInstanceOf(EOFException.class);
     }
+  }
+
+  @Test
+  void deletesVersionsOfOnlyTheDeletedKeysUntilTheBucketRefuses() throws IOException {
+    server.oldVersions = ConcurrentHashMap.newKeySet();
+    server.oldVersions.add("ab data");
+    store.writeAll("s3://bucket/ab", new byte[1]);
+    store.deleteAll(List.of("s3://bucket/a"));
+    assertThat(server.oldVersions).containsExactly("ab data");
+    store.deleteOldVersions("s3://bucket/ab");
+    assertThat(server.oldVersions).isEmpty();
+    assertThat(server.objects).containsOnlyKeys("ab");
+
+    server.deniesVersionDeletion = true;
+    store.deleteAll(List.of("s3://bucket/ab"));
+    assertThat(server.oldVersions).containsExactlyInAnyOrder("ab data", "ab marker");
+  }
+
+  @Test
+  void asksAStoreWithoutVersionsOnlyOnce() throws IOException {
+    store.deleteOldVersions("s3://bucket/a");
+    store.deleteOldVersions("s3://bucket/a");
+    assertThat(server.sessionTokens).hasSize(1);
+  }
+
+  @Test
+  void abortsUploadsOfOnlyOneDirectoryOnMinio() throws IOException {
+    server.isMinio = true;
+    server.uploads.put("d/a", new TreeMap<>());
+    server.uploads.put("d2/a", new TreeMap<>());
+    store.abortUploads("s3://bucket/d");
+    assertThat(server.uploads).containsOnlyKeys("d2/a");
   }
 
   @Test
