@@ -1,5 +1,6 @@
 package io.crossdock.execution.expression;
 
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
@@ -9,15 +10,15 @@ import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Tests whether a condition is true or has a data error. A batch that fails is bisected. */
-final class TrueOrErrorEvaluator implements Evaluator {
-  private final Supplier<RowFilter> compiler;
-  private final BooleanVector result = new BooleanVector(DataType.BOOLEAN);
-  private RowFilter condition;
+/** Returns the message of an operand's data error, or NULL. A batch that fails is bisected. */
+final class ErrorMessageEvaluator implements Evaluator {
+  private final Supplier<Evaluator> compiler;
+  private final BytesVector result = new BytesVector(DataType.TEXT);
+  private Evaluator operand;
 
-  TrueOrErrorEvaluator(Supplier<RowFilter> compiler) {
+  ErrorMessageEvaluator(Supplier<Evaluator> compiler) {
     this.compiler = compiler;
-    condition = compiler.get();
+    operand = compiler.get();
   }
 
   @Override
@@ -28,23 +29,19 @@ final class TrueOrErrorEvaluator implements Evaluator {
   }
 
   private void appendResults(RowBatch batch, int[] rows) {
-    int[] matches = new int[rows.length];
     try {
-      int matchCount = condition.selectRows(batch, rows, rows.length, matches);
-      int matchIndex = 0;
-      for (int row : rows) {
-        boolean isMatch = matchIndex < matchCount && matches[matchIndex] == row;
-        result.appendBoolean(isMatch);
-        matchIndex += isMatch ? 1 : 0;
+      var _ = operand.evaluate(batch, rows, rows.length);
+      for (int i = 0; i < rows.length; i++) {
+        result.appendNull();
       }
     } catch (QueryException e) {
       if (!e.getSqlState().isDataError()) {
         throw e;
       }
-      // A failure leaves the filter in an undefined state.
-      condition = compiler.get();
+      // A failure leaves the evaluator in an undefined state.
+      operand = compiler.get();
       if (rows.length == 1) {
-        result.appendBoolean(true);
+        result.appendString(e.getMessage());
       } else if (rows.length > 1) {
         appendResults(batch, Arrays.copyOf(rows, rows.length / 2));
         appendResults(batch, Arrays.copyOfRange(rows, rows.length / 2, rows.length));

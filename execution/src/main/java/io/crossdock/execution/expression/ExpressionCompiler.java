@@ -38,8 +38,8 @@ public final class ExpressionCompiler {
   /** The function that returns its argument, and replaces the message of its data errors. */
   public static final String REDACT_ERRORS = "redact_errors";
 
-  /** The function that returns whether a condition is true or has a data error. */
-  public static final String IS_TRUE_OR_ERROR = "is_true_or_error";
+  /** The function that returns the message of its argument's data error, or NULL. */
+  public static final String CATCH_DATA_ERROR = "catch_data_error";
 
   private final Map<Integer, Integer> indexesByColumnId;
   private final EvaluationContext context;
@@ -108,8 +108,8 @@ public final class ExpressionCompiler {
       }
       case Expression.Call call when call.name().equals(REDACT_ERRORS) ->
           redactErrors(createEvaluator(call.arguments().getFirst()));
-      case Expression.Call call when call.name().equals(IS_TRUE_OR_ERROR) ->
-          new TrueOrErrorEvaluator(() -> compileFilter(call.arguments().getFirst()));
+      case Expression.Call call when call.name().equals(CATCH_DATA_ERROR) ->
+          new ErrorMessageEvaluator(() -> new ExpressionCompiler(indexesByColumnId, context, false, null).createEvaluator(call.arguments().getFirst()));
       case Expression.Call call when call.name().equals(FunctionRegistry.TRY_CAST) ->
           new TryCastEvaluator(
               () ->

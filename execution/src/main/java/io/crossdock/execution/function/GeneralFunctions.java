@@ -1,5 +1,7 @@
 package io.crossdock.execution.function;
 
+import io.crossdock.vector.BooleanVector;
+import io.crossdock.vector.BytesVector;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
 import static io.crossdock.execution.function.kernel.Trait.ACCEPTS_NULL;
@@ -52,11 +54,16 @@ final class GeneralFunctions {
             _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
             INFALLIBLE);
     table
-        .define("is_true_or_error", "Internal: whether the condition is true or has a data error.")
+        .define("catch_data_error", "Internal: the argument's error message.")
         .add(
-            "boolean -> boolean",
-            _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
+            "anyelement -> text",
+            _ -> (_, _, _) -> {
+              throw new IllegalStateException("ExpressionCompiler must evaluate catch_data_error");
+            },
             ACCEPTS_NULL);
+    table
+        .define("raise_data_error", "Internal: true for NULL, otherwise 22000.")
+        .add("text -> boolean", _ -> GeneralFunctions::raiseDataError, ACCEPTS_NULL);
     table
         .define(
             "check_row_count",
@@ -211,6 +218,15 @@ final class GeneralFunctions {
       throw new QueryException(SqlState.CARDINALITY_VIOLATION, message);
     }
     return true;
+  }
+
+  private static void raiseDataError(FlatVector[] arguments, int rowCount, FlatVector result) {
+    for (int i = 0; i < rowCount; i++) {
+      if (!arguments[0].isNull(i)) {
+        throw new QueryException(SqlState.DATA_EXCEPTION, ((BytesVector) arguments[0]).getString(i));
+      }
+      ((BooleanVector) result).appendBoolean(true);
+    }
   }
 
   private static void checkSingleRow(FlatVector[] arguments, int rowCount, FlatVector result) {
