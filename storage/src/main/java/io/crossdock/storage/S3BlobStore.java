@@ -1,8 +1,5 @@
 package io.crossdock.storage;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import static io.crossdock.storage.S3Requests.requireInReply;
 
 import java.io.EOFException;
@@ -15,11 +12,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -191,10 +191,12 @@ final class S3BlobStore implements BlobStore {
   @Override
   public void delete(String location) throws IOException {
     S3ObjectName name = S3ObjectName.parse(location);
-    DeleteObjectResponse reply = requests.sendWrite(
-        location,
-        0,
-        client -> client.deleteObject(request -> request.bucket(name.bucket()).key(name.key())));
+    DeleteObjectResponse reply =
+        requests.sendWrite(
+            location,
+            0,
+            client ->
+                client.deleteObject(request -> request.bucket(name.bucket()).key(name.key())));
     if (Boolean.TRUE.equals(reply.deleteMarker())) {
       versionedBuckets.add(name.bucket());
     }
@@ -293,11 +295,13 @@ final class S3BlobStore implements BlobStore {
         ListMultipartUploadsRequest.builder().bucket(name.bucket()).prefix(listedPrefix);
     ListMultipartUploadsResponse page;
     do {
-      page = requests.sendRead(name.toString(), client -> client.listMultipartUploads(request.build()));
+      page =
+          requests.sendRead(
+              name.toString(), client -> client.listMultipartUploads(request.build()));
       for (MultipartUpload upload : page.uploads()) {
         if (upload.key().startsWith(name.key())) {
-        S3Upload.abortUpload(
-            requests, new S3ObjectName(name.bucket(), upload.key()), upload.uploadId());
+          S3Upload.abortUpload(
+              requests, new S3ObjectName(name.bucket(), upload.key()), upload.uploadId());
         }
       }
       request.keyMarker(page.nextKeyMarker()).uploadIdMarker(page.nextUploadIdMarker());

@@ -171,7 +171,8 @@ final class S3Requests implements AutoCloseable {
   }
 
   private <T> T sendOnce(Attempt<T> request) throws IOException {
-    Endpoint endpoint = endpoints.acquireEndpoint();
+    Endpoint endpoint =
+        endpoints.acquireEndpoint(RemoteOperation.getCurrent().ioClass() == IoClass.CHECKPOINT);
     long startNanos = System.nanoTime();
     boolean hasFailed = false;
     try {

@@ -76,8 +76,8 @@ final class S3Versions {
             ignoreRefusal(
                 name,
                 client ->
-                    client.deleteObject(
-                        request -> request.bucket(name.bucket()).key(name.key()).versionId(versionId))))
+                    client.deleteObject(request ->
+                        request.bucket(name.bucket()).key(name.key()).versionId(versionId))))
         .isPresent();
   }
 

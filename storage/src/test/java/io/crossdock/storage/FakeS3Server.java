@@ -1,7 +1,5 @@
 package io.crossdock.storage;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayOutputStream;
@@ -25,6 +23,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
@@ -67,6 +67,7 @@ final class FakeS3Server implements AutoCloseable {
   private final Map<String, String> objectTokens = new HashMap<>();
   final Queue<ErrorReply> errorRepliesToCompletions = new ConcurrentLinkedQueue<>();
   final AtomicInteger failingCompletionCount = new AtomicInteger();
+
   /** Null unless the bucket is versioned. Has "KEY data" and "KEY marker" for each deletion. */
   volatile @Nullable Set<String> oldVersions;
 
@@ -136,7 +137,10 @@ final class FakeS3Server implements AutoCloseable {
           exchange,
           200,
           uploads.keySet().stream()
-              .filter(uploadKey -> isMinio && !prefix.isEmpty() ? uploadKey.equals(prefix) : uploadKey.startsWith(prefix))
+              .filter(uploadKey ->
+                  (isMinio && !prefix.isEmpty())
+                      ? uploadKey.equals(prefix)
+                      : uploadKey.startsWith(prefix))
               .map("<Upload><Key>%s</Key><UploadId>1</UploadId></Upload>"::formatted)
               .collect(
                   Collectors.joining(
@@ -164,14 +168,24 @@ final class FakeS3Server implements AutoCloseable {
       sendXml(exchange, 501, "<Error><Code>NotImplemented</Code></Error>");
     } else if (query.containsKey("versions")) {
       String entries =
-          Stream.concat(oldVersions.stream(), objects.keySet().stream().map(name -> name + " latest"))
+          Stream.concat(
+                  oldVersions.stream(), objects.keySet().stream().map(name -> name + " latest"))
               .filter(version -> version.startsWith(query.get("prefix")))
               .map(version -> version.split(" ", 2))
               .map(parts ->
                   "<%1$s><Key>%2$s</Key><VersionId>%3$s</VersionId><IsLatest>%4$b</IsLatest></%1$s>"
-                      .formatted(parts[1].equals("marker") ? "DeleteMarker" : "Version", parts[0], parts[1], !parts[1].equals("data")))
+                      .formatted(
+                          parts[1].equals("marker") ? "DeleteMarker" : "Version",
+                          parts[0],
+                          parts[1],
+                          !parts[1].equals("data")))
               .collect(Collectors.joining());
-      sendXml(exchange, 200, "<ListVersionsResult><IsTruncated>false</IsTruncated>" + entries + "</ListVersionsResult>");
+      sendXml(
+          exchange,
+          200,
+          "<ListVersionsResult><IsTruncated>false</IsTruncated>"
+              + entries
+              + "</ListVersionsResult>");
     } else if (deniesVersionDeletion && query.get("versionId").equals("data")) {
       sendXml(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
     } else {
@@ -247,7 +261,9 @@ final class FakeS3Server implements AutoCloseable {
     String deletions =
         keys.stream()
             .filter(key -> !key.equals("protected"))
-            .map(key -> "<Deleted><Key>%s</Key><DeleteMarker>%b</DeleteMarker></Deleted>".formatted(key, oldVersions != null))
+            .map(key ->
+                "<Deleted><Key>%s</Key><DeleteMarker>%b</DeleteMarker></Deleted>"
+                    .formatted(key, oldVersions != null))
             .collect(Collectors.joining());
     sendXml(exchange, 200, "<DeleteResult>" + deletions + errors + "</DeleteResult>");
   }

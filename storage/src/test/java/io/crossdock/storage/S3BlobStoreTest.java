@@ -1,6 +1,5 @@
 package io.crossdock.storage;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -127,6 +127,17 @@ class S3BlobStoreTest {
     server.uploads.put("d2/a", new TreeMap<>());
     store.abortUploads("s3://bucket/d");
     assertThat(server.uploads).containsOnlyKeys("d2/a");
+  }
+
+  @Test
+  void onlyACheckpointWritesSixMegabytesInOneRequest() {
+    try (IoScheduler scheduler = new IoScheduler(1)) {
+      IoScheduler.IoAction write = () -> store.writeAll("s3://bucket/a", new byte[6_000_000]);
+      scheduler.runForLocation("s3://bucket/a", IoClass.CHECKPOINT, "", write).join();
+      assertThat(server.sessionTokens).hasSize(1);
+      scheduler.runForLocation("s3://bucket/a", IoClass.QUERY, "", write).join();
+      assertThat(server.sessionTokens).hasSize(1 + 4);
+    }
   }
 
   @Test

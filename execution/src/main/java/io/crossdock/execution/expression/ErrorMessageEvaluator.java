@@ -1,7 +1,6 @@
 package io.crossdock.execution.expression;
 
 import io.crossdock.vector.BytesVector;
-import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;

@@ -109,7 +109,9 @@ public final class ExpressionCompiler {
       case Expression.Call call when call.name().equals(REDACT_ERRORS) ->
           redactErrors(createEvaluator(call.arguments().getFirst()));
       case Expression.Call call when call.name().equals(CATCH_DATA_ERROR) ->
-          new ErrorMessageEvaluator(() -> new ExpressionCompiler(indexesByColumnId, context, false, null).createEvaluator(call.arguments().getFirst()));
+          new ErrorMessageEvaluator(() ->
+              new ExpressionCompiler(indexesByColumnId, context, false, null)
+                  .createEvaluator(call.arguments().getFirst()));
       case Expression.Call call when call.name().equals(FunctionRegistry.TRY_CAST) ->
           new TryCastEvaluator(
               () ->

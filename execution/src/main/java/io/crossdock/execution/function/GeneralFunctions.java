@@ -1,7 +1,5 @@
 package io.crossdock.execution.function;
 
-import io.crossdock.vector.BooleanVector;
-import io.crossdock.vector.BytesVector;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
 import static io.crossdock.execution.function.kernel.Trait.ACCEPTS_NULL;
@@ -19,6 +17,8 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.table.PartitionTransforms;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.vector.BooleanVector;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
@@ -57,9 +57,11 @@ final class GeneralFunctions {
         .define("catch_data_error", "Internal: the argument's error message.")
         .add(
             "anyelement -> text",
-            _ -> (_, _, _) -> {
-              throw new IllegalStateException("ExpressionCompiler must evaluate catch_data_error");
-            },
+            _ ->
+                (_, _, _) -> {
+                  throw new IllegalStateException(
+                      "ExpressionCompiler must evaluate catch_data_error");
+                },
             ACCEPTS_NULL);
     table
         .define("raise_data_error", "Internal: true for NULL, otherwise 22000.")
@@ -223,7 +225,8 @@ final class GeneralFunctions {
   private static void raiseDataError(FlatVector[] arguments, int rowCount, FlatVector result) {
     for (int i = 0; i < rowCount; i++) {
       if (!arguments[0].isNull(i)) {
-        throw new QueryException(SqlState.DATA_EXCEPTION, ((BytesVector) arguments[0]).getString(i));
+        throw new QueryException(
+            SqlState.DATA_EXCEPTION, ((BytesVector) arguments[0]).getString(i));
       }
       ((BooleanVector) result).appendBoolean(true);
     }

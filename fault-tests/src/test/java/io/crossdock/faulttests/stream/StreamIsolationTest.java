@@ -339,8 +339,10 @@ class StreamIsolationTest {
             Map.entry("SELECT DISTINCT v, code::int AS total FROM prices", "3|30"),
             Map.entry("SELECT v, sum(code::int) AS total FROM prices GROUP BY v", "2|30"),
             Map.entry(
-                "SELECT v, count(*) AS total FROM prices GROUP BY v HAVING sum(code::int) > 5", "1|2"),
-            Map.entry("SELECT v, count(*) AS total FROM prices WHERE code::int > 10 GROUP BY v", "1|1"),
+                "SELECT v, count(*) AS total FROM prices GROUP BY v HAVING sum(code::int) > 5",
+                "1|2"),
+            Map.entry(
+                "SELECT v, count(*) AS total FROM prices WHERE code::int > 10 GROUP BY v", "1|1"),
             Map.entry(
                 "SELECT id AS v, count(code) AS total FROM items LEFT JOIN prices ON id = v AND code::int > 0 GROUP BY id",
                 "3|2"),

@@ -1,6 +1,5 @@
 package io.crossdock.metastore.warehouse;
 
-import io.crossdock.storage.BlobInfo;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.LocalFiles;

@@ -1,25 +1,24 @@
 package io.crossdock.worker.stream;
 
-import io.crossdock.plan.PlanNode.AggregateStep;
-import io.crossdock.plan.AggregateCall;
 import com.google.common.collect.Sets;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.Collections;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.Set;
 import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.PlanNode.AggregateStep;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * with the message in a further column. The join raises it, so only the events that match such a
  * row fail. An error still fails the build if it leaves those events unknown.
  *
- * <p>The <i>exact</i> columns of a node decide which events match, or which rows another role's view
- * shows, and so never get a substitute value.
+ * <p>The <i>exact</i> columns of a node decide which events match, or which rows another role's
+ * view shows, and so never get a substitute value.
  */
 final class DeferredErrors {
   /** Outside every plan's ids. */
@@ -194,7 +193,12 @@ final class DeferredErrors {
     List<Expression> deferred =
         type == JoinType.INNER ? selectDeferredConjuncts(join.filter(), Set.of()) : List.of();
     PlanNode plan =
-        rebuildJoin(join, left.plan(), right.plan(), relaxConjuncts(join.filter(), deferred), uniteColumns(errors, Expressions.findColumns(Expressions.combineConjuncts(deferred))));
+        rebuildJoin(
+            join,
+            left.plan(),
+            right.plan(),
+            relaxConjuncts(join.filter(), deferred),
+            uniteColumns(errors, Expressions.findColumns(Expressions.combineConjuncts(deferred))));
     return applyConjuncts(
         new Rewrite(plan, errors, Sets.union(left.undefinedColumns(), right.undefinedColumns())),
         deferred);
