@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import io.crossdock.master.statement.stream.ViewRefresh;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -236,6 +237,13 @@ public final class StatementExecutor {
       case Statement.DropMaster drop -> {
         services.masterChanges().dropMaster(drop.name(), cancellation);
         yield MaterializedResult.ofCommand("ALTER CLUSTER");
+      }
+      case Statement.RefreshView refresh -> {
+        if (transaction.hasChanges()) {
+          throw new QueryException(SqlState.ACTIVE_SQL_TRANSACTION, "REFRESH MATERIALIZED VIEW cannot follow a write in one transaction, because a view reads only committed changes");
+        }
+        ViewRefresh.refreshView(refresh.name(), scope, cancellation);
+        yield MaterializedResult.ofCommand("REFRESH MATERIALIZED VIEW");
       }
       case Statement.WaitForJob wait -> {
         JobStatements.waitForJob(wait.name(), scope, cancellation);
@@ -668,7 +676,7 @@ public final class StatementExecutor {
       case Statement.AssignResourceGroup assignment ->
           stageChange(
               "ALTER ROLE", scope, view -> ResourceGroupStatements.assignGroup(assignment, view));
-      case Statement.ChangeOwner change ->
+      case Statement.ChangeOwner change when change.kind() != ObjectKind.MATERIALIZED_VIEW ->
           stageChange(
               "ALTER " + change.kind(), scope, view -> OwnerStatements.changeOwner(change, view));
       case Statement.AlterDefaultPrivileges change ->
@@ -715,7 +723,7 @@ public final class StatementExecutor {
           Statement.Drop _,
           Statement.Rename _,
           Statement.AddColumn _,
-          Statement.SwapViews _,
+          Statement.SwapViews _, Statement.ChangeOwner _,
           Statement.SetOptions _,
           Statement.PauseJob _,
           Statement.ResumeJob _ -> {

@@ -1,5 +1,11 @@
 package io.crossdock.metastore.stream;
 
+import static java.util.Objects.requireNonNull;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.metastore.stream.RelationIndex;
+import io.crossdock.metastore.catalog.Relation;
+import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.metastore.catalog.StoredFunction;
@@ -59,6 +65,12 @@ public record StreamOutput(
 
   public SourceInput getInput(String sourceId) {
     return listInputs().get(spec.sourceIds().indexOf(sourceId));
+  }
+
+  /** Returns the table that {@code scan} of the plan reads now. */
+  public Optional<Relation> findScannedTable(RelationIndex relations, PlanNode.TableScan scan) {
+    String name = ((ScanSource.IcebergTable) scan.source()).name();
+    return relations.findByNameOrId(name, requireNonNull(joinedTableIds.get(name)));
   }
 
   public boolean isTableSink() {

@@ -219,15 +219,9 @@ final class TableReaders implements AutoCloseable {
     return readers.stream().filter(reader -> reader.output.getId().equals(output.getId())).toList();
   }
 
-  private static Optional<Relation> resolveTable(
-      RelationIndex relations, StreamOutput output, PlanNode.TableScan scan) {
-    String name = ((ScanSource.IcebergTable) scan.source()).name();
-    return relations.findByNameOrId(name, requireNonNull(output.joinedTableIds().get(name)));
-  }
-
   private static Relation findTable(RelationIndex relations, Reader reader) {
     String name = ((ScanSource.IcebergTable) reader.scan.source()).name();
-    return resolveTable(relations, reader.output, reader.scan)
+    return reader.output.findScannedTable(relations, reader.scan)
         .filter(table -> table.metadataLocation() != null)
         .orElseThrow(() ->
             new OutputFailedException(
@@ -252,7 +246,7 @@ final class TableReaders implements AutoCloseable {
               .forEach(
                   viewId -> pendingTableIds.add(requireNonNull(outputs.get(viewId)).tableId()));
           for (StreamStage stage : output.spec().plan().listStages(StageHead.TableChanges.class)) {
-            resolveTable(relations, output, ((StageHead.TableChanges) stage.head()).scan())
+            output.findScannedTable(relations, ((StageHead.TableChanges) stage.head()).scan())
                 .ifPresent(input -> pendingTableIds.add(input.id()));
           }
         }

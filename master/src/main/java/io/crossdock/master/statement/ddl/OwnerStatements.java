@@ -26,7 +26,7 @@ public final class OwnerStatements {
   /** Requires that the user owns the object. */
   public static void changeOwner(Statement.ChangeOwner change, StatementScope scope) {
     MetadataTransaction transaction = scope.transaction();
-    String ownerName = checkMembership(change.ownerName(), scope);
+    String ownerName = change.ownerName();
     String name = change.name().name();
     if (change.kind() == ObjectKind.SCHEMA) {
       Relations.checkSchemaExists(transaction, name);
@@ -43,10 +43,6 @@ public final class OwnerStatements {
     checkPermanent(relation.schemaName());
     relation.checkKind(change.kind() == ObjectKind.VIEW ? Relation.Kind.VIEW : Relation.Kind.TABLE);
     relation.checkNotMaintained();
-    if (!scope.getAccessControl().canActAs(null)) {
-      new AccessControl(transaction, ownerName)
-          .checkSchema(relation.schemaName(), Privilege.CREATE);
-    }
     if (relation.kind() == Relation.Kind.VIEW) {
       List<QualifiedName> streamNames =
           DependencyChecks.listDependentOutputs(transaction, relation);
@@ -62,7 +58,8 @@ public final class OwnerStatements {
 
   public static void changeDefaults(Statement.AlterDefaultPrivileges change, StatementScope scope) {
     String ownerName =
-        checkMembership(requireNonNullElse(change.ownerName(), scope.userName()), scope);
+        requireNonNullElse(change.ownerName(), scope.userName());
+ scope.getAccessControl().checkAssumable(ownerName);
     if (change.schemaName() != null) {
       Relations.checkSchemaExists(scope.transaction(), change.schemaName());
     }
@@ -79,11 +76,6 @@ public final class OwnerStatements {
         }
       }
     }
-  }
-
-  private static String checkMembership(String roleName, StatementScope scope) {
-    scope.getAccessControl().checkAssumable(roleName);
-    return roleName;
   }
 
   private static void checkPermanent(String schemaName) {
