@@ -197,7 +197,7 @@ class HttpEndpointsTest {
   @ValueSource(
       strings = {
         "check_finished_jobs",
-        "check_running_job",
+        "check_statement_rows", "check_many_workers", "check_running_job",
         "check_other_role",
         "check_time_breakdown"
       })
@@ -210,7 +210,7 @@ class HttpEndpointsTest {
   void showsFaultsInABrowser() {
     CommandResult result =
         cluster.runClient(
-            "{\"hub_id\": 1}\n",
+            "{\"hub_id\": 1}\n{\"hub_id\": \"x\"}\nnot JSON\n",
             LocalCluster.getLauncher(),
             "cluster",
             "send-events",

@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
@@ -111,12 +112,13 @@ class PlanningCancellationTest {
                       "WITH RECURSIVE r(n) AS (SELECT 1::bigint UNION ALL SELECT n + i FROM r, generate_series(1, 2000000) t(i) WHERE md5((n + i)::text) = md5((n + 1)::text)) SELECT max(n) FROM r",
                       "57014"),
               Thread::startVirtualThread);
-      String finishedJobs = "SELECT job_id FROM system.jobs WHERE state = 'succeeded'";
-      Polling.waitUntil(() -> !InProcessCluster.runSql(admin, finishedJobs).isEmpty());
-      InProcessCluster.runSql(
-          admin,
-          "CANCEL JOB \"%s\"".formatted(InProcessCluster.runSql(admin, finishedJobs).getFirst()));
+      String jobQuery = "SELECT job_id FROM system.jobs WHERE finished_task_count > 0";
+      Polling.waitUntil(() -> !InProcessCluster.runSql(admin, jobQuery).isEmpty());
+      List<String> earlierIds = InProcessCluster.runSql(admin, jobQuery);
+      Polling.waitUntil(() -> !InProcessCluster.runSql(admin, jobQuery).equals(earlierIds));
+      InProcessCluster.runSql(admin, "CANCEL JOB \"%s\"".formatted(earlierIds.getFirst()));
       query.get();
+      assertThat(InProcessCluster.runSql(admin, "SELECT state, error FROM system.jobs")).containsExactly("cancelled|canceling statement due to CANCEL JOB by admin");
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.metadata;
 
+import org.jspecify.annotations.Nullable;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
@@ -39,9 +40,14 @@ public final class Cancellation {
     reason.whenComplete((_, _) -> action.run());
   }
 
+  public @Nullable QueryException findReason() {
+    return reason.state() == Future.State.SUCCESS ? reason.resultNow() : null;
+  }
+
   public void throwIfCancelled() {
-    if (reason.state() == Future.State.SUCCESS) {
-      throw reason.resultNow();
+    QueryException error = findReason();
+    if (error != null) {
+      throw error;
     }
   }
 

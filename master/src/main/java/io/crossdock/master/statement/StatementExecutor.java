@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import java.util.Set;
 import io.crossdock.master.statement.stream.ViewRefresh;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -80,6 +81,9 @@ import org.jspecify.annotations.Nullable;
 public final class StatementExecutor {
   public static final int MAX_REWRITE_ATTEMPTS = 5;
   private static final int MAX_BUFFERED_SQL_LENGTH = 1 << 16;
+  /** The SQLSTATE classes of the errors that a query's text or values cause. */
+  private static final Set<String> INVALID_QUERY_CLASSES = Set.of("0A", "22", "3F", "42", "54");
+
   private static final List<ResultColumn> EXPLAIN_COLUMNS =
       List.of(new ResultColumn("QUERY PLAN", DataType.TEXT));
 
@@ -126,8 +130,7 @@ public final class StatementExecutor {
   public PreparedStatement describe(
       ParsedStatement parsed, List<DataType> declaredTypes, StatementScope scope) {
     Statement statement = parsed.statement();
-    Optional<PlannedQuery> query =
-        CatalogMemory.runStatement(() ->
+    Optional<PlannedQuery> query = runPlanning(parsed, scope, new Cancellation(), () ->
             PlannedQuery.planStatement(
                 statement,
                 declaredTypes.stream().map(Expression.Literal::ofNull).toList(),
@@ -159,8 +162,19 @@ public final class StatementExecutor {
       List<Expression.Literal> parameters,
       StatementScope scope,
       Cancellation cancellation) {
-    return CatalogMemory.runStatement(
-        () -> startStatement(parsed, parameters, scope, cancellation));
+    return runPlanning(parsed, scope, cancellation, () -> startStatement(parsed, parameters, scope, cancellation));
+  }
+
+  /** Runs {@code action}, and lists a query in {@code system.jobs} if it is refused. */
+  private <T> T runPlanning(ParsedStatement parsed, StatementScope scope, Cancellation cancellation, Supplier<T> action) {
+    try {
+      return CatalogMemory.runStatement(action);
+    } catch (QueryException e) {
+      if (parsed.statement() instanceof Statement.Query && INVALID_QUERY_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
+        services.jobs().recordFailure(services.context().ownership().generateJobId(), scope.userName(), scope.getRoleId(), parsed.sql(), cancellation, e);
+      }
+      throw e;
+    }
   }
 
   private StatementResult startStatement(
