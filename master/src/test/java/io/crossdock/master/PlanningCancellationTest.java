@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;

@@ -73,6 +73,9 @@ public enum FeatureFlag {
   /** Each user has an admission queue, instead of one queue for all. */
   FAIR_QUEUES,
 
+  /** Beside other resource groups, one with many jobs runs one recent query per core. */
+  FLOOD_LIMIT,
+
   /** Large queries wait while others need the cluster's memory or blob store bandwidth. */
   DEMAND_ADMISSION,
 

@@ -1,5 +1,9 @@
 package io.crossdock.scheduler.admission;
 
+import com.google.common.collect.Sets;
+import java.util.Collections;
+import java.util.stream.Stream;
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
@@ -37,6 +41,15 @@ import org.jspecify.annotations.Nullable;
 public final class AdmissionController implements Membership.Listener {
   private static final int THROTTLE_DIVISOR = 4;
 
+  /** A resource group with more jobs than this per core is a flood. */
+  private static final int FLOOD_JOBS_PER_CORE = 2;
+
+  /** One second, in calls of {@link #updateClusterState}. */
+  private static final int RECENT_JOB_ROUNDS = 4;
+
+  /** A group counts as active for one minute after its last job. */
+  private static final int ACTIVE_GROUP_ROUNDS = 240;
+
   /** A job's position in the queue, and then its share of the running limit. */
   public final class Permit implements AutoCloseable {
     private final ClassQueue queue;
@@ -47,6 +60,7 @@ public final class AdmissionController implements Membership.Listener {
     private final @Nullable String groupName;
 
     private final CompletableFuture<Boolean> admission = new CompletableFuture<>();
+ private long admissionRound;
 
     private Permit(
         ClassQueue queue, String userName, boolean canBeRefused, @Nullable String groupName) {
@@ -64,11 +78,12 @@ public final class AdmissionController implements Membership.Listener {
     /** Returns why the job is queued, or null once it has left the queue. */
     public @Nullable String getQueueReason() {
       synchronized (AdmissionController.this) {
-        return admission.isDone()
-            ? null
-            : isGroupFull(groupName)
-                ? "resource group %s runs its max_running_queries".formatted(groupName)
-                : queue.describeWait(userName);
+        if (admission.isDone()) {
+          return null;
+        } else if (isGroupFull(groupName)) {
+          return "resource group %s runs its max_running_queries".formatted(groupName);
+        }
+        return queue.findSaturatedGroups().contains(groupName) ? "resource group %s runs one query per core beside other groups".formatted(groupName) : queue.describeWait(userName);
       }
     }
 
@@ -92,7 +107,10 @@ public final class AdmissionController implements Membership.Listener {
   private final Multiset<String> runningCountsByGroup = HashMultiset.create();
   private final Multiset<String> jobCountsByGroup = HashMultiset.create();
   private List<Map<String, JobLoad>> peerGroupLoads = List.of();
-  private volatile Supplier<MetadataSnapshot> metadata = () -> MetadataSnapshot.EMPTY;
+  private final Map<String, Long> lastRoundsByGroup = new HashMap<>();
+ private long round;
+ private long coreCount = Integer.MAX_VALUE;
+ private volatile Supplier<MetadataSnapshot> metadata = () -> MetadataSnapshot.EMPTY;
 
   public AdmissionController(MasterConfig.AdmissionLimits limits, BooleanSupplier hasWorkers) {
     this.limits = limits;
@@ -175,6 +193,10 @@ public final class AdmissionController implements Membership.Listener {
     peerGroupLoads = loads;
   }
 
+  public synchronized void setCoreCount(long count) {
+    coreCount = Math.max(1, count);
+  }
+
   /** The jobs of a dropped group have the default options. */
   private ResourceGroup getGroup(String groupName) {
     return ResourceGroup.findGroup(metadata.get(), groupName).orElse(ResourceGroup.DEFAULT);
@@ -212,6 +234,9 @@ public final class AdmissionController implements Membership.Listener {
       List<Map<WorkloadClass, JobLoad>> peerLoads, ThrottleLevel throttleLevel) {
     this.peerLoads = peerLoads;
     this.throttleLevel = throttleLevel;
+    round++;
+    Stream.concat(jobCountsByGroup.elementSet().stream(), peerGroupLoads.stream().flatMap(loads -> loads.keySet().stream())).forEach(name -> lastRoundsByGroup.put(name, round));
+    lastRoundsByGroup.values().removeIf(lastRound -> round - lastRound > ACTIVE_GROUP_ROUNDS);
     queues.values().forEach(ClassQueue::admitJobs);
   }
 
@@ -249,6 +274,7 @@ public final class AdmissionController implements Membership.Listener {
       queuedCount++;
       if (permit.groupName != null) {
         jobCountsByGroup.add(permit.groupName);
+ lastRoundsByGroup.put(permit.groupName, round);
       }
     }
 
@@ -290,15 +316,35 @@ public final class AdmissionController implements Membership.Listener {
           < (long) runningLimit * getGroup(groupName).cpuWeight();
     }
 
+    /**
+     * Returns the floods that must start no query. Beside another active group, a flood runs one
+     * recent query per core. More would not raise its throughput, but take the workers' slots and heaps. Older queries do not count, so long ones block no others.
+     */
+    private Set<String> findSaturatedGroups() {
+      if (workloadClass != WorkloadClass.INTERACTIVE || lastRoundsByGroup.size() < 2 || !FeatureFlag.FLOOD_LIMIT.isEnabled()) {
+        return Collections.emptySet();
+      }
+      Multiset<String> recentCounts = HashMultiset.create();
+      for (UserJobs jobs : users.values()) {
+        for (Permit permit : jobs.running()) {
+          if (permit.groupName != null && round - permit.admissionRound < RECENT_JOB_ROUNDS) {
+            recentCounts.add(permit.groupName);
+          }
+        }
+      }
+      return Sets.filter(recentCounts.elementSet(), name -> recentCounts.count(name) >= coreCount && jobCountsByGroup.count(name) > FLOOD_JOBS_PER_CORE * coreCount);
+    }
+
     /** Each free permit goes to the user with the fewest running jobs; equal users take turns. */
     void admitJobs() {
       while (queuedCount > 0 && hasWorkers.getAsBoolean()) {
         int runningLimit = getRunningLimit();
+ Set<String> saturatedGroups = findSaturatedGroups();
         UserJobs jobs =
             users.values().stream()
                 .filter(user ->
                     !user.queued().isEmpty()
-                        && canRun(user.queued().getFirst().groupName, runningLimit))
+                        && !saturatedGroups.contains(user.queued().getFirst().groupName) && canRun(user.queued().getFirst().groupName, runningLimit))
                 .min(Comparator.comparingInt(user -> user.running().size()))
                 .orElse(null);
         if (jobs == null) {
@@ -309,7 +355,8 @@ public final class AdmissionController implements Membership.Listener {
           runningCountsByGroup.add(permit.groupName);
           classCountsByGroup.add(permit.groupName);
         }
-        jobs.running().add(permit);
+        permit.admissionRound = round;
+ jobs.running().add(permit);
         users.putLast(permit.userName, jobs);
         queuedCount--;
         runningCount++;

@@ -41,8 +41,7 @@ class AdmissionControllerTest {
     assertThat(acknowledged.getAdmission()).isNotDone();
   }
 
-  @Test
-  void admitsTheWeightedPartOfAGroupWhileAnotherHoldsEveryPermit() {
+  private void assignBobToFinance() {
     MetadataSnapshot snapshot =
         MetadataSnapshot.EMPTY
             .withEntries(
@@ -50,6 +49,29 @@ class AdmissionControllerTest {
             .withEntries(
                 ResourceGroup.ASSIGNMENTS, Map.of("bob", new ResourceGroup.Assignment("finance")));
     controller.setMetadata(() -> snapshot);
+  }
+
+  @Test
+  void limitsTheRecentQueriesOfAFloodWhileAnotherGroupIsActive() {
+    assignBobToFinance();
+    controller.setCoreCount(2);
+    submitJobs(INTERACTIVE, "bob", 1).forEach(Permit::close);
+    List<Permit> flood = submitJobs(INTERACTIVE, "ann", 20);
+    flood.subList(0, 2).forEach(Permit::close);
+    assertThat(countAdmitted(flood)).isEqualTo(4);
+    assertThat(flood.getLast().getQueueReason()).contains("one query per core");
+
+    IntStream.range(0, 4).forEach(_ -> setPeerLoads(JobLoad.ZERO, JobLoad.ZERO));
+    assertThat(countAdmitted(flood)).isEqualTo(6);
+
+    flood.forEach(Permit::close);
+    IntStream.range(0, 240).forEach(_ -> setPeerLoads(JobLoad.ZERO, JobLoad.ZERO));
+    assertThat(countAdmitted(submitJobs(INTERACTIVE, "ann", 20))).isEqualTo(12);
+  }
+
+  @Test
+  void admitsTheWeightedPartOfAGroupWhileAnotherHoldsEveryPermit() {
+    assignBobToFinance();
     List<Permit> ann = submitJobs(INTERACTIVE, "ann", 20);
     assertThat(countAdmitted(submitJobs(INTERACTIVE, "bob", 10))).isEqualTo(8);
 
