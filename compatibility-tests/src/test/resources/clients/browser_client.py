@@ -109,6 +109,12 @@ def check_statement_rows() -> None:
     wait_for_text(".details tr", "succeeded")
 
 
+def check_interrupted_query() -> None:
+    open_page()
+    expand_job("interrupted_sum")
+    wait_for_text("pre.failed", "master master-1 was lost")
+
+
 def check_many_workers() -> None:
     """Renders copies of the real worker's row."""
     open_page()

@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import io.crossdock.master.history.InterruptedJobs;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -228,7 +229,8 @@ public final class MasterServer implements AutoCloseable {
             streams,
             segments,
             derivedCatalog);
-    TableCompactor compactor = new TableCompactor(services);
+    InterruptedJobs interruptedJobs = new InterruptedJobs(context, masters, services.jobs());
+ TableCompactor compactor = new TableCompactor(services);
     LoadSampler loadSampler = new LoadSampler(config.name(), workers);
     systemCatalog.addTable(
         new SystemTable<>(
@@ -281,8 +283,7 @@ public final class MasterServer implements AutoCloseable {
     PeriodicTask schedulerTimer = new PeriodicTask();
     resources.addAll(
         List.of(
-            warehouseClaim,
-            history,
+            warehouseClaim, interruptedJobs, history,
             loadSampling,
             warehouse,
             supervisor,
@@ -323,6 +324,7 @@ public final class MasterServer implements AutoCloseable {
             collector.start(warehouse.getLease());
             expirer.start();
             history.start();
+ interruptedJobs.start();
             loadSampling.start(
                 "load-sampler",
                 LoadSampler.INTERVAL,

@@ -409,6 +409,11 @@ public final class JobRegistry {
     }
   }
 
+  /** Lists a job of a lost master as failed. */
+  public void recordInterruption(JobSummary job, String error) {
+    history.failStatement(new Cancellation(), job.withCurrentState(JobState.FAILED, error));
+  }
+
   /** Returns the recently finished jobs, oldest first, and then the active ones. */
   public List<JobSummary> listJobs() {
     synchronized (history) {
