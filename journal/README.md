@@ -90,6 +90,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The scale of computed NUMERIC values](numeric-scale.md)
 - [The padding of CHAR values](char-padding.md)
 - [Catalog queries on many tables](catalog-scans.md)
+- [dbt and Superset](dbt-and-superset.md)
 - [Hash tables, aggregation and joins](hash-tables.md)
 - [Dense integer keys](dense-keys.md)
 - [CPU time inside tasks](task-cpu.md)
