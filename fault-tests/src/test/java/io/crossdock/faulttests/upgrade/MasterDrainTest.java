@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.upgrade;
 
+import java.sql.DriverManager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,9 +49,9 @@ class MasterDrainTest {
 
   private static void checkCrashDuringDrain(TestCluster cluster) throws Exception {
     cluster.startNodes("master-1");
-    try (Connection idle = cluster.openConnection();
-        Connection committed = cluster.openConnection();
-        Connection interrupted = cluster.openConnection()) {
+    // By default, pgjdbc would skip master-1 for 10 s after its refusal.
+    String url = cluster.getJdbcUrl() + "&hostRecheckSeconds=0";
+    try (Connection idle = DriverManager.getConnection(url); Connection committed = DriverManager.getConnection(url); Connection interrupted = DriverManager.getConnection(url)) {
       executeSql(committed, "BEGIN; INSERT INTO parcels VALUES (10)");
       executeSql(interrupted, "BEGIN; INSERT INTO parcels VALUES (100)");
       cluster.signalNode("master-1", "TERM");
