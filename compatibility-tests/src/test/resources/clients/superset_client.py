@@ -10,7 +10,7 @@ from pathlib import Path
 
 from superset.app import create_app
 
-ENDLESS_QUERY = "SELECT sum(a * b % 7) FROM generate_series(1, 100000000) s(a), generate_series(1, 1000000) t(b)"
+ENDLESS_QUERY = "SELECT sum(a % b) FROM generate_series(1, 100000000) s(a), generate_series(1, 1000000) t(b)"
 
 
 def call_api(method: str, path: str, **options: object) -> dict:
@@ -39,7 +39,7 @@ def check_sql_lab() -> None:
 
 
 def check_cancellation() -> None:
-    job_query = "SELECT state FROM system.jobs WHERE sql LIKE 'SELECT sum(a * b%'"
+    job_query = "SELECT state FROM system.jobs WHERE sql LIKE 'SELECT sum(a _ b) FROM generate_series(1, 100000000) s(a)%'"
     with ThreadPoolExecutor() as executor:
         execution = executor.submit(run_sql, ENDLESS_QUERY, client_id="endless")
         while run_sql(job_query) != [{"state": "running"}]:

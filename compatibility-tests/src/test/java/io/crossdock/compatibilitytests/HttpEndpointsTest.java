@@ -197,7 +197,9 @@ class HttpEndpointsTest {
   @ValueSource(
       strings = {
         "check_finished_jobs",
-        "check_statement_rows", "check_many_workers", "check_running_job",
+        "check_statement_rows",
+        "check_many_workers",
+        "check_running_job",
         "check_other_role",
         "check_time_breakdown"
       })
@@ -223,8 +225,19 @@ class HttpEndpointsTest {
   @Test
   @Order(Order.DEFAULT + 2)
   void listsAnInterruptedQueryAndALostWorkerAfterAMasterRestart() throws Exception {
-    Future<?> query = Tasks.startTask("query", () -> cluster.queryRows("SELECT sum(x % 7) AS interrupted_sum FROM generate_series(1, 1000000000000) g(x)"));
-    TestCluster.waitUntil("master-1 has reported the query several times", () -> !cluster.queryRows("SELECT 1 FROM system.jobs WHERE kind = 'query' AND state = 'running' AND elapsed_ms > 6000").isEmpty());
+    Future<?> query =
+        Tasks.startTask(
+            "query",
+            () ->
+                cluster.queryRows(
+                    "SELECT sum(x % 7) AS interrupted_sum FROM generate_series(1, 1000000000000) g(x)"));
+    TestCluster.waitUntil(
+        "master-1 has reported the query several times",
+        () ->
+            !cluster
+                .queryRows(
+                    "SELECT 1 FROM system.jobs WHERE kind = 'query' AND state = 'running' AND elapsed_ms > 6000")
+                .isEmpty());
     cluster.killNode("master-1");
     assertThatThrownBy(query::get).hasMessageContaining("I/O error");
     cluster.killNode("worker-1");

@@ -1,6 +1,5 @@
 package io.crossdock.master;
 
-import io.crossdock.master.history.InterruptedJobs;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -12,6 +11,7 @@ import io.crossdock.master.catalog.SnapshotExpirer;
 import io.crossdock.master.catalog.TableCompactor;
 import io.crossdock.master.catalog.TableMetadataBroadcast;
 import io.crossdock.master.history.ClusterHistory;
+import io.crossdock.master.history.InterruptedJobs;
 import io.crossdock.master.history.LoadSampler;
 import io.crossdock.master.job.DurableJobManager;
 import io.crossdock.master.migration.CatalogUpgrade;
@@ -230,7 +230,7 @@ public final class MasterServer implements AutoCloseable {
             segments,
             derivedCatalog);
     InterruptedJobs interruptedJobs = new InterruptedJobs(context, masters, services.jobs());
- TableCompactor compactor = new TableCompactor(services);
+    TableCompactor compactor = new TableCompactor(services);
     LoadSampler loadSampler = new LoadSampler(config.name(), workers);
     systemCatalog.addTable(
         new SystemTable<>(
@@ -283,7 +283,9 @@ public final class MasterServer implements AutoCloseable {
     PeriodicTask schedulerTimer = new PeriodicTask();
     resources.addAll(
         List.of(
-            warehouseClaim, interruptedJobs, history,
+            warehouseClaim,
+            interruptedJobs,
+            history,
             loadSampling,
             warehouse,
             supervisor,
@@ -324,7 +326,7 @@ public final class MasterServer implements AutoCloseable {
             collector.start(warehouse.getLease());
             expirer.start();
             history.start();
- interruptedJobs.start();
+            interruptedJobs.start();
             loadSampling.start(
                 "load-sampler",
                 LoadSampler.INTERVAL,

@@ -1,10 +1,9 @@
 package io.crossdock.master;
 
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.session.Session;
 import io.crossdock.metadata.MasterThreads;
@@ -12,6 +11,7 @@ import io.crossdock.metadata.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -119,7 +119,8 @@ class PlanningCancellationTest {
       Polling.waitUntil(() -> !InProcessCluster.runSql(admin, jobQuery).equals(earlierIds));
       InProcessCluster.runSql(admin, "CANCEL JOB \"%s\"".formatted(earlierIds.getFirst()));
       query.get();
-      assertThat(InProcessCluster.runSql(admin, "SELECT state, error FROM system.jobs")).containsExactly("cancelled|canceling statement due to CANCEL JOB by admin");
+      assertThat(InProcessCluster.runSql(admin, "SELECT state, error FROM system.jobs"))
+          .containsExactly("cancelled|canceling statement due to CANCEL JOB by admin");
     }
   }
 }

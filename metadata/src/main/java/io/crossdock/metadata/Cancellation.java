@@ -1,6 +1,5 @@
 package io.crossdock.metadata;
 
-import org.jspecify.annotations.Nullable;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Lets one thread end another's statement. The first reason wins. Thread-safe. */
 public final class Cancellation {

@@ -38,12 +38,17 @@ class TableViewTest {
         "CREATE MATERIALIZED VIEW dock_total AS SELECT sum(width) FROM dock_widths JOIN docks USING (width)",
         refresh);
     fixture.assertRows("TABLE dock_total", "1");
-    fixture.assertRefused("INSERT INTO docks VALUES (9); REFRESH MATERIALIZED VIEW dock_total", "25001");
+    fixture.assertRefused(
+        "INSERT INTO docks VALUES (9); REFRESH MATERIALIZED VIEW dock_total", "25001");
 
     fixture.executeSql("CREATE ROLE dock_owner");
     String ownerChange = "ALTER MATERIALIZED VIEW dock_widths OWNER TO dock_owner";
     fixture.assertRefused(ownerChange, "42501");
-    fixture.executeSql("GRANT SELECT ON docks TO dock_owner", ownerChange, "INSERT INTO docks VALUES (1), (20)", refresh);
+    fixture.executeSql(
+        "GRANT SELECT ON docks TO dock_owner",
+        ownerChange,
+        "INSERT INTO docks VALUES (1), (20)",
+        refresh);
     fixture.assertRows("TABLE dock_total", "22");
     fixture.assertRefused("DROP ROLE dock_owner", "2BP01");
 

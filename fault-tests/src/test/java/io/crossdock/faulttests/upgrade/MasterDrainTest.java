@@ -1,11 +1,11 @@
 package io.crossdock.faulttests.upgrade;
 
-import java.sql.DriverManager;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.testing.TestCluster;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.api.Test;
@@ -51,7 +51,9 @@ class MasterDrainTest {
     cluster.startNodes("master-1");
     // By default, pgjdbc would skip master-1 for 10 s after its refusal.
     String url = cluster.getJdbcUrl() + "&hostRecheckSeconds=0";
-    try (Connection idle = DriverManager.getConnection(url); Connection committed = DriverManager.getConnection(url); Connection interrupted = DriverManager.getConnection(url)) {
+    try (Connection idle = DriverManager.getConnection(url);
+        Connection committed = DriverManager.getConnection(url);
+        Connection interrupted = DriverManager.getConnection(url)) {
       executeSql(committed, "BEGIN; INSERT INTO parcels VALUES (10)");
       executeSql(interrupted, "BEGIN; INSERT INTO parcels VALUES (100)");
       cluster.signalNode("master-1", "TERM");

@@ -119,7 +119,12 @@ public final class CatalogUpgrade {
     transaction.put(
         ViewBinding.KEYSPACE,
         view.id(),
-        new ViewBinding(binding.timeZone(), binding.operations(), List.copyOf(inputs), true, binding.inputIds()));
+        new ViewBinding(
+            binding.timeZone(),
+            binding.operations(),
+            List.copyOf(inputs),
+            true,
+            binding.inputIds()));
   }
 
   private void bindView(MetadataTransaction transaction, Relation view) {

@@ -80,7 +80,8 @@ final class StatementAudit {
           Statement.Insert _,
           Statement.ChangeRows _,
           Statement.CopyFrom _,
-          Statement.RefreshView _, Statement.WaitForJob _ ->
+          Statement.RefreshView _,
+          Statement.WaitForJob _ ->
           false;
       case Statement.Explain explain -> explain.isAnalyze() && isAudited(explain.statement());
       case Statement.CopyTo copy -> copy.path() != null;

@@ -68,7 +68,8 @@ final class JobStatements {
         .services()
         .jobs()
         .cancelJob(
-            new JobRegistry.CancelSessionJob(name, scope.userName(), scope.getRoleId(), scope.getAccessControl().canActAs(null)),
+            new JobRegistry.CancelSessionJob(
+                name, scope.userName(), scope.getRoleId(), scope.getAccessControl().canActAs(null)),
             scope.services().masters().getPeerConnections());
   }
 
@@ -84,7 +85,9 @@ final class JobStatements {
   private static void cancelRuns(String name, StatementScope scope) {
     DurableJob job = getJob(scope, name);
     QueryException reason =
-        new QueryException(SqlState.QUERY_CANCELED, "job \"%s\" was cancelled by %s".formatted(name, scope.userName()));
+        new QueryException(
+            SqlState.QUERY_CANCELED,
+            "job \"%s\" was cancelled by %s".formatted(name, scope.userName()));
     for (JobRun run : job.getUnfinishedRuns()) {
       job =
           job.finishRun(

@@ -1,7 +1,5 @@
 package io.crossdock.master.statement;
 
-import java.util.Set;
-import io.crossdock.master.statement.stream.ViewRefresh;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -38,6 +36,7 @@ import io.crossdock.master.statement.query.QueryResult;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.statement.stream.StagedStatement;
+import io.crossdock.master.statement.stream.ViewRefresh;
 import io.crossdock.master.system.CatalogMemory;
 import io.crossdock.master.system.NodeVersions;
 import io.crossdock.metadata.Cancellation;
@@ -71,6 +70,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -81,6 +81,7 @@ import org.jspecify.annotations.Nullable;
 public final class StatementExecutor {
   public static final int MAX_REWRITE_ATTEMPTS = 5;
   private static final int MAX_BUFFERED_SQL_LENGTH = 1 << 16;
+
   /** The SQLSTATE classes of the errors that a query's text or values cause. */
   private static final Set<String> INVALID_QUERY_CLASSES = Set.of("0A", "22", "3F", "42", "54");
 
@@ -130,11 +131,16 @@ public final class StatementExecutor {
   public PreparedStatement describe(
       ParsedStatement parsed, List<DataType> declaredTypes, StatementScope scope) {
     Statement statement = parsed.statement();
-    Optional<PlannedQuery> query = runPlanning(parsed, scope, new Cancellation(), () ->
-            PlannedQuery.planStatement(
-                statement,
-                declaredTypes.stream().map(Expression.Literal::ofNull).toList(),
-                scope.withPlanEvaluator(PlanEvaluator.DESCRIBING)));
+    Optional<PlannedQuery> query =
+        runPlanning(
+            parsed,
+            scope,
+            new Cancellation(),
+            () ->
+                PlannedQuery.planStatement(
+                    statement,
+                    declaredTypes.stream().map(Expression.Literal::ofNull).toList(),
+                    scope.withPlanEvaluator(PlanEvaluator.DESCRIBING)));
     if (query.isPresent()
         && declaredTypes.isEmpty()
         && query.get().isReusable()
@@ -162,16 +168,27 @@ public final class StatementExecutor {
       List<Expression.Literal> parameters,
       StatementScope scope,
       Cancellation cancellation) {
-    return runPlanning(parsed, scope, cancellation, () -> startStatement(parsed, parameters, scope, cancellation));
+    return runPlanning(
+        parsed, scope, cancellation, () -> startStatement(parsed, parameters, scope, cancellation));
   }
 
   /** Runs {@code action}, and lists a query in {@code system.jobs} if it is refused. */
-  private <T> T runPlanning(ParsedStatement parsed, StatementScope scope, Cancellation cancellation, Supplier<T> action) {
+  private <T> T runPlanning(
+      ParsedStatement parsed, StatementScope scope, Cancellation cancellation, Supplier<T> action) {
     try {
       return CatalogMemory.runStatement(action);
     } catch (QueryException e) {
-      if (parsed.statement() instanceof Statement.Query && INVALID_QUERY_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
-        services.jobs().recordFailure(services.context().ownership().generateJobId(), scope.userName(), scope.getRoleId(), parsed.sql(), cancellation, e);
+      if (parsed.statement() instanceof Statement.Query
+          && INVALID_QUERY_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
+        services
+            .jobs()
+            .recordFailure(
+                services.context().ownership().generateJobId(),
+                scope.userName(),
+                scope.getRoleId(),
+                parsed.sql(),
+                cancellation,
+                e);
       }
       throw e;
     }
@@ -254,7 +271,9 @@ public final class StatementExecutor {
       }
       case Statement.RefreshView refresh -> {
         if (transaction.hasChanges()) {
-          throw new QueryException(SqlState.ACTIVE_SQL_TRANSACTION, "REFRESH MATERIALIZED VIEW cannot follow a write in one transaction, because a view reads only committed changes");
+          throw new QueryException(
+              SqlState.ACTIVE_SQL_TRANSACTION,
+              "REFRESH MATERIALIZED VIEW cannot follow a write in one transaction, because a view reads only committed changes");
         }
         ViewRefresh.refreshView(refresh.name(), scope, cancellation);
         yield MaterializedResult.ofCommand("REFRESH MATERIALIZED VIEW");
@@ -737,7 +756,8 @@ public final class StatementExecutor {
           Statement.Drop _,
           Statement.Rename _,
           Statement.AddColumn _,
-          Statement.SwapViews _, Statement.ChangeOwner _,
+          Statement.SwapViews _,
+          Statement.ChangeOwner _,
           Statement.SetOptions _,
           Statement.PauseJob _,
           Statement.ResumeJob _ -> {

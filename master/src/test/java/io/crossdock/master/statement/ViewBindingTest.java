@@ -186,7 +186,9 @@ class ViewBindingTest {
 
   @Test
   void cascadeOfARenamedTableKeepsTheViewOfAnotherOwner() {
-    runSql(session, """
+    runSql(
+        session,
+        """
         CREATE TABLE t AS SELECT 1 AS id; CREATE VIEW own AS TABLE t; CREATE VIEW other AS TABLE t;
         CREATE ROLE view_owner SUPERUSER; ALTER VIEW other OWNER TO view_owner;
         ALTER TABLE t RENAME TO previous; CREATE TABLE t AS SELECT 2 AS id; DROP TABLE previous CASCADE

@@ -1,19 +1,18 @@
 package io.crossdock.metastore.stream;
 
 import static java.util.Objects.requireNonNull;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.metastore.stream.RelationIndex;
-import io.crossdock.metastore.catalog.Relation;
-import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
+import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.StoredFunction;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.api.SqlParser;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

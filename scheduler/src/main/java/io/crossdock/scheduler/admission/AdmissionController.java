@@ -1,14 +1,11 @@
 package io.crossdock.scheduler.admission;
 
-import com.google.common.collect.Sets;
-import java.util.Collections;
-import java.util.stream.Stream;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.catalog.ResourceGroup;
@@ -19,8 +16,10 @@ import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,7 @@ public final class AdmissionController implements Membership.Listener {
     private final @Nullable String groupName;
 
     private final CompletableFuture<Boolean> admission = new CompletableFuture<>();
- private long admissionRound;
+    private long admissionRound;
 
     private Permit(
         ClassQueue queue, String userName, boolean canBeRefused, @Nullable String groupName) {
@@ -83,7 +83,9 @@ public final class AdmissionController implements Membership.Listener {
         } else if (isGroupFull(groupName)) {
           return "resource group %s runs its max_running_queries".formatted(groupName);
         }
-        return queue.findSaturatedGroups().contains(groupName) ? "resource group %s runs one query per core beside other groups".formatted(groupName) : queue.describeWait(userName);
+        return queue.findSaturatedGroups().contains(groupName)
+            ? "resource group %s runs one query per core beside other groups".formatted(groupName)
+            : queue.describeWait(userName);
       }
     }
 
@@ -108,9 +110,9 @@ public final class AdmissionController implements Membership.Listener {
   private final Multiset<String> jobCountsByGroup = HashMultiset.create();
   private List<Map<String, JobLoad>> peerGroupLoads = List.of();
   private final Map<String, Long> lastRoundsByGroup = new HashMap<>();
- private long round;
- private long coreCount = Integer.MAX_VALUE;
- private volatile Supplier<MetadataSnapshot> metadata = () -> MetadataSnapshot.EMPTY;
+  private long round;
+  private long coreCount = Integer.MAX_VALUE;
+  private volatile Supplier<MetadataSnapshot> metadata = () -> MetadataSnapshot.EMPTY;
 
   public AdmissionController(MasterConfig.AdmissionLimits limits, BooleanSupplier hasWorkers) {
     this.limits = limits;
@@ -235,7 +237,10 @@ public final class AdmissionController implements Membership.Listener {
     this.peerLoads = peerLoads;
     this.throttleLevel = throttleLevel;
     round++;
-    Stream.concat(jobCountsByGroup.elementSet().stream(), peerGroupLoads.stream().flatMap(loads -> loads.keySet().stream())).forEach(name -> lastRoundsByGroup.put(name, round));
+    Stream.concat(
+            jobCountsByGroup.elementSet().stream(),
+            peerGroupLoads.stream().flatMap(loads -> loads.keySet().stream()))
+        .forEach(name -> lastRoundsByGroup.put(name, round));
     lastRoundsByGroup.values().removeIf(lastRound -> round - lastRound > ACTIVE_GROUP_ROUNDS);
     queues.values().forEach(ClassQueue::admitJobs);
   }
@@ -274,7 +279,7 @@ public final class AdmissionController implements Membership.Listener {
       queuedCount++;
       if (permit.groupName != null) {
         jobCountsByGroup.add(permit.groupName);
- lastRoundsByGroup.put(permit.groupName, round);
+        lastRoundsByGroup.put(permit.groupName, round);
       }
     }
 
@@ -318,10 +323,13 @@ public final class AdmissionController implements Membership.Listener {
 
     /**
      * Returns the floods that must start no query. Beside another active group, a flood runs one
-     * recent query per core. More would not raise its throughput, but take the workers' slots and heaps. Older queries do not count, so long ones block no others.
+     * recent query per core. More would not raise its throughput, but take the workers' slots and
+     * heaps. Older queries do not count, so long ones block no others.
      */
     private Set<String> findSaturatedGroups() {
-      if (workloadClass != WorkloadClass.INTERACTIVE || lastRoundsByGroup.size() < 2 || !FeatureFlag.FLOOD_LIMIT.isEnabled()) {
+      if (workloadClass != WorkloadClass.INTERACTIVE
+          || lastRoundsByGroup.size() < 2
+          || !FeatureFlag.FLOOD_LIMIT.isEnabled()) {
         return Collections.emptySet();
       }
       Multiset<String> recentCounts = HashMultiset.create();
@@ -332,19 +340,24 @@ public final class AdmissionController implements Membership.Listener {
           }
         }
       }
-      return Sets.filter(recentCounts.elementSet(), name -> recentCounts.count(name) >= coreCount && jobCountsByGroup.count(name) > FLOOD_JOBS_PER_CORE * coreCount);
+      return Sets.filter(
+          recentCounts.elementSet(),
+          name ->
+              recentCounts.count(name) >= coreCount
+                  && jobCountsByGroup.count(name) > FLOOD_JOBS_PER_CORE * coreCount);
     }
 
     /** Each free permit goes to the user with the fewest running jobs; equal users take turns. */
     void admitJobs() {
       while (queuedCount > 0 && hasWorkers.getAsBoolean()) {
         int runningLimit = getRunningLimit();
- Set<String> saturatedGroups = findSaturatedGroups();
+        Set<String> saturatedGroups = findSaturatedGroups();
         UserJobs jobs =
             users.values().stream()
                 .filter(user ->
                     !user.queued().isEmpty()
-                        && !saturatedGroups.contains(user.queued().getFirst().groupName) && canRun(user.queued().getFirst().groupName, runningLimit))
+                        && !saturatedGroups.contains(user.queued().getFirst().groupName)
+                        && canRun(user.queued().getFirst().groupName, runningLimit))
                 .min(Comparator.comparingInt(user -> user.running().size()))
                 .orElse(null);
         if (jobs == null) {
@@ -356,7 +369,7 @@ public final class AdmissionController implements Membership.Listener {
           classCountsByGroup.add(permit.groupName);
         }
         permit.admissionRound = round;
- jobs.running().add(permit);
+        jobs.running().add(permit);
         users.putLast(permit.userName, jobs);
         queuedCount--;
         runningCount++;

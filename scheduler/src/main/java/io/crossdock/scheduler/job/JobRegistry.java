@@ -13,7 +13,6 @@ import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandEstimator;
 import io.crossdock.scheduler.admission.DemandQueue;
 import io.crossdock.scheduler.membership.JobDemand;
-import io.crossdock.scheduler.stage.BoundedHistory;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.JobSpec;
 import io.crossdock.scheduler.stage.QueryScheduler;
@@ -52,7 +51,8 @@ public final class JobRegistry {
    * Asks a master to cancel one of its session jobs, if it is of the role with {@code userName} and
    * {@code roleId}, or that role is a superuser.
    */
-  public record CancelSessionJob(String jobId, String userName, @Nullable String roleId, boolean isSuperuser) {
+  public record CancelSessionJob(
+      String jobId, String userName, @Nullable String roleId, boolean isSuperuser) {
     boolean isAllowed(String ownerName, @Nullable String ownerRoleId) {
       return isSuperuser || (userName.equals(ownerName) && Objects.equals(roleId, ownerRoleId));
     }
@@ -340,7 +340,9 @@ public final class JobRegistry {
 
   private boolean cancelLocalJob(CancelSessionJob request) {
     QueryException error =
-        new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to CANCEL JOB by " + request.userName());
+        new QueryException(
+            SqlState.QUERY_CANCELED,
+            "canceling statement due to CANCEL JOB by " + request.userName());
     TrackedJob job = activeJobs.get(request.jobId());
     if (job != null) {
       return request.isAllowed(job.userName, job.roleId) && job.tryCancel(error);
@@ -359,9 +361,9 @@ public final class JobRegistry {
     if (job != null && job.isListed) {
       finishedSteps.put(jobId, new FinishedStep(job.userName, job.roleId, job.cancellation));
       job.cancellation.addEndListener(() -> {
- finishedSteps.remove(jobId);
- history.endStatement(job.cancellation);
-});
+        finishedSteps.remove(jobId);
+        history.endStatement(job.cancellation);
+      });
     }
   }
 
@@ -403,9 +405,30 @@ public final class JobRegistry {
   }
 
   /** Lists a query that has failed outside a job, unless one of its jobs reports the outcome. */
-  public void recordFailure(String jobId, String userName, @Nullable String roleId, String sql, Cancellation cancellation, QueryException error) {
+  public void recordFailure(
+      String jobId,
+      String userName,
+      @Nullable String roleId,
+      String sql,
+      Cancellation cancellation,
+      QueryException error) {
     if (!RunQueries.CURRENT.isBound()) {
-      history.failStatement(cancellation, new JobSummary(jobId, null, JobKind.QUERY, JobState.FAILED, userName, Ascii.truncate(sql, MAX_REMEMBERED_SQL_LENGTH, "..."), error.getMessage(), null, Instant.now(), 0, 0, JobCounters.ZERO, roleId));
+      history.failStatement(
+          cancellation,
+          new JobSummary(
+              jobId,
+              null,
+              JobKind.QUERY,
+              JobState.FAILED,
+              userName,
+              Ascii.truncate(sql, MAX_REMEMBERED_SQL_LENGTH, "..."),
+              error.getMessage(),
+              null,
+              Instant.now(),
+              0,
+              0,
+              JobCounters.ZERO,
+              roleId));
     }
   }
 
@@ -421,10 +444,14 @@ public final class JobRegistry {
       activeJobs.values().stream()
           .filter(job -> job.isListed)
           .forEach(job ->
-              summaries.add(history.addEarlierSteps(job.cancellation, job.buildSummary(
-                      job.startedAt == null || job.getQueueReason() != null
-                          ? JobState.QUEUED
-                          : JobState.RUNNING, null))));
+              summaries.add(
+                  history.addEarlierSteps(
+                      job.cancellation,
+                      job.buildSummary(
+                          job.startedAt == null || job.getQueueReason() != null
+                              ? JobState.QUEUED
+                              : JobState.RUNNING,
+                          null))));
       return summaries;
     }
   }

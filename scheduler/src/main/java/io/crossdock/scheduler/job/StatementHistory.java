@@ -1,17 +1,18 @@
 package io.crossdock.scheduler.job;
 
-import java.util.WeakHashMap;
-import java.util.stream.Stream;
-import java.util.List;
-import io.crossdock.vector.QueryException;
-import java.util.function.Consumer;
 import io.crossdock.metadata.Cancellation;
-import java.util.Collections;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import io.crossdock.metastore.job.JobState;
 import io.crossdock.scheduler.stage.BoundedHistory;
+import io.crossdock.vector.QueryException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /**
  * The rows of {@code system.jobs} for the session statements without an active job. A statement,
  * which its {@link Cancellation} identifies, has one row for its last job and its steps: the jobs
@@ -20,11 +21,13 @@ import io.crossdock.scheduler.stage.BoundedHistory;
 final class StatementHistory {
   private static final int MAX_ROW_COUNT = 5000;
 
-  private final BoundedHistory<JobSummary> finishedRows = new BoundedHistory<>(MAX_ROW_COUNT, job -> job.state() != JobState.SUCCEEDED);
+  private final BoundedHistory<JobSummary> finishedRows =
+      new BoundedHistory<>(MAX_ROW_COUNT, job -> job.state() != JobState.SUCCEEDED);
   private final Map<Cancellation, JobSummary> stepTotals = new HashMap<>();
 
   /** The statements whose row is that of an active job, or is among {@link #finishedRows}. */
-  private final Set<Cancellation> reportedStatements = Collections.newSetFromMap(new WeakHashMap<>());
+  private final Set<Cancellation> reportedStatements =
+      Collections.newSetFromMap(new WeakHashMap<>());
 
   private Consumer<JobSummary> finishListener = _ -> {};
 
@@ -57,7 +60,10 @@ final class StatementHistory {
     JobSummary steps = stepTotals.get(statement);
     if (steps != null && reportedStatements.add(statement)) {
       QueryException reason = statement.findReason();
-      addFinishedRow(statement, steps.withCurrentState(JobState.ofOutcome(reason), reason == null ? null : reason.getMessage()));
+      addFinishedRow(
+          statement,
+          steps.withCurrentState(
+              JobState.ofOutcome(reason), reason == null ? null : reason.getMessage()));
     }
   }
 
@@ -74,7 +80,11 @@ final class StatementHistory {
 
   /** Returns the finished statements, oldest first, and then those between two jobs. */
   synchronized List<JobSummary> listRows() {
-    return Stream.concat(finishedRows.listEntries().stream(),
-        stepTotals.entrySet().stream().filter(entry -> !reportedStatements.contains(entry.getKey())).map(entry -> entry.getValue().withCurrentState(JobState.RUNNING, null))).toList();
+    return Stream.concat(
+            finishedRows.listEntries().stream(),
+            stepTotals.entrySet().stream()
+                .filter(entry -> !reportedStatements.contains(entry.getKey()))
+                .map(entry -> entry.getValue().withCurrentState(JobState.RUNNING, null)))
+        .toList();
   }
 }

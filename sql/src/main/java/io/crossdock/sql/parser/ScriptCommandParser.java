@@ -84,8 +84,8 @@ final class ScriptCommandParser {
     cursor.expectTokens("on");
     String table = parseNameText();
     if (cursor.acceptTokens("using")) {
- cursor.parseIdentifier();
-}
+      cursor.parseIdentifier();
+    }
     List<String> keys =
         cursor.parseParenthesizedList(() -> {
           String key = parseExpressionText();

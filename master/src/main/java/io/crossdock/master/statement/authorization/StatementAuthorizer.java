@@ -89,10 +89,14 @@ public final class StatementAuthorizer {
         checkOwner(change.kind(), change.name());
         access.checkAssumable(change.ownerName());
         if (change.kind() != ObjectKind.SCHEMA && !access.canActAs(null)) {
-          findRelation(change.name()).ifPresent(relation -> new AccessControl(scope.transaction(), change.ownerName()).checkSchema(relation.schemaName(), Privilege.CREATE));
+          findRelation(change.name())
+              .ifPresent(relation ->
+                  new AccessControl(scope.transaction(), change.ownerName())
+                      .checkSchema(relation.schemaName(), Privilege.CREATE));
         }
       }
-      case Statement.RefreshView refresh -> checkOwner(ObjectKind.MATERIALIZED_VIEW, refresh.name());
+      case Statement.RefreshView refresh ->
+          checkOwner(ObjectKind.MATERIALIZED_VIEW, refresh.name());
       case Statement.AlterDefaultPrivileges _ ->
           access.checkAnyPrivilege("alter default privileges");
       case Statement.FinalizeUpgrade _ -> access.checkSuperuser("finalize an upgrade");

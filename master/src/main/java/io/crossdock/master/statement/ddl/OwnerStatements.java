@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
-import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.catalog.DefaultGrant;
 import io.crossdock.metastore.catalog.Relation;
@@ -57,9 +56,8 @@ public final class OwnerStatements {
   }
 
   public static void changeDefaults(Statement.AlterDefaultPrivileges change, StatementScope scope) {
-    String ownerName =
-        requireNonNullElse(change.ownerName(), scope.userName());
- scope.getAccessControl().checkAssumable(ownerName);
+    String ownerName = requireNonNullElse(change.ownerName(), scope.userName());
+    scope.getAccessControl().checkAssumable(ownerName);
     if (change.schemaName() != null) {
       Relations.checkSchemaExists(scope.transaction(), change.schemaName());
     }

@@ -1,29 +1,26 @@
 package io.crossdock.master.statement.stream;
 
-import io.crossdock.vector.SqlState;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.crossdock.metadata.MetadataSnapshot;
-import io.crossdock.metastore.stream.RelationIndex;
-import io.crossdock.metastore.stream.ViewCursor;
-import io.crossdock.plan.stream.StreamStage;
-import io.crossdock.vector.QueryException;
-import io.crossdock.plan.stream.StageHead;
-import io.crossdock.metastore.stream.StreamOutput;
-import io.crossdock.metastore.stream.StreamCatalog;
-import io.crossdock.metastore.catalog.Relations;
-import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.master.statement.query.StatementScope;
-import io.crossdock.sql.QualifiedName;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MetadataLog;
-import static java.util.Objects.requireNonNull;
-
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.stream.RelationIndex;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.ViewCursor;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamStage;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /**
  * One execution of REFRESH MATERIALIZED VIEW. A view is maintained continuously, so the statement
@@ -42,12 +39,17 @@ public final class ViewRefresh {
   }
 
   /** Blocks. Throws 55000 if the view, or one that it reads, is not running. */
-  public static void refreshView(QualifiedName name, StatementScope scope, Cancellation cancellation) {
-    Relation view = Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name());
+  public static void refreshView(
+      QualifiedName name, StatementScope scope, Cancellation cancellation) {
+    Relation view =
+        Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name());
     view.checkKind(Relation.Kind.MATERIALIZED_VIEW);
     new ViewRefresh(scope.services().context().log(), cancellation)
-        .waitForInputs(scope.transaction().getSnapshot().list(StreamCatalog.OUTPUTS).values().stream()
-            .filter(output -> output.tableId().equals(view.id())).findFirst().orElseThrow(ViewRefresh::createStoppedError));
+        .waitForInputs(
+            scope.transaction().getSnapshot().list(StreamCatalog.OUTPUTS).values().stream()
+                .filter(output -> output.tableId().equals(view.id()))
+                .findFirst()
+                .orElseThrow(ViewRefresh::createStoppedError));
   }
 
   private void waitForInputs(StreamOutput output) {
@@ -62,8 +64,12 @@ public final class ViewRefresh {
       waitForCursor(output, viewId, true, relations -> relations.findById(input.tableId()));
     }
     for (StreamStage stage : output.spec().plan().listStages(StageHead.TableChanges.class)) {
-      waitForCursor(output, ViewCursor.getTableInputId(stage), false,
-          relations -> output.findScannedTable(relations, ((StageHead.TableChanges) stage.head()).scan()));
+      waitForCursor(
+          output,
+          ViewCursor.getTableInputId(stage),
+          false,
+          relations ->
+              output.findScannedTable(relations, ((StageHead.TableChanges) stage.head()).scan()));
     }
   }
 
@@ -72,13 +78,22 @@ public final class ViewRefresh {
    *
    * @param isView whether a missing cursor means the current version, and not none
    */
-  private void waitForCursor(StreamOutput output, String inputId, boolean isView, Function<RelationIndex, Optional<Relation>> inputFinder) {
+  private void waitForCursor(
+      StreamOutput output,
+      String inputId,
+      boolean isView,
+      Function<RelationIndex, Optional<Relation>> inputFinder) {
     Set<String> recentLocations = new HashSet<>();
     while (true) {
       MetadataSnapshot snapshot = log.getLocalSnapshot();
       String outputId = getRunningOutput(snapshot, output.getId()).getId();
-      inputFinder.apply(new RelationIndex(snapshot)).map(Relation::metadataLocation).ifPresent(recentLocations::add);
-      if (ViewCursor.findCursor(snapshot, outputId, inputId).map(cursor -> recentLocations.contains(cursor.metadataLocation())).orElse(isView)) {
+      inputFinder
+          .apply(new RelationIndex(snapshot))
+          .map(Relation::metadataLocation)
+          .ifPresent(recentLocations::add);
+      if (ViewCursor.findCursor(snapshot, outputId, inputId)
+          .map(cursor -> recentLocations.contains(cursor.metadataLocation()))
+          .orElse(isView)) {
         return;
       }
       cancellation.throwIfCancelled();
@@ -87,10 +102,15 @@ public final class ViewRefresh {
   }
 
   private static StreamOutput getRunningOutput(MetadataSnapshot snapshot, String outputId) {
-    return snapshot.get(StreamCatalog.OUTPUTS, outputId).filter(StreamOutput::isRunning).orElseThrow(ViewRefresh::createStoppedError);
+    return snapshot
+        .get(StreamCatalog.OUTPUTS, outputId)
+        .filter(StreamOutput::isRunning)
+        .orElseThrow(ViewRefresh::createStoppedError);
   }
 
   private static QueryException createStoppedError() {
-    return new QueryException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the view, or one that it reads, is paused, has failed or was dropped; see system.streams");
+    return new QueryException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "the view, or one that it reads, is paused, has failed or was dropped; see system.streams");
   }
 }
