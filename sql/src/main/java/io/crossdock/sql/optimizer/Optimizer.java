@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer;
 
+import io.crossdock.sql.optimizer.rule.MarkBuildReducer;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -114,6 +115,7 @@ public final class Optimizer {
             .rewritePlan(planJoins(result, estimator));
     result = new DistinctAggregateRewriter(idAllocator).rewritePlan(result);
     result = ColumnPruner.prunePlan(Plans.selectColumns(result, plan.getOutputColumns()));
+    result = MarkBuildReducer.rewritePlan(result, estimator);
     return settings.isEnabled(Rewrite.AGGREGATION_PUSHDOWN)
         ? new AggregationPushdown(estimator, new CostModel(settings), idAllocator)
             .rewritePlan(result)

@@ -202,6 +202,13 @@ final class OptimizerTest {
   }
 
   @Test
+  void removesTheDuplicatesOfANotInSubquery() {
+    String query = "SELECT name FROM customers WHERE customer_id NOT IN (SELECT %s FROM shipment_events)";
+    assertThat(explainQuery(query.formatted("customer_id"))).contains("Aggregate partial by [customer_id]");
+    assertThat(explainQuery(query.formatted("event_id"))).doesNotContain("Aggregate");
+  }
+
+  @Test
   void computesARepeatedAggregationOnceUnlessItsFiltersDiffer() {
     String query =
         "WITH t AS (SELECT hub_id, sum(charge) AS total FROM shipment_events GROUP BY 1) SELECT hub_id FROM t WHERE total = (SELECT max(total) FROM t%s)";
