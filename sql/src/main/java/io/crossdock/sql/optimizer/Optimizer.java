@@ -1,6 +1,5 @@
 package io.crossdock.sql.optimizer;
 
-import io.crossdock.sql.optimizer.rule.MarkBuildReducer;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
@@ -21,6 +20,7 @@ import io.crossdock.sql.optimizer.rule.DistinctAggregateSplitter;
 import io.crossdock.sql.optimizer.rule.ExpressionSimplifier;
 import io.crossdock.sql.optimizer.rule.JoinRangeInference;
 import io.crossdock.sql.optimizer.rule.LimitPushdown;
+import io.crossdock.sql.optimizer.rule.MarkBuildReducer;
 import io.crossdock.sql.optimizer.rule.PercentileRewriter;
 import io.crossdock.sql.optimizer.rule.PredicatePushdown;
 import io.crossdock.sql.optimizer.rule.TableWriteSorter;

@@ -203,8 +203,10 @@ final class OptimizerTest {
 
   @Test
   void removesTheDuplicatesOfANotInSubquery() {
-    String query = "SELECT name FROM customers WHERE customer_id NOT IN (SELECT %s FROM shipment_events)";
-    assertThat(explainQuery(query.formatted("customer_id"))).contains("Aggregate partial by [customer_id]");
+    String query =
+        "SELECT name FROM customers WHERE customer_id NOT IN (SELECT %s FROM shipment_events)";
+    assertThat(explainQuery(query.formatted("customer_id")))
+        .contains("Aggregate partial by [customer_id]");
     assertThat(explainQuery(query.formatted("event_id"))).doesNotContain("Aggregate");
   }
 

@@ -59,6 +59,20 @@ public final class Utf8 {
     return position;
   }
 
+  /**
+   * Returns the position of the last {@code count} code points, or {@code start} if there are
+   * fewer.
+   */
+  public static int findLastCodePoints(byte[] data, int start, int end, long count) {
+    int position = end;
+    for (long i = 0; i < count && position > start; i++) {
+      do {
+        position--;
+      } while (position > start && isContinuation(data[position]));
+    }
+    return position;
+  }
+
   /** Returns the position after the well-formed multibyte sequence at {@code start}, or -1. */
   public static int skipSequence(byte[] data, int start, int end) {
     int first = data[start] & 0xFF;

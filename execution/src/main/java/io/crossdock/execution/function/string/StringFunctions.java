@@ -111,8 +111,10 @@ public final class StringFunctions {
             sliceRows(row -> {
               long count = Math.max(row.getLong(1), -Long.MAX_VALUE);
               return packRange(
-                  skipCharacters(
-                      row, row.getStart(0), count < 0 ? -count : countCharacters(row) - count),
+                  count < 0
+                      ? skipCharacters(row, row.getStart(0), -count)
+                      : Utf8.findLastCodePoints(
+                          row.getData(0), row.getStart(0), row.getEnd(0), count),
                   row.getEnd(0));
             }),
             INFALLIBLE);
