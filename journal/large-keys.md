@@ -55,6 +55,9 @@ CPU milliseconds of one step with 100 new rows on one key, in the single-threade
 All stages receive the same rows, and each stores only its key and value, so equal values become one weighted row. `max_by` is the maximum of a row value, which has no sort prefix,
 so its first field is stored again as the order. Views that exist keep their plan.
 
+Small groups pay for it. `min`, `max`, `count` and `sum` for 100,000 groups of 4 rows took 13.6 to 22.7 CPU-seconds over 2 million upserts, against 9.2 to 13.1 before, in four warm rounds each on a busy machine.
+The planner cannot know a group's size, and the former plan fails on a large one. The feature `split_extremes` switches between the plans.
+
 ## Open
 
 Window functions, and aggregations of a revised input with other calls, such as a sum of floats, still need their whole key.

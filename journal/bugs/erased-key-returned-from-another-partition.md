@@ -16,3 +16,6 @@
 **Fix.** `ErasedChanges` keeps those timestamps. A change that one of them can supersede goes to the error table, unless it is later than its key's stored row.
 
 **Test.** `DeletedKeyErasureTest`.
+
+**Not built.** More hash bits would accept more new keys, but would identify the erased ones. A hidden column could instead record that a change is in its key's default partition,
+and for which partition count. Two such changes of one key and count share a partition, so neither needs a rejection.
