@@ -3,6 +3,7 @@ package io.crossdock.sqltests.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
+import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -89,6 +90,20 @@ class DeletedKeyErasureTest {
       commitChanges(job, 1, 5001, 1, 20, false);
       assertThat(view.readErrors()).hasSizeLessThan(20);
       assertThat(view.readRows().getFirst().getFirst()).isEqualTo(5000L - view.readErrors().size());
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the view after older changes of new keys")
+  void acceptsOlderChangesOfNewKeys(@TempDir Path directory) throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 3000, 0, 30, true);
+      view.restoreCheckpoint(1, false, true, TIME);
+      commitChanges(job, 3000, 4000, 1, 20, false);
+      assertThat(view.readRows())
+          .as("the view after older changes of new keys")
+          .isEqualTo(job.runQuery(QUERY));
     }
   }
 
