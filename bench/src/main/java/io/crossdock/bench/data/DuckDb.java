@@ -1,5 +1,7 @@
 package io.crossdock.bench.data;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -37,6 +39,10 @@ public final class DuckDb implements AutoCloseable {
         "threads",
         Integer.toString(
             threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors()));
+    // The default is 80% of the machine for each instance, although a cluster runs beside them.
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    settings.setProperty("memory_limit", machineBytes / 4 + "B");
     settings.setProperty("preserve_insertion_order", "false");
     settings.setProperty("temp_directory", spillDirectory.toString());
     this.database = openDatabase(settings);
