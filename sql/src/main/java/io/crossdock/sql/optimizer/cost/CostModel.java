@@ -30,6 +30,7 @@ public final class CostModel {
   private static final double NETWORK_BYTE_COST = 0.5;
 
   private static final double CACHED_BUILD_ROW_COUNT = 2e6;
+  private static final double LONG_BUILD_ROW_COUNT = 500_000;
   private static final double HASH_ENTRY_BYTES = 24;
   private static final long MAX_BROADCAST_BYTES = 512L << 20;
   private static final long CACHE_PARTITION_BYTES = 4L << 20;
@@ -237,9 +238,10 @@ public final class CostModel {
         isLarge
             ? 2
             : isScannedLocally && settings.hostCount() > 1 ? 1 / EXECUTIONS_PER_CACHED_BUILD : 1;
-    // The network cost of a shuffle counts every core that waits, so that of a long build must too.
-    double occupiedCoreCount =
-        settings.coreCount() / (isLarge && settings.hostCount() > 1 ? 1.0 : 4.0);
+    // A shuffle uses every core, so a long build counts every core that waits. A short one overlaps
+    // other stages, and that of a local scan is often cached.
+    boolean isLong = isLarge || (!isScannedLocally && build.rowCount() > LONG_BUILD_ROW_COUNT);
+    double occupiedCoreCount = settings.coreCount() / (isLong ? 1.0 : 4.0);
     return getBuildCost(build) * cacheFactor * Math.max(settings.workerCount(), occupiedCoreCount)
         + (isScannedLocally ? 0 : settings.workerCount() * getNetworkCost(build));
   }
