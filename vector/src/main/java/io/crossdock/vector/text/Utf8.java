@@ -24,6 +24,10 @@ public final class Utf8 {
     return (long) WORDS.get(data, position);
   }
 
+  public static void writeWord(byte[] data, int position, long word) {
+    WORDS.set(data, position, word);
+  }
+
   public static boolean isContinuation(byte value) {
     return (value & 0xC0) == 0x80;
   }

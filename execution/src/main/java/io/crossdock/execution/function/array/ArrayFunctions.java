@@ -123,7 +123,7 @@ public final class ArrayFunctions {
         .define(
             "string_to_array",
             "Splits at a delimiter. Fields that equal the third argument become NULL.")
-        .addRowFunction("text, text, text? -> text[]", ArrayFunctions::splitString, ACCEPTS_NULL);
+        .add("text, text, text? -> text[]", SplitKernel::new, ACCEPTS_NULL);
     table
         .define("map_keys", "The keys of a map.")
         .add(
@@ -401,26 +401,6 @@ public final class ArrayFunctions {
       TextBuffer.checkValueSize(joiner.length());
     }
     return joiner.toString();
-  }
-
-  private static @Nullable Object splitString(Arguments row) {
-    if (row.isNull(0)) {
-      return null;
-    }
-    String text = row.getString(0);
-    Stream<String> fields =
-        row.isNull(1) || text.isEmpty()
-            ? text.codePoints().mapToObj(Character::toString)
-            : row.getLength(1) == 0
-                ? Stream.of(text)
-                : Splitter.on(row.getString(1)).splitToStream(new CancellableText(text));
-    String nullText = row.getCount() == 3 && !row.isNull(2) ? row.getString(2) : null;
-    List<ScalarValue> elements = new ArrayList<>();
-    fields.forEachOrdered(field -> {
-      HeapGuard.checkCollectionSize(elements.size());
-      elements.add(field.equals(nullText) ? ScalarValue.ofNull() : ScalarValue.ofText(field));
-    });
-    return elements;
   }
 
   private static List<Object> generateNumbers(Arguments row) {

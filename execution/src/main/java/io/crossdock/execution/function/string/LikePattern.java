@@ -1,5 +1,7 @@
 package io.crossdock.execution.function.string;
 
+import java.util.Set;
+import io.crossdock.plan.Expression;
 import static io.crossdock.execution.function.kernel.Kernels.resetBooleans;
 
 import com.google.common.primitives.Bytes;
@@ -67,6 +69,15 @@ public final class LikePattern {
         .define(
             "ilike, ~~*", "`string ILIKE pattern [ESCAPE character]`: `LIKE` that ignores case.")
         .add(signature, site -> createKernel(site, true));
+  }
+
+  /** Returns true for a LIKE or ILIKE whose constant pattern cannot end in an incomplete escape. */
+  public static boolean hasValidPattern(Expression.Call call) {
+    if (call.arguments().size() != 2 || !Set.of("like", "~~", "ilike", "~~*").contains(call.name())) {
+      return false;
+    }
+    String pattern = CallSite.findConstantText(call.arguments().get(1));
+    return pattern != null && !pattern.endsWith("\\");
   }
 
   /** Returns the code point of an {@code ESCAPE} clause, or -1 if it is empty. */
