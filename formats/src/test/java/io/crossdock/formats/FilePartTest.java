@@ -1,5 +1,6 @@
 package io.crossdock.formats;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -338,7 +339,7 @@ class FilePartTest {
 
   static List<List<ScalarValue>> readRows(BatchReader reader) throws IOException {
     List<List<ScalarValue>> rows = new ArrayList<>();
-    for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+    for (RowBatch batch = readNextBatch(reader); batch != null; batch = readNextBatch(reader)) {
       for (int i = 0; i < batch.rowCount(); i++) {
         int row = i;
         rows.add(batch.columns().stream().map(vector -> ScalarValue.readRow(vector, row)).toList());
@@ -354,5 +355,11 @@ class FilePartTest {
       trees.add(JsonRecords.MAPPER.readTree(objects.getBytes(trees.size())));
     }
     return trees;
+  }
+
+  /** Prefers the buffered records, as a scan does. */
+  private static @Nullable RowBatch readNextBatch(BatchReader reader) throws IOException {
+    RowBatch batch = reader.readBufferedBatch();
+    return batch != null ? batch : reader.readBatch();
   }
 }
