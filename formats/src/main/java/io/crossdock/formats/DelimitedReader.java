@@ -1,6 +1,5 @@
 package io.crossdock.formats;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -19,6 +18,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a CSV or COPY text file. Every error names its line. */
@@ -44,7 +44,6 @@ public final class DelimitedReader implements BatchReader {
 
   /** Creating the error blocks, because it counts the lines before the part. */
   private @Nullable Supplier<QueryException> valueError;
-
 
   /** Whether {@code parser} has consumed a part of the next record, or stopped within a line. */
   private boolean isParserAhead;
@@ -106,7 +105,9 @@ public final class DelimitedReader implements BatchReader {
   public @Nullable RowBatch readBufferedBatch() throws IOException {
     vectors.forEach(FlatVector::clear);
     int rowCount = 0;
-    while (rowCount < RowBatch.MAX_ROW_COUNT && input.hasBufferedBytes() && tryAppendPlainRecord() > 0) {
+    while (rowCount < RowBatch.MAX_ROW_COUNT
+        && input.hasBufferedBytes()
+        && tryAppendPlainRecord() > 0) {
       rowCount++;
     }
     return rowCount == 0 || valueError != null ? null : new RowBatch(vectors, rowCount);
@@ -137,7 +138,10 @@ public final class DelimitedReader implements BatchReader {
     return rowCount == 0 ? null : new RowBatch(vectors, rowCount);
   }
 
-  /** Returns the bytes of the next record, or 0 if {@code parser} must read it or after a {@code valueError}. */
+  /**
+   * Returns the bytes of the next record, or 0 if {@code parser} must read it or after a {@code
+   * valueError}.
+   */
   private int tryAppendPlainRecord() throws IOException {
     long line = scannedLineCount + parser.getNextLine();
     if (scanner == null || valueError != null || isParserAhead || isTitleOrHeader(line)) {

@@ -1,6 +1,5 @@
 package io.crossdock.formats;
 
-import io.crossdock.vector.text.Utf8;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.plan.TextFormat;
@@ -9,6 +8,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.encoding.ByteSink;
 import io.crossdock.vector.text.ColumnText;
+import io.crossdock.vector.text.Utf8;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -202,7 +202,8 @@ public final class RowFormatter {
   }
 
   private static boolean equalsBytes(byte[] text, int start, int end, byte[] expected) {
-    return end - start == expected.length && Arrays.equals(text, start, end, expected, 0, expected.length);
+    return end - start == expected.length
+        && Arrays.equals(text, start, end, expected, 0, expected.length);
   }
 
   private static boolean hasBytesAt(byte[] text, int textEnd, int offset, byte[] expected) {

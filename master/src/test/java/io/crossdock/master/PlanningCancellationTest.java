@@ -60,7 +60,7 @@ class PlanningCancellationTest {
         "repeat('a', 4000000) LIKE '%' || repeat('a_', 200000) || 'b%'",
         "strpos(repeat('a', 12000000), repeat('a', 4000000) || 'ba')",
         "ltrim(repeat('a', 4000000), repeat('b', 4000000) || 'a')",
-        "string_to_array(repeat('a', 4000000), repeat('a', 1000000) || 'b')",
+        "string_to_array(repeat('a', 4000000), repeat('a', 1000000) || 'ba')",
         "regexp_replace(repeat('a', 1000000), 'a*b|a', 'c', 'g')"
       })
   void statementTimeoutEndsConstantCall(String call) {

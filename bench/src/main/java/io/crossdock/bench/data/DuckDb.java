@@ -1,15 +1,15 @@
 package io.crossdock.bench.data;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.sun.management.OperatingSystemMXBean;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.QueryResult;
 import io.crossdock.bench.query.SqlClient;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  */
 public record Timings(String workload, List<Row> statements, Row total) {
   /** The times of the measured rounds, and of the first round, which can be a warm-up. */
-  public record Range(double medianSeconds, double minSeconds, double maxSeconds, double firstSeconds) {}
+  public record Range(
+      double medianSeconds, double minSeconds, double maxSeconds, double firstSeconds) {}
 
   /** The times of one statement. Every row has those of DuckDB. */
   public record Row(String name, Map<Engine.Kind, Range> engines) {
@@ -47,11 +48,15 @@ public record Timings(String workload, List<Row> statements, Row total) {
             .mapToObj(index ->
                 createRow(
                     firstRound.get(index).query().name(),
-                    rounds, warmupRoundCount, round -> round.get(index).getLatencySeconds()))
+                    rounds,
+                    warmupRoundCount,
+                    round -> round.get(index).getLatencySeconds()))
             .toList(),
         createRow(
             "total",
-            rounds, warmupRoundCount, round -> round.stream().mapToDouble(Execution::getLatencySeconds).sum()));
+            rounds,
+            warmupRoundCount,
+            round -> round.stream().mapToDouble(Execution::getLatencySeconds).sum()));
   }
 
   private static Row createRow(

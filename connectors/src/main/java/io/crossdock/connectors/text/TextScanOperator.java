@@ -1,6 +1,5 @@
 package io.crossdock.connectors.text;
 
-import java.util.concurrent.Callable;
 import io.crossdock.execution.operator.FilterProjectOperator;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
@@ -34,12 +33,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scans parts of CSV, COPY text or JSON files. The task's thread parses the records that a reader has
- * buffered. File reads, and the parsers that can block, run on a virtual thread while the task waits.
+ * Scans parts of CSV, COPY text or JSON files. The task's thread parses the records that a reader
+ * has buffered. File reads, and the parsers that can block, run on a virtual thread while the task
+ * waits.
  */
 public final class TextScanOperator implements SourceOperator {
   private final ScanSource.TextFiles source;

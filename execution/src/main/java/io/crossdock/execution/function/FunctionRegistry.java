@@ -93,7 +93,8 @@ public final class FunctionRegistry {
             switch (node) {
               case Expression.Call call ->
                   !call.name().equals(TRY_CAST)
-                      && !DecimalArithmetic.alwaysFits(call) && !LikePattern.hasValidPattern(call)
+                      && !DecimalArithmetic.alwaysFits(call)
+                      && !LikePattern.hasValidPattern(call)
                       && !resolveOverload(call.name(), call.arguments())
                           .overload()
                           .traits()

@@ -6,7 +6,6 @@ import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
 import static io.crossdock.execution.function.kernel.Trait.ACCEPTS_NULL;
 import static io.crossdock.execution.function.kernel.Trait.INFALLIBLE;
 
-import com.google.common.base.Splitter;
 import io.crossdock.execution.function.cast.Casts;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.function.comparison.QuantifiedComparisonKernel;
@@ -14,7 +13,6 @@ import io.crossdock.execution.function.datetime.DateTimeArithmetic;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.CallSite;
-import io.crossdock.execution.function.kernel.CancellableText;
 import io.crossdock.execution.function.kernel.Interval;
 import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.execution.function.kernel.KernelFactory;

@@ -55,13 +55,15 @@ final class SplitKernel implements Kernel {
     int position =
         row.getLength(1) == 0
             ? -1
-            : ByteSearch.findBytes(row.getData(0), start, end, row.getData(1), row.getStart(1), row.getLength(1));
+            : ByteSearch.findBytes(
+                row.getData(0), start, end, row.getData(1), row.getStart(1), row.getLength(1));
     return position < 0 ? end : position;
   }
 
   private boolean equalsNullText(int start, int end) {
     return row.getCount() == 3
         && !row.isNull(2)
-        && Arrays.equals(row.getData(0), start, end, row.getData(2), row.getStart(2), row.getEnd(2));
+        && Arrays.equals(
+            row.getData(0), start, end, row.getData(2), row.getStart(2), row.getEnd(2));
   }
 }

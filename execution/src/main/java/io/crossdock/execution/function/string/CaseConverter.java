@@ -27,7 +27,8 @@ final class CaseConverter {
       output[target + offset] = (byte) convertAscii(data[start + offset], firstLetter);
       union |= data[start + offset];
     }
-    return (union & Utf8.HIGH_BITS) == 0 || tryConvertSequences(output, target, target + length, toUpper);
+    return (union & Utf8.HIGH_BITS) == 0
+        || tryConvertSequences(output, target, target + length, toUpper);
   }
 
   /** Each addition sets the high bit of the bytes from a bound on, and cannot carry. */

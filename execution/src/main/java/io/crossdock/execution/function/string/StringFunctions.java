@@ -155,7 +155,8 @@ public final class StringFunctions {
       int start = input.getStarts()[i];
       int length = input.getLengths()[i];
       int target = output.allocateData(length);
-      if (CaseConverter.tryConvert(input.getData(), start, length, toUpper, output.getData(), target)) {
+      if (CaseConverter.tryConvert(
+          input.getData(), start, length, toUpper, output.getData(), target)) {
         output.appendView(target, length);
       } else {
         output.releaseData(length);

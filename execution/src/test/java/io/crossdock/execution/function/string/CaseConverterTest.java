@@ -15,7 +15,10 @@ class CaseConverterTest {
     BytesVector input = new BytesVector(DataType.TEXT);
     for (int codePoint = 1; codePoint < 0x20000; codePoint++) {
       if (Character.getType(codePoint) != Character.SURROGATE) {
-        input.appendString("@AZ[`az{xY".substring(codePoint % 11) + Character.toString(codePoint) + "Éq".repeat(codePoint % 3));
+        input.appendString(
+            "@AZ[`az{xY".substring(codePoint % 11)
+                + Character.toString(codePoint)
+                + "Éq".repeat(codePoint % 3));
       }
     }
     BytesVector output = new BytesVector(DataType.TEXT);
@@ -23,7 +26,8 @@ class CaseConverterTest {
     StringFunctions.convertCase(input, input.getSize(), toUpper, output);
 
     for (int row = 0; row < input.getSize(); row++) {
-      assertThat(output.getString(row)).isEqualTo(StringFunctions.convertCase(input.getString(row), toUpper));
+      assertThat(output.getString(row))
+          .isEqualTo(StringFunctions.convertCase(input.getString(row), toUpper));
     }
   }
 }
