@@ -1,5 +1,6 @@
 package io.crossdock.faulttests.transaction;
 
+import static io.crossdock.faulttests.transaction.ModelStatements.partitionTable;
 import static io.crossdock.faulttests.transaction.ModelStatements.addColumn;
 import static io.crossdock.faulttests.transaction.ModelStatements.copyFile;
 import static io.crossdock.faulttests.transaction.ModelStatements.createSavepoint;
@@ -48,7 +49,8 @@ final class TransactionGenerator {
     MIGRATE_COLUMN,
     WIDEN_COLUMN,
     MOVE_ROWS_THROUGH_VIEW,
-    ERASE_ROWS
+    ERASE_ROWS,
+    REPARTITION
   }
 
   private final Random random;
@@ -154,6 +156,7 @@ final class TransactionGenerator {
           List.of(
               insertKeysThroughView(otherName, name, "v" + generateValue()),
               generateDiscard(name, otherName));
+      case REPARTITION -> List.of(partitionTable(name), generateTransfer(name, otherName));
       case ERASE_ROWS -> List.of(deleteKeys(name, otherName), expireSnapshots(name));
     };
   }

@@ -1,5 +1,7 @@
 package io.crossdock.sqltests.differential;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -28,9 +30,11 @@ final class ScriptComparison {
               "jsonb",
               "char",
               "time-zones",
-              "ddl")
+              "ddl", "extensions", "maintenance")
           .map(ScriptGrammar::new)
           .toList();
+
+  private static final Pattern DIALECT_CHOICE = Pattern.compile("@\\((.*?) @else (.*?)\\)@");
 
   private enum Result {
     EQUAL,
@@ -57,9 +61,9 @@ final class ScriptComparison {
     List<String> statements = grammar.createScript(seed);
     boolean hasRejectedStatement = false;
     for (int i = 0; i < statements.size(); i++) {
-      Outcome expected = Outcome.runQuery(pair.postgres(), statements.get(i));
-
-      Outcome actual = Outcome.runQuery(pair.crossdock(), statements.get(i));
+      Matcher choices = DIALECT_CHOICE.matcher(statements.get(i));
+      Outcome expected = Outcome.runQuery(pair.postgres(), choices.replaceAll("$2"));
+      Outcome actual = Outcome.runQuery(pair.crossdock(), choices.replaceAll("$1"));
       String difference = expected.findDifference(actual, true);
       if (difference != null) {
         results.add(actual.isError() ? Result.CROSSDOCK_ERROR : Result.WRONG_RESULT);
