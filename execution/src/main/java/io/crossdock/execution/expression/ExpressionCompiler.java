@@ -113,12 +113,7 @@ public final class ExpressionCompiler {
               new ExpressionCompiler(indexesByColumnId, context, false, null)
                   .createEvaluator(call.arguments().getFirst()));
       case Expression.Call call when call.name().equals(FunctionRegistry.TRY_CAST) ->
-          new TryCastEvaluator(
-              () ->
-                  new ExpressionCompiler(indexesByColumnId, context, false, null)
-                      .createEvaluator(call.arguments().getFirst()),
-              createEvaluator(call.arguments().getLast()),
-              call.type());
+          createTryCastEvaluator(call.arguments().getFirst(), call.arguments().getLast());
       case Expression.Call call -> createCallEvaluator(call);
       case Expression.Cast(Expression operand, DataType type) when operand.type().equals(type) ->
           createEvaluator(operand);
@@ -384,5 +379,20 @@ public final class ExpressionCompiler {
     } else {
       System.arraycopy(nulls, 0, output, 0, rowCount);
     }
+  }
+
+  private Evaluator createTryCastEvaluator(Expression cast, Expression operand) {
+    BoundKernel kernel =
+        cast.equals(new Expression.Cast(operand, cast.type()))
+            ? Casts.bindLenientKernel(operand.type(), cast.type(), context)
+            : null;
+    return kernel != null
+        ? createKernelEvaluator(cast, kernel)
+        : new TryCastEvaluator(
+            () ->
+                new ExpressionCompiler(indexesByColumnId, context, false, null)
+                    .createEvaluator(cast),
+            createEvaluator(operand),
+            cast.type());
   }
 }

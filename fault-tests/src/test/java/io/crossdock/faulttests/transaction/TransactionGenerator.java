@@ -1,6 +1,5 @@
 package io.crossdock.faulttests.transaction;
 
-import static io.crossdock.faulttests.transaction.ModelStatements.partitionTable;
 import static io.crossdock.faulttests.transaction.ModelStatements.addColumn;
 import static io.crossdock.faulttests.transaction.ModelStatements.copyFile;
 import static io.crossdock.faulttests.transaction.ModelStatements.createSavepoint;
@@ -16,6 +15,7 @@ import static io.crossdock.faulttests.transaction.ModelStatements.insertKeysThro
 import static io.crossdock.faulttests.transaction.ModelStatements.insertValue;
 import static io.crossdock.faulttests.transaction.ModelStatements.mergeKeys;
 import static io.crossdock.faulttests.transaction.ModelStatements.overwriteTable;
+import static io.crossdock.faulttests.transaction.ModelStatements.partitionTable;
 import static io.crossdock.faulttests.transaction.ModelStatements.renameColumn;
 import static io.crossdock.faulttests.transaction.ModelStatements.renameTable;
 import static io.crossdock.faulttests.transaction.ModelStatements.replaceKeys;

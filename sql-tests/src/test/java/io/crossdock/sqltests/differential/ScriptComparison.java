@@ -1,7 +1,5 @@
 package io.crossdock.sqltests.differential;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -13,6 +11,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,7 +30,9 @@ final class ScriptComparison {
               "jsonb",
               "char",
               "time-zones",
-              "ddl", "extensions", "maintenance")
+              "ddl",
+              "extensions",
+              "maintenance")
           .map(ScriptGrammar::new)
           .toList();
 
