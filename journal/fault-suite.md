@@ -110,3 +110,8 @@ The suite now takes thread dumps when that wait times out.
   permits that: a master reuses freed memory before its peers hear of it. A waiting query now ignores the jobs that arrived over 2 s after it.
 - The scenarios ran beside the other fault tests at a load average of 220, and took 765 s. Linux gives each session an equal CPU share. Every node of a local cluster has its own session,
   while the 50 processes of the scenarios shared one. They now run alone, with unchanged limits, workload and seed.
+
+## Stream joins and Kafka sinks in the workload
+
+Their first addition failed in the five scenarios with one broker. Kafka's default of three replicas for `__transaction_state` kept the sink from publishing.
+`IsolatedCluster` now sets `transaction.state.log.replication.factor` and `transaction.state.log.min.isr`.

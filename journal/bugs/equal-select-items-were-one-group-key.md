@@ -18,6 +18,6 @@ that; the others read the first key in the select list. A `SeparateKey` now has 
 `oid` is an alias of `bigint`, so `ROLLUP (b, b::oid)` had one key. PostgreSQL has two unless `b` is an `oid`, which its type here does not show. The query is now 0A000.
 
 A cast to `name` does not truncate, as in a PostgreSQL built with a larger `NAMEDATALEN`. Identifiers can exceed 63 bytes here, so truncation would make
-`relname = $1::name` miss an existing table, and a refusal would fail that lookup.
+`relname = $1::name` miss an existing table, and a refusal would fail that lookup. `max_identifier_length` still reports 63.
 
 **Test.** `type_modifiers.slt` and `grouping_keys.slt`.
