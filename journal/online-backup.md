@@ -47,7 +47,7 @@ With Kafka running again, the joins equalled their batch queries. Kafka sinks fa
 | Store | Copies at once | Backup | Restore |
 | --- | --- | --- | --- |
 | Local | 4 | 1,702 files in 2.2 s | 2,733 files in 13 s |
-| Garage, with 0.9 s per write | 4 | 153 to 187 s each, for at most 2,109 files | 2,109 files in 103 s |
+| Garage, with 0.9 s per write | 4 | 153 to 187 s each; the last had 2,109 files | 2,109 files in 103 s |
 | Garage | 32 small or 4 large | 3,389 files in 89 s; 2,113 in 73 s | 5,270 files in 202 s, including a build |
 
-The machine's load differed between the rows. A backup that outlasts a drain's timeout is interrupted. Backups above 250 MB are untested.
+The machine's load differed between the rows. A backup that outlasts a drain's timeout is interrupted. Backups of gigabytes are untested.
