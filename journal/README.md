@@ -17,6 +17,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The scenarios and 100 workers, after the correctness fixes](scenario-runs.md)
 - [Measuring the main job on separate machines](cluster-run.md)
 - [The main job at 170 million events per core](dense-run.md)
+- [The other targets at that density](density-targets.md)
 - [The dense run on separate machines](dense-on-separate-machines.md)
 - [The pipelined engine on 200 machines](wide-run.md)
 - [Table maintenance, job scripts and SQL functions](maintenance-and-jobs.md)
