@@ -15,6 +15,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [From 20 to 200 workers](scaling.md)
 - [The runs on 20 and 208 workers](scaling-runs.md)
 - [The scenarios and 100 workers, after the correctness fixes](scenario-runs.md)
+- [The failure targets on the pipelined engine](failure-targets.md)
 - [Measuring the main job on separate machines](cluster-run.md)
 - [The main job at 170 million events per core](dense-run.md)
 - [The other targets at that density](density-targets.md)
@@ -67,6 +68,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Relays for small shuffles](shuffle-relays.md)
 - [Priorities on the network between workers](network-priorities.md)
 - [Sharing the blob store](store-congestion.md)
+- [Checkpoints on a busy blob store](checkpoint-latency.md)
 - [Kafka and S3 as they are operated](real-services.md)
 - [Queries on live data](live-queries.md)
 - [A join of ten times the memory beside the views](spilling-join.md)
