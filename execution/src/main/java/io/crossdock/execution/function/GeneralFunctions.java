@@ -151,14 +151,14 @@ final class GeneralFunctions {
         .define("num_nulls", "Number of NULL arguments.")
         .add(
             "any... -> integer",
-            mapToInteger(GeneralFunctions::countNulls),
+            _ -> createCountingKernel(true),
             ACCEPTS_NULL,
             INFALLIBLE);
     table
         .define("num_nonnulls", "Number of arguments that are not NULL.")
         .add(
             "any... -> integer",
-            mapToInteger(row -> row.getCount() - countNulls(row)),
+            _ -> createCountingKernel(false),
             ACCEPTS_NULL,
             INFALLIBLE);
     table
@@ -265,8 +265,19 @@ final class GeneralFunctions {
     };
   }
 
-  private static long countNulls(Arguments row) {
-    return IntStream.range(0, row.getCount()).filter(row::isNull).count();
+  private static Kernel createCountingKernel(boolean countsNulls) {
+    return (arguments, rowCount, result) -> {
+      int[] counts = Kernels.resetInts(result, rowCount);
+      Arrays.fill(counts, 0, rowCount, countsNulls ? 0 : arguments.length);
+      int increment = countsNulls ? 1 : -1;
+      for (FlatVector argument : arguments) {
+        if (argument.mayHaveNulls()) {
+          for (int i = 0; i < rowCount; i++) {
+            counts[i] += argument.isNull(i) ? increment : 0;
+          }
+        }
+      }
+    };
   }
 
   private static void replaceEqualWithNull(
