@@ -151,14 +151,14 @@ final class GeneralFunctions {
         .define("num_nulls", "Number of NULL arguments.")
         .add(
             "any... -> integer",
-            _ -> createCountingKernel(true),
+            mapToInteger(GeneralFunctions::countNulls),
             ACCEPTS_NULL,
             INFALLIBLE);
     table
         .define("num_nonnulls", "Number of arguments that are not NULL.")
         .add(
             "any... -> integer",
-            _ -> createCountingKernel(false),
+            mapToInteger(row -> row.getCount() - countNulls(row)),
             ACCEPTS_NULL,
             INFALLIBLE);
     table
@@ -265,19 +265,8 @@ final class GeneralFunctions {
     };
   }
 
-  private static Kernel createCountingKernel(boolean countsNulls) {
-    return (arguments, rowCount, result) -> {
-      int[] counts = Kernels.resetInts(result, rowCount);
-      Arrays.fill(counts, 0, rowCount, countsNulls ? 0 : arguments.length);
-      int increment = countsNulls ? 1 : -1;
-      for (FlatVector argument : arguments) {
-        if (argument.mayHaveNulls()) {
-          for (int i = 0; i < rowCount; i++) {
-            counts[i] += argument.isNull(i) ? increment : 0;
-          }
-        }
-      }
-    };
+  private static long countNulls(Arguments row) {
+    return IntStream.range(0, row.getCount()).filter(row::isNull).count();
   }
 
   private static void replaceEqualWithNull(

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the parts that one table should have for one key from the recent demand. A file is copied
- * once two statements have requested it, or more if earlier copies were wasted. Not thread-safe.
+ * once two statements have requested it. Not thread-safe.
  */
 final class CopyPolicy {
   /** Keeps the columns of a daily job. */
@@ -58,21 +58,6 @@ final class CopyPolicy {
   /** A low estimate, which rejects a copy that cannot fit before its first build. */
   private static final double BYTES_PER_VALUE = 1.5;
 
-  private static final int MIN_STATEMENT_COUNT = 2;
-  private static final int MAX_STATEMENT_COUNT = 32;
-
-  /** A build costs what this many scans of its part save; see journal/derived-data.md. */
-  private static final int BREAK_EVEN_SCAN_COUNT = 4;
-
-  /** The requests for one file. */
-  private static final class FileDemand {
-    @Nullable Object lastStatement;
-    int statementCount;
-
-    /** The {@code statementCount} when a build of the file last started, or 0 if none has. */
-    int buildStatementCount;
-  }
-
   /** The requests for one set of columns. */
   private static final class ColumnDemand {
     final Map<FileId, Long> requestMillisByFile = new HashMap<>();
@@ -86,8 +71,9 @@ final class CopyPolicy {
   private final LinkedHashMap<Set<TableColumn>, ColumnDemand> demands = new LinkedHashMap<>();
   private final Multiset<TableColumn> runColumnCounts = HashMultiset.create();
 
-  private final Map<FileId, FileDemand> fileDemands = new HashMap<>();
-  private int requiredStatementCount = MIN_STATEMENT_COUNT;
+  /** The statement that first requested each file that no other has requested. */
+  private final Map<FileId, Object> firstStatements = new HashMap<>();
+
   private final Set<FileId> repeatedFiles = new HashSet<>();
   private SnapshotFiles snapshot;
 
@@ -102,10 +88,9 @@ final class CopyPolicy {
 
   /** Forgets the requests that are too old, or are for files or columns that no longer exist. */
   void updateTable(SnapshotFiles newSnapshot, List<TableColumn> tableColumns, long nowMillis) {
-    adaptStatementCount(newSnapshot);
     snapshot = newSnapshot;
     Set<FileId> files = snapshot.rowCountsByFile.keySet();
-    fileDemands.keySet().retainAll(files);
+    firstStatements.keySet().retainAll(files);
     repeatedFiles.retainAll(files);
     for (ColumnDemand demand : demands.values()) {
       demand.requestMillisByFile.keySet().retainAll(files);
@@ -119,25 +104,6 @@ final class CopyPolicy {
         .removeIf(entry ->
             entry.getValue().requestMillisByFile.isEmpty()
                 || !tableColumns.containsAll(entry.getKey()));
-  }
-
-  /** Backs off if a change removes most copied rows before their build has reached break-even. */
-  private void adaptStatementCount(SnapshotFiles newSnapshot) {
-    Map<FileId, FileDemand> copied =
-        Maps.filterValues(fileDemands, demand -> demand.buildStatementCount > 0);
-    Map<FileId, FileDemand> removed =
-        Maps.filterKeys(copied, file -> !newSnapshot.rowCountsByFile.containsKey(file));
-    if (removed.isEmpty()
-        || 2 * snapshot.countRows(removed.keySet()) <= snapshot.countRows(copied.keySet())) {
-      return;
-    }
-    boolean isWasted =
-        removed.values().stream()
-            .allMatch(demand -> demand.statementCount - demand.buildStatementCount < BREAK_EVEN_SCAN_COUNT);
-    requiredStatementCount =
-        isWasted
-            ? Math.min(MAX_STATEMENT_COUNT, 2 * requiredStatementCount)
-            : MIN_STATEMENT_COUNT;
   }
 
   /**
@@ -165,10 +131,9 @@ final class CopyPolicy {
             ? snapshot.rowCountsByFile.keySet()
             : files) {
       demand.requestMillisByFile.put(file, nowMillis);
-      FileDemand fileDemand = fileDemands.computeIfAbsent(file, _ -> new FileDemand());
-      fileDemand.statementCount += statement.equals(fileDemand.lastStatement) ? 0 : 1;
-      fileDemand.lastStatement = statement;
-      if (fileDemand.statementCount >= requiredStatementCount) {
+      if (!repeatedFiles.contains(file)
+          && !firstStatements.computeIfAbsent(file, _ -> statement).equals(statement)) {
+        firstStatements.remove(file);
         repeatedFiles.add(file);
       }
     }
@@ -279,10 +244,6 @@ final class CopyPolicy {
       List<FileId> files =
           takeFiles(Maps.filterValues(columnsByFile, columns::equals).keySet(), maxRowCount);
       if (snapshot.countRows(files) >= Math.min(minRowCount, maxRowCount / 2)) {
-        files.stream()
-            .map(fileDemands::get)
-            .filter(Objects::nonNull)
-            .forEach(demand -> demand.buildStatementCount = demand.statementCount);
         FileGroup group = new FileGroup(columns, files);
         mergeSmallParts(group, keptParts, maxRowCount);
         return listMissingBuckets(createPart(group, bucketCount, nowMillis), Set.of(), owners);

@@ -72,23 +72,6 @@ final class CopyPolicyTest {
   }
 
   @Test
-  void backsOffWhileTheTableIsReplacedAfterFewScans() {
-    addWorkers(4, 1);
-    List<Integer> firstBuildScans = new ArrayList<>();
-    for (int scanCount : new int[] {5, 5, 5, 5, 20, 5}) {
-      int firstFile = 8 * firstBuildScans.size();
-      snapshot = createSnapshot(IntStream.range(firstFile, firstFile + 8));
-      int firstBuildScan = 0;
-      for (int scan = 1; scan <= scanCount; scan++) {
-        recordScan(100 * firstFile + scan, 0, 8, 2);
-        firstBuildScan = runBuilds().isEmpty() ? firstBuildScan : scan;
-      }
-      firstBuildScans.add(firstBuildScan);
-    }
-    assertThat(firstBuildScans).containsExactly(2, 4, 0, 0, 8, 2);
-  }
-
-  @Test
   void addsOnlyColumnsThatRepeat() {
     copyTable(4, 1);
     recordScan(3, 0, 100, 3);

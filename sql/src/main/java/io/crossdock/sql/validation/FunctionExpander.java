@@ -1,6 +1,5 @@
 package io.crossdock.sql.validation;
 
-import java.util.stream.Collectors;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.sql.FunctionDefinition;
 import io.crossdock.sql.QualifiedName;
@@ -85,12 +84,8 @@ final class FunctionExpander {
                     "$1::" + definition.parameterTypes().get(index), _ -> operands.get(index)))
             .toList();
     String text = "(%s)::%s".formatted(definition.body(), definition.resultType());
-    if (definition.isStrict() && !arguments.isEmpty()) {
-      String references =
-          IntStream.rangeClosed(1, arguments.size())
-              .mapToObj(number -> "$" + number)
-              .collect(Collectors.joining(", "));
-      text = "CASE WHEN num_nulls(%s) = 0 THEN %s END".formatted(references, text);
+    for (int number = 1; definition.isStrict() && number <= arguments.size(); number++) {
+      text = "CASE WHEN num_nulls($%d) = 0 THEN %s END".formatted(number, text);
     }
     Map<String, SqlNode> argumentsByName = new HashMap<>();
     List<Integer> boundIndexes = new ArrayList<>();
