@@ -75,6 +75,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The workers' disks as one cache](cluster-cache.md)
 - [Joins and aggregations without a shuffle in each execution](partition-cache.md)
 - [Derived data](derived-data.md)
+- [An independent test of derived data and batch features](batch-feature-test.md)
 
 ## Planning
 
