@@ -115,3 +115,19 @@ The suite now takes thread dumps when that wait times out.
 
 Their first addition failed in the five scenarios with one broker. Kafka's default of three replicas for `__transaction_state` kept the sink from publishing.
 `IsolatedCluster` now sets `transaction.state.log.replication.factor` and `transaction.state.log.min.isr`.
+
+## The clients of the workload
+
+Each statement goes to a random master, and has a distributed plan.
+
+| Clients | Work |
+| --- | --- |
+| Queries | Sums of doubles, a shuffled join, a sorted window query, and a shuffle on `random()`, which exposes mixed task attempts |
+| Writers | `INSERT`, `INSERT OVERWRITE`, transactions, `UPDATE`, `MERGE`, `DELETE`, `REPLACE WHERE`, `CREATE OR REPLACE TABLE`, `COPY` and `add_files`, also beside a sink. A write that conflicts with another may fail with 40001 |
+| Catalog | Grants, revocations, passwords, roles and table definitions |
+| Jobs | `CREATE JOB` with retries, and a job that is due every minute |
+| Producer | Up to 1,000 events/s in 4 partitions, with a hot key, late events and invalid JSON |
+| Readers | The tables, a windowed view, a view that joins a table, a stream join over another view, and three sinks. One uses `REPEATABLE READ` |
+
+To aim a fault at an alignment, upload or commit, the test first pauses the nodes that this step needs. A lost master receives reads and
+logins just before its repair, when its state is stale.
