@@ -18,7 +18,10 @@
 At full size, the scenario found no moment for its kill. In a small run the nightly join was one stage without a shuffle, whose first tasks ended within milliseconds.
 The scenario now disables bucketed copies for the join, and accepts a last stage of which up to a quarter has finished. Its limits are unchanged.
 
-That small run, on 6 workers of a busy machine, had 4 reruns beyond the lost outputs. The likely cause, from the code: when a bucket's only holder is lost, finished scans run again to send
+One run on 20 workers with `--seed 7 --jit-rounds 0 --warmup-seconds 45 --measured-seconds 100` then held every check: 15 outputs were lost and 10 finished tasks reran.
+Its time ratios are weak evidence, because the cluster was still warming up: the join took 68 and 21.5 s before the kill, and 13.7 s with it.
+
+The small run, on 6 workers of a busy machine, had 4 reruns beyond the lost outputs. The likely cause, from the code: when a bucket's only holder is lost, finished scans run again to send
 its rows. They count as reruns, but the bucket is not counted as a lost output. The counter and the check are unchanged.
 
 ## Stalls
