@@ -19,3 +19,5 @@ role's view, if an aggregate itself fails, and below a window function or anothe
 **Test.** `StreamIsolationTest.rejectsOnlyTheEventsThatMatchAnInvalidJoinedRow`.
 `resumesSinkAfterItsJoinedRowIsCorrectedUnlessItHasASuccessor` now fails its sinks with a join key.
 `rejectsOnlyTheEventsThatMatchAFailedValueOrGroup` covers the error column. `survivesInvalidRowBelowAJoinedWindowFunction` is an expected failure.
+
+**Mistake.** The first version removed `is_true_or_error`, which stored plans of `20858241` call. `UpgradedStreamTest` found that, and the function remains.

@@ -41,6 +41,12 @@ public final class ExpressionCompiler {
   /** The function that returns the message of its argument's data error, or NULL. */
   public static final String CATCH_DATA_ERROR = "catch_data_error";
 
+  /**
+   * The function that returns whether a condition is true or has a data error. Only stored plans of
+   * 20858241 call it.
+   */
+  public static final String IS_TRUE_OR_ERROR = "is_true_or_error";
+
   private final Map<Integer, Integer> indexesByColumnId;
   private final EvaluationContext context;
   // False below an expression that is already evaluated per dictionary entry.
@@ -108,6 +114,8 @@ public final class ExpressionCompiler {
       }
       case Expression.Call call when call.name().equals(REDACT_ERRORS) ->
           redactErrors(createEvaluator(call.arguments().getFirst()));
+      case Expression.Call call when call.name().equals(IS_TRUE_OR_ERROR) ->
+          new TrueOrErrorEvaluator(() -> compileFilter(call.arguments().getFirst()));
       case Expression.Call call when call.name().equals(CATCH_DATA_ERROR) ->
           new ErrorMessageEvaluator(() ->
               new ExpressionCompiler(indexesByColumnId, context, false, null)

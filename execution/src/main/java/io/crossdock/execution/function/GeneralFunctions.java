@@ -54,6 +54,12 @@ final class GeneralFunctions {
             _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
             INFALLIBLE);
     table
+        .define("is_true_or_error", "Internal: whether the condition is true or has a data error.")
+        .add(
+            "boolean -> boolean",
+            _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
+            ACCEPTS_NULL);
+    table
         .define("catch_data_error", "Internal: the argument's error message.")
         .add(
             "anyelement -> text",
