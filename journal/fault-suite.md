@@ -131,3 +131,6 @@ Each statement goes to a random master, and has a distributed plan.
 
 To aim a fault at an alignment, upload or commit, the test first pauses the nodes that this step needs. A lost master receives reads and
 logins just before its repair, when its state is stale.
+
+With both changes and a larger workload, the scenarios took 483 s. In their first 360 s, the slowest statement took 20 to 31 s in five of them, and 60 s in `WORKER_PARTITIONS`.
+The changes were not measured apart.
