@@ -275,10 +275,12 @@ final class SqlCommand extends BenchmarkCommand {
           name.equals(NIGHTLY)
               ? runNightlyJob(dataOptions.getNightlyJob(), oracle)
               : runQueries(listQueries(workload, oracle));
-      results.forEach(
-          (kind, result) -> rounds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(result));
+      if (round >= factor * warmupRoundCount) {
+        results.forEach(
+            (kind, result) -> rounds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(result));
+      }
     }
-    return Timings.summarizeRounds(name, rounds, factor * warmupRoundCount);
+    return Timings.summarizeRounds(name, rounds);
   }
 
   private List<Query> listQueries(Workload workload, DuckDbEngine oracle)

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -39,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 final class FooterComparison {
   /** Writers truncate the bounds of footers and manifests to different lengths beyond this. */
   private static final int COMPARED_PREFIX_BYTES = 12;
-
-  /** No footer confirms a bucket, so without a limit one master would read a whole key column. */
-  private static final long MAX_DERIVED_BUCKET_VALUES = 100_000_000;
 
   private final IcebergTable table;
   private final BlobStore blobStore;
@@ -99,29 +95,23 @@ final class FooterComparison {
     // The footers are read concurrently, but the chunks one at a time, which bounds the memory.
     List<DataFile> files =
         table.streamDataFiles().filter(file -> file.partition().size() > 0).toList();
-    AtomicLong derivedValueCount = new AtomicLong();
-    List<List<PartitionColumn>> checkedColumns =
+    List<Boolean> needsRowCheck =
         ConcurrentCalls.mapAll(
             files,
             file -> {
               if (!isSelected.test(file)) {
-                return List.of();
+                return false;
               }
               ParquetFooter footer = readFooter(file);
               // A scan reports the differences that hasChanged returns.
               var _ = hasChanged(file, footer);
-              return listUnconfirmedColumns(file, footer).stream()
-                  .filter(column ->
-                      !column.isDerivedBucket(footer)
-                          || derivedValueCount.getAndAdd(file.recordCount())
-                              < MAX_DERIVED_BUCKET_VALUES)
-                  .toList();
+              return !listUnconfirmedColumns(file, footer).isEmpty();
             });
     for (int i = 0; i < files.size(); i++) {
-      if (!checkedColumns.get(i).isEmpty()) {
+      if (needsRowCheck.get(i)) {
         DataFile file = files.get(i);
         ParquetFooter footer = readFooter(file);
-        for (PartitionColumn column : checkedColumns.get(i)) {
+        for (PartitionColumn column : listUnconfirmedColumns(file, footer)) {
           if (!column.matchesRows(blobStore, file.location(), footer)) {
             throw createPartitionError(column.source(), file);
           }

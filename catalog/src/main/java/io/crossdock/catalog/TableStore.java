@@ -286,10 +286,6 @@ public final class TableStore implements ScanPlanner {
         });
   }
 
-  MetadataFiles getMetadataFiles() {
-    return metadataFiles;
-  }
-
   BlobStore getBlobStore() {
     return blobStore;
   }

@@ -1,10 +1,8 @@
 package io.crossdock.protocol;
 
-import io.crossdock.exchange.RelayRoute;
 import io.crossdock.plan.Split;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * The share of a stage's input that one attempt reads.
@@ -18,7 +16,6 @@ import java.util.Objects;
  * @param driverCount the most threads that may run the attempt. With 1, it reads its input in order
  * @param inputBytes an estimate of the size of its partitions, or 0
  * @param rangeSplits the splits of each of several key ranges, in place of {@code splits}; or empty
- * @param relayRoutes by input stage id; an input without one is read from its holders
  */
 public record TaskAssignment(
     AttemptId attempt,
@@ -29,13 +26,7 @@ public record TaskAssignment(
     boolean isIsolated,
     int driverCount,
     long inputBytes,
-    List<Map<Integer, List<Split>>> rangeSplits,
-    Map<Integer, RelayRoute> relayRoutes) {
-  public TaskAssignment {
-    // A master of an earlier version sends none.
-    relayRoutes = Objects.requireNonNullElse(relayRoutes, Map.of());
-  }
-
+    List<Map<Integer, List<Split>>> rangeSplits) {
   /** Creates the assignment of an attempt that has one driver and is not isolated. */
   public TaskAssignment(
       AttemptId attempt,
@@ -43,17 +34,7 @@ public record TaskAssignment(
       int firstPartition,
       int endPartition,
       Map<Integer, ProducerRange> producerRanges) {
-    this(
-        attempt,
-        splits,
-        firstPartition,
-        endPartition,
-        producerRanges,
-        false,
-        1,
-        0,
-        List.of(),
-        Map.of());
+    this(attempt, splits, firstPartition, endPartition, producerRanges, false, 1, 0, List.of());
   }
 
   /** Creates an assignment of at most one key range, whose input has an unknown size. */
@@ -74,8 +55,7 @@ public record TaskAssignment(
         isIsolated,
         driverCount,
         0,
-        List.of(),
-        Map.of());
+        List.of());
   }
 
   /** Returns the splits of one of the attempt's key ranges, by scan id. */

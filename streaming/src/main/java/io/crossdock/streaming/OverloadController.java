@@ -62,11 +62,10 @@ public final class OverloadController implements AutoCloseable {
 
   private void updateLimits() {
     ThrottleLevel level = lagMonitor.getLevel();
-    ClusterBudget budget = ClusterBudget.ofWorkers(workers.listStatuses());
-    admission.setCoreCount(budget.coreCount());
     admission.setPeerGroupLoads(masters.listPeerGroupLoads());
     admission.updateClusterState(masters.listPeerJobLoads(), level);
-    demandQueue.updateClusterState(budget, masters.listPeerJobDemands());
+    demandQueue.updateClusterState(
+        ClusterBudget.ofWorkers(workers.listStatuses()), masters.listPeerJobDemands());
     scheduler.setBatchThrottled(level != ThrottleLevel.NONE);
   }
 

@@ -145,12 +145,11 @@ final class ShuffleInputs implements AutoCloseable {
   private ReadOptions createOptions(ExchangeRead read, PartitionRange partitions, int maxBytes) {
     ReadOptions options =
         new ReadOptions(
-                read.isReplicated() ? 0 : partitions.first(),
-                read.isReplicated() ? Integer.MAX_VALUE : partitions.end(),
-                context.getIoClass(),
-                false,
-                maxBytes)
-            .withRoute(assignment.relayRoutes().get(read.stageId()));
+            read.isReplicated() ? 0 : partitions.first(),
+            read.isReplicated() ? Integer.MAX_VALUE : partitions.end(),
+            context.getIoClass(),
+            false,
+            maxBytes);
     return commits.getDeployment().hasSmallInputs() ? options.withLane(Lane.SHORT_QUERY) : options;
   }
 

@@ -247,8 +247,7 @@ class WorkerServerTest {
             false,
             1,
             inputMegabytes << 20,
-            List.of(),
-            Map.of());
+            List.of());
     consumer.send(Lane.CONTROL, new StartTasks(List.of(task)));
 
     assertThat(master.takeReport(TaskFinished.class).metrics().outputRowCount()).isEqualTo(10_000);

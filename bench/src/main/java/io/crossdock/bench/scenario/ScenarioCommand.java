@@ -20,7 +20,6 @@ import picocli.CommandLine.Command;
       OverloadScenario.class,
       RunawayQueryScenario.class,
       SkewedJoinScenario.class,
-      TeamFloodScenario.class,
       WorkerLossScenario.class,
       SpillingJoinScenario.class,
     })

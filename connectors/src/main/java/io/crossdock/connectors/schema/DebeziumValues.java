@@ -27,22 +27,20 @@ final class DebeziumValues {
 
   private DebeziumValues() {}
 
-  /** Returns true for the placeholder of a TOAST value that an update has not changed. */
-  static boolean isUnavailable(@Nullable Object value) {
-    return switch (value) {
-      case String text -> UNAVAILABLE_STRINGS.contains(text);
-      case MessageJson.JsonText(String text) -> UNAVAILABLE_STRINGS.contains(text);
-      case byte[] bytes -> Arrays.equals(bytes, UNAVAILABLE_BYTES);
-      case List<?> elements ->
-          elements.size() == UNAVAILABLE_BYTES.length
-              && IntStream.range(0, elements.size())
-                  .allMatch(i -> equalsInteger(elements.get(i), UNAVAILABLE_BYTES[i]));
-      case null, default -> false;
-    };
-  }
-
+  /** Rejects the placeholder for a TOAST value that an update has not changed. */
   static void checkAvailable(@Nullable Object value) {
-    if (isUnavailable(value)) {
+    boolean isUnavailable =
+        switch (value) {
+          case String text -> UNAVAILABLE_STRINGS.contains(text);
+          case MessageJson.JsonText(String text) -> UNAVAILABLE_STRINGS.contains(text);
+          case byte[] bytes -> Arrays.equals(bytes, UNAVAILABLE_BYTES);
+          case List<?> elements ->
+              elements.size() == UNAVAILABLE_BYTES.length
+                  && IntStream.range(0, elements.size())
+                      .allMatch(i -> equalsInteger(elements.get(i), UNAVAILABLE_BYTES[i]));
+          case null, default -> false;
+        };
+    if (isUnavailable) {
       throw new UnsupportedChangeException(
           "the change lacks an unchanged large value (%s); set REPLICA IDENTITY FULL on the table"
               .formatted(UNAVAILABLE_TEXT));

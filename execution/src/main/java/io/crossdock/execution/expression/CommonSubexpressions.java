@@ -74,8 +74,7 @@ record CommonSubexpressions(List<PlanNode.Assignment> shared, List<Expression> o
       case Expression.Call call
           when call.name().equals(ExpressionCompiler.REDACT_ERRORS)
               || call.name().equals(FunctionRegistry.TRY_CAST)
-              || call.name().equals(ExpressionCompiler.IS_TRUE_OR_ERROR)
-              || call.name().equals(ExpressionCompiler.CATCH_DATA_ERROR) ->
+              || call.name().equals(ExpressionCompiler.IS_TRUE_OR_ERROR) ->
           List.of();
       default -> expression.getChildren();
     };

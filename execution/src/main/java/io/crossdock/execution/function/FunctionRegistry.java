@@ -94,7 +94,6 @@ public final class FunctionRegistry {
               case Expression.Call call ->
                   !call.name().equals(TRY_CAST)
                       && !DecimalArithmetic.alwaysFits(call)
-                      && !LikePattern.hasValidPattern(call)
                       && !resolveOverload(call.name(), call.arguments())
                           .overload()
                           .traits()

@@ -248,9 +248,6 @@ final class JoinIndexer {
     if (partialKeys != null) {
       partialKeys.linkEntries();
     }
-    if (join.isBroadcast()) {
-      keys.sealIndex();
-    }
     return new JoinTable(
         keys,
         keptColumns,

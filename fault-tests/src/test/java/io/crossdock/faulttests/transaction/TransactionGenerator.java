@@ -15,7 +15,6 @@ import static io.crossdock.faulttests.transaction.ModelStatements.insertKeysThro
 import static io.crossdock.faulttests.transaction.ModelStatements.insertValue;
 import static io.crossdock.faulttests.transaction.ModelStatements.mergeKeys;
 import static io.crossdock.faulttests.transaction.ModelStatements.overwriteTable;
-import static io.crossdock.faulttests.transaction.ModelStatements.partitionTable;
 import static io.crossdock.faulttests.transaction.ModelStatements.renameColumn;
 import static io.crossdock.faulttests.transaction.ModelStatements.renameTable;
 import static io.crossdock.faulttests.transaction.ModelStatements.replaceKeys;
@@ -49,8 +48,7 @@ final class TransactionGenerator {
     MIGRATE_COLUMN,
     WIDEN_COLUMN,
     MOVE_ROWS_THROUGH_VIEW,
-    ERASE_ROWS,
-    REPARTITION
+    ERASE_ROWS
   }
 
   private final Random random;
@@ -156,7 +154,6 @@ final class TransactionGenerator {
           List.of(
               insertKeysThroughView(otherName, name, "v" + generateValue()),
               generateDiscard(name, otherName));
-      case REPARTITION -> List.of(partitionTable(name), generateTransfer(name, otherName));
       case ERASE_ROWS -> List.of(deleteKeys(name, otherName), expireSnapshots(name));
     };
   }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -48,7 +49,7 @@ public final class WebServer implements AutoCloseable {
       SessionFactory sessionFactory,
       ExternalCatalog catalog,
       Supplier<MasterHealth> healthSupplier) {
-    restCatalog = new IcebergRestCatalog(catalog, sessionFactory);
+    restCatalog = new IcebergRestCatalog(catalog);
     this.server = server;
     this.sessionFactory = sessionFactory;
     this.healthSupplier = healthSupplier;
@@ -96,10 +97,11 @@ public final class WebServer implements AutoCloseable {
   private Reply createReply(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     Set<String> allowedMethods = path.equals(CANCEL_PATH) ? Set.of("POST") : Set.of("GET", "HEAD");
-    if (exchange.getRequestURI().getRawPath().startsWith(IcebergRestCatalog.PATH_PREFIX)) {
-      return restCatalog.createReply(exchange);
-    }
-    if (!allowedMethods.contains(exchange.getRequestMethod())) {
+    boolean isCatalogRequest =
+        exchange.getRequestURI().getRawPath().startsWith(IcebergRestCatalog.PATH_PREFIX);
+    BiFunction<Integer, String, Reply> errorFactory =
+        isCatalogRequest ? IcebergRestCatalog::createError : Reply::ofError;
+    if (!isCatalogRequest && !allowedMethods.contains(exchange.getRequestMethod())) {
       exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
       return Reply.ofError(405, "method not allowed");
     }
@@ -113,10 +115,13 @@ public final class WebServer implements AutoCloseable {
                 exchange.getRequestHeaders().getFirst("Authorization"))
             .orElse(null)) {
       if (client == null) {
-        return Reply.ofError(
+        return errorFactory.apply(
             401, "log in with the name and password of a SQL user (HTTP Basic authentication)");
       }
-      return routeRequest(path, exchange, client);
+      return isCatalogRequest
+          ? restCatalog.createReply(
+              exchange.getRequestMethod(), exchange.getRequestURI(), client.getUserName())
+          : routeRequest(path, exchange, client);
     } catch (RuntimeException exception) {
       QueryException error = QueryException.from(exception);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
@@ -130,7 +135,7 @@ public final class WebServer implements AutoCloseable {
             case INTERNAL_ERROR -> 500;
             default -> 503;
           };
-      return Reply.ofError(status, error.getMessage());
+      return errorFactory.apply(status, error.getMessage());
     }
   }
 

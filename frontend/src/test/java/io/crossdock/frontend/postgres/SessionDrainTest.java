@@ -6,8 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 class SessionDrainTest {
-  private long nowNanos;
-  private final SessionDrain drain = new SessionDrain(() -> nowNanos);
+  private final SessionDrain drain = new SessionDrain();
 
   @Test
   void endsAnOpenTransactionOnlyAfterTheTimeout() {
@@ -20,27 +19,17 @@ class SessionDrainTest {
   }
 
   @Test
-  void answersTheNextMessageWithTheErrorInsteadOfAppendingItToAResult() {
+  void leavesTheErrorToTheThreadOfARunningStatement() {
     drain.beginRead(false);
     assertThat(drain.endRead()).isTrue();
 
     assertThat(drain.requestEnd(false)).isFalse();
-    drain.beginRead(false);
-    assertThat(drain.requestEnd(false)).isFalse();
-    assertThatThrownBy(drain::endRead).hasMessageContaining("shutting down");
-  }
-
-  @Test
-  void endsASessionThatStaysIdle() {
-    drain.beginRead(false);
-    nowNanos += SessionDrain.MIN_IDLE_TIME.toNanos();
-
-    assertThat(drain.requestEnd(false)).isTrue();
+    assertThatThrownBy(() -> drain.beginRead(false)).hasMessageContaining("shutting down");
   }
 
   @Test
   void reportsNoInterruptionOnlyUntilTheEndIsForced() {
-    SessionDrain sessionDrain = new SessionDrain(() -> nowNanos);
+    SessionDrain sessionDrain = new SessionDrain();
     sessionDrain.requestEnd(false);
     assertThat(sessionDrain.createShutdownError())
         .hasMessageEndingWith("No statement was interrupted");

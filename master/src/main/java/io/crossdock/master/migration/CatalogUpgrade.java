@@ -119,12 +119,7 @@ public final class CatalogUpgrade {
     transaction.put(
         ViewBinding.KEYSPACE,
         view.id(),
-        new ViewBinding(
-            binding.timeZone(),
-            binding.operations(),
-            List.copyOf(inputs),
-            true,
-            binding.inputIds()));
+        new ViewBinding(binding.timeZone(), binding.operations(), List.copyOf(inputs), true));
   }
 
   private void bindView(MetadataTransaction transaction, Relation view) {
@@ -141,7 +136,7 @@ public final class CatalogUpgrade {
       transaction.put(
           ViewBinding.KEYSPACE,
           view.id(),
-          new ViewBinding(null, List.of(), binding.inputs(), true, binding.inputIds()));
+          new ViewBinding(null, List.of(), binding.inputs(), true));
     } catch (RuntimeException | StackOverflowError e) {
       // One invalid view or unreadable table must not keep the master from starting.
       LOGGER.warn(

@@ -172,9 +172,7 @@ public final class SystemTableReader {
     boolean hidesCounters = !access.canActAs(null) && row.hasHiddenRows();
     return columns.stream()
         .map(column -> {
-          // An error table can have rows that its stream's owner may not read.
-          if ((hidesCounters && COUNTER_COLUMNS.contains(column))
-              || (column.name().equals("error_row_count") && !access.canActAs(null))) {
+          if (hidesCounters && COUNTER_COLUMNS.contains(column)) {
             return ScalarValue.ofNull();
           }
           ScalarValue value = row.getValue(column.name());

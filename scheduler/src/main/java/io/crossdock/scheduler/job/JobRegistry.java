@@ -13,6 +13,7 @@ import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandEstimator;
 import io.crossdock.scheduler.admission.DemandQueue;
 import io.crossdock.scheduler.membership.JobDemand;
+import io.crossdock.scheduler.stage.BoundedHistory;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.JobSpec;
 import io.crossdock.scheduler.stage.QueryScheduler;
@@ -40,6 +41,7 @@ import org.slf4j.LoggerFactory;
 /** Admits and starts the jobs of this master's sessions, and remembers the recent ones. */
 public final class JobRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobRegistry.class);
+  private static final int HISTORY_SIZE = 5000;
   private static final int MAX_REMEMBERED_SQL_LENGTH = 4000;
 
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
@@ -49,12 +51,12 @@ public final class JobRegistry {
 
   /**
    * Asks a master to cancel one of its session jobs, if it is of the role with {@code userName} and
-   * {@code roleId}, or that role is a superuser.
+   * {@code roleId}, or {@code userName} is null.
    */
-  public record CancelSessionJob(
-      String jobId, String userName, @Nullable String roleId, boolean isSuperuser) {
+  public record CancelSessionJob(String jobId, @Nullable String userName, @Nullable String roleId) {
     boolean isAllowed(String ownerName, @Nullable String ownerRoleId) {
-      return isSuperuser || (userName.equals(ownerName) && Objects.equals(roleId, ownerRoleId));
+      return userName == null
+          || (userName.equals(ownerName) && Objects.equals(roleId, ownerRoleId));
     }
   }
 
@@ -265,7 +267,8 @@ public final class JobRegistry {
       synchronized (history) {
         activeJobs.remove(jobId);
         if (isListed) {
-          history.finishJob(cancellation, summary, finishedSteps.containsKey(jobId));
+          history.addEntry(summary);
+          finishListener.accept(summary);
         }
       }
     }
@@ -305,7 +308,10 @@ public final class JobRegistry {
       String userName, @Nullable String roleId, Cancellation cancellation) {}
 
   private final Map<String, TrackedJob> activeJobs = new ConcurrentHashMap<>();
-  private final StatementHistory history = new StatementHistory();
+  private final BoundedHistory<JobSummary> history =
+      new BoundedHistory<>(HISTORY_SIZE, job -> job.state() != JobState.SUCCEEDED);
+
+  private volatile Consumer<JobSummary> finishListener = _ -> {};
 
   public JobRegistry(
       AdmissionController admission,
@@ -324,7 +330,7 @@ public final class JobRegistry {
 
   /** {@code listener} receives each finished job, and must not block. */
   public void setFinishListener(Consumer<JobSummary> listener) {
-    history.setFinishListener(listener);
+    finishListener = listener;
   }
 
   /** Returns whether this master or one of {@code peers} had the job and cancelled it. Blocks. */
@@ -340,9 +346,7 @@ public final class JobRegistry {
 
   private boolean cancelLocalJob(CancelSessionJob request) {
     QueryException error =
-        new QueryException(
-            SqlState.QUERY_CANCELED,
-            "canceling statement due to CANCEL JOB by " + request.userName());
+        new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to CANCEL JOB");
     TrackedJob job = activeJobs.get(request.jobId());
     if (job != null) {
       return request.isAllowed(job.userName, job.roleId) && job.tryCancel(error);
@@ -360,21 +364,14 @@ public final class JobRegistry {
     TrackedJob job = activeJobs.get(jobId);
     if (job != null && job.isListed) {
       finishedSteps.put(jobId, new FinishedStep(job.userName, job.roleId, job.cancellation));
-      job.cancellation.addEndListener(() -> {
-        finishedSteps.remove(jobId);
-        history.endStatement(job.cancellation);
-      });
+      job.cancellation.addEndListener(() -> finishedSteps.remove(jobId));
     }
   }
 
   /** Enqueues an admitted job for memory and disk space. The caller must close the permit. */
   public DemandQueue.Permit requestResources(
       JobPlan plan, WorkloadClass workloadClass, String userName) {
-    return demandQueue.requestPermit(
-        userName,
-        demandEstimator
-            .estimateDemand(plan, workloadClass)
-            .withGroupName(admission.resolveGroup(userName).name()));
+    return demandQueue.requestPermit(userName, demandEstimator.estimateDemand(plan, workloadClass));
   }
 
   /** Enqueues a job, which the caller must finish. Throws 53000 if the queue is full. */
@@ -394,64 +391,26 @@ public final class JobRegistry {
             roleId,
             sql,
             cancellation);
-    synchronized (history) {
-      activeJobs.put(job.jobId, job);
-      history.startJob(cancellation);
-    }
+    activeJobs.put(job.jobId, job);
     if (run != null) {
       run.latest = job;
     }
     return job;
   }
 
-  /** Lists a query that has failed outside a job, unless one of its jobs reports the outcome. */
-  public void recordFailure(
-      String jobId,
-      String userName,
-      @Nullable String roleId,
-      String sql,
-      Cancellation cancellation,
-      QueryException error) {
-    if (!RunQueries.CURRENT.isBound()) {
-      history.failStatement(
-          cancellation,
-          new JobSummary(
-              jobId,
-              null,
-              JobKind.QUERY,
-              JobState.FAILED,
-              userName,
-              Ascii.truncate(sql, MAX_REMEMBERED_SQL_LENGTH, "..."),
-              error.getMessage(),
-              null,
-              Instant.now(),
-              0,
-              0,
-              JobCounters.ZERO,
-              roleId));
-    }
-  }
-
-  /** Lists a job of a lost master as failed. */
-  public void recordInterruption(JobSummary job, String error) {
-    history.failStatement(new Cancellation(), job.withCurrentState(JobState.FAILED, error));
-  }
-
   /** Returns the recently finished jobs, oldest first, and then the active ones. */
   public List<JobSummary> listJobs() {
     synchronized (history) {
-      List<JobSummary> summaries = new ArrayList<>(history.listRows());
+      List<JobSummary> summaries = new ArrayList<>(history.listEntries());
       activeJobs.values().stream()
           .filter(job -> job.isListed)
           .forEach(job ->
               summaries.add(
-                  history.addEarlierSteps(
-                      job.cancellation,
-                      job.buildSummary(
-                          job.startedAt == null || job.getQueueReason() != null
-                              ? JobState.QUEUED
-                              : JobState.RUNNING,
-                          null))));
+                  job.buildSummary(
+                      job.startedAt == null || job.getQueueReason() != null
+                          ? JobState.QUEUED
+                          : JobState.RUNNING,
+                      null)));
       return summaries;
     }
   }

@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.membership;
 
-import io.crossdock.plan.CpuShare;
 import io.crossdock.vector.WorkloadClass;
 
 /**
@@ -8,34 +7,14 @@ import io.crossdock.vector.WorkloadClass;
  *
  * @param uncachedBytes the bytes to read from the blob store
  * @param diskBytes the shuffle output
- * @param groupName the job's resource group
- * @param ageNanos the time since a running job was submitted
  */
 public record JobDemand(
-    WorkloadClass workloadClass,
-    long memoryBytes,
-    long uncachedBytes,
-    long diskBytes,
-    String groupName,
-    long ageNanos) {
-  public JobDemand(
-      WorkloadClass workloadClass, long memoryBytes, long uncachedBytes, long diskBytes) {
-    this(workloadClass, memoryBytes, uncachedBytes, diskBytes, CpuShare.DEFAULT.groupName(), 0);
-  }
-
-  public JobDemand withGroupName(String name) {
-    return new JobDemand(workloadClass, memoryBytes, uncachedBytes, diskBytes, name, ageNanos);
-  }
-
-  public JobDemand withAgeNanos(long nanos) {
-    return new JobDemand(workloadClass, memoryBytes, uncachedBytes, diskBytes, groupName, nanos);
-  }
-
+    WorkloadClass workloadClass, long memoryBytes, long uncachedBytes, long diskBytes) {
   public boolean isBatch() {
     return workloadClass == WorkloadClass.BATCH;
   }
 
   public JobDemand withOnlyDisk() {
-    return new JobDemand(workloadClass, 0, 0, diskBytes, groupName, ageNanos);
+    return new JobDemand(workloadClass, 0, 0, diskBytes);
   }
 }

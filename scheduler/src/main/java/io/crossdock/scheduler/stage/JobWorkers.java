@@ -52,10 +52,6 @@ final class JobWorkers {
     return freed;
   }
 
-  int getStarvationFactor() {
-    return budgets.getStarvationFactor();
-  }
-
   boolean allowsRerun() {
     return budgets.allowsRerun(job.workloadClass(), rerunDriverCount);
   }

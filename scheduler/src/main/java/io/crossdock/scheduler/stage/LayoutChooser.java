@@ -25,7 +25,6 @@ final class LayoutChooser {
   private final JobSpec job;
   private final StageRun run;
   private final JobWorkers workers;
-  private final int workerCount;
   private final TaskSizer sizer;
   private final List<StageRun> dividedInputs;
 
@@ -34,7 +33,6 @@ final class LayoutChooser {
     this.job = job;
     this.run = run;
     this.workers = workers;
-    workerCount = layoutWorkers.size();
     sizer =
         new TaskSizer(
             removeSuspects(layoutWorkers).stream().map(WorkerSlots::getWorker).toList(),
@@ -152,9 +150,7 @@ final class LayoutChooser {
             .map(Map.Entry::getKey)
             .orElse(null);
     long inputBytes = Arrays.stream(partitionBytes).sum();
-    long driverCount =
-        sizer.choosePartitionDriverCount(
-            inputBytes, RelayPlan.countSources(job, workerCount, bytesByWorker.size()));
+    long driverCount = sizer.choosePartitionDriverCount(inputBytes, bytesByWorker.size());
     // A result is delivered, and a file is written, in the order of one driver.
     int driversPerTask = run.isRoot() ? 1 : sizer.getDriversPerTask();
     Optional<StageLayout> splitLayout =

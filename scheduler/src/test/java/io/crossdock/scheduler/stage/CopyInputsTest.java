@@ -236,7 +236,6 @@ final class CopyInputsTest {
         null,
         PARTITION_COUNT,
         List.of(new FileId(FileId.hashPath(path), 0)),
-        Set.of(),
         1000);
   }
 

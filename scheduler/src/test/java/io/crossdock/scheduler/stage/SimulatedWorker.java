@@ -98,6 +98,7 @@ final class SimulatedWorker extends StubWorker {
     final Map<Producer, TaskCommit> readCommits = new LinkedHashMap<>();
     Producer lostProducer;
     TaskCommit lostCommit;
+    boolean hasFrozenRead;
 
     RunningAttempt(TaskAssignment assignment, Deployment deployment) {
       this.assignment = assignment;
@@ -167,7 +168,9 @@ final class SimulatedWorker extends StubWorker {
   }
 
   private List<AttemptId> listActiveAttempts() {
-    return running.keySet().stream().filter(id -> !running.get(id).isWaiting()).toList();
+    return running.keySet().stream()
+        .filter(id -> !running.get(id).isWaiting() && !running.get(id).hasFrozenRead)
+        .toList();
   }
 
   /** Fails the attempts that wait for a commit, as a worker does when its memory is short. */
@@ -334,12 +337,8 @@ final class SimulatedWorker extends StubWorker {
     }
     for (Map.Entry<Producer, TaskCommit> entry : task.deployment.commits().entrySet()) {
       SegmentRef input = entry.getValue().output();
-      if (input != null
-          && !task.readCommits.containsKey(entry.getKey())
-          && simulation.isOnFrozenWorker(input)) {
-        // The reader reports nothing, and waits until the commit is superseded.
-        task.lostProducer = entry.getKey();
-        task.lostCommit = entry.getValue();
+      if (input != null && simulation.isOnFrozenWorker(input)) {
+        task.hasFrozenRead = true;
         return false;
       }
       if (input != null

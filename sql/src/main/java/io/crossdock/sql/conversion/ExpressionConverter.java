@@ -165,11 +165,12 @@ final class ExpressionConverter {
     return switch (construct) {
       case Construct.Constant _, Construct.Parameter _ -> convertLeaf(construct);
       case Construct.OuterColumn reference -> context.getOuterColumn(reference);
-      case Construct.OuterAggregate _, Construct.BoundArgument _ ->
-          context.getBoundValue(construct);
+      case Construct.OuterAggregate(int id) -> context.getOuterAggregate(id);
       case Construct.AggregateBinding(int id) ->
-          convertBinding(new Construct.OuterAggregate(id), operands);
-      case Construct.ArgumentBinding binding -> convertBinding(binding.reference(), operands);
+          context.bindOuterAggregate(
+              id,
+              convertExpression(operands.getFirst()),
+              () -> convertExpression(operands.getLast()));
       case Construct.MergedColumn merged ->
           convertMergedColumn(merged, convertExpression(operands.getFirst()));
       case Construct.Operator(String name) when Coercions.findComparison(name) != null ->
@@ -425,13 +426,6 @@ final class ExpressionConverter {
         context,
         name,
         Coercions.EXTREME_FUNCTIONS.contains(name) ? preserveScales(arguments) : arguments);
-  }
-
-  private Expression convertBinding(Construct reference, List<RexNode> operands) {
-    return context.bindValue(
-        reference,
-        convertExpression(operands.getFirst()),
-        () -> convertExpression(operands.getLast()));
   }
 
   private Expression convertTryCast(RexNode operand, TypeName type) {

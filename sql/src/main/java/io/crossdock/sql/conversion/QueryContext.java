@@ -60,7 +60,7 @@ final class QueryContext {
   /** The columns that replace the keys of an aggregation with grouping sets. */
   private final Map<Column, Column> groupedColumns = new HashMap<>();
 
-  private Map<Construct, Expression> boundValues = Map.of();
+  private Map<Integer, Expression> outerAggregates = Map.of();
 
   /** The work tables of the enclosing recursive queries. */
   private final Map<WithQuery, WorkTable> workTables = new HashMap<>();
@@ -203,17 +203,17 @@ final class QueryContext {
   }
 
   /** Runs {@code conversion} with {@code result} as the value of the outer aggregate {@code id}. */
-  Expression bindValue(Construct reference, Expression result, Supplier<Expression> conversion) {
-    Map<Construct, Expression> enclosingValues = boundValues;
-    boundValues = new HashMap<>(enclosingValues);
-    boundValues.put(reference, result);
+  Expression bindOuterAggregate(int id, Expression result, Supplier<Expression> conversion) {
+    Map<Integer, Expression> enclosingAggregates = outerAggregates;
+    outerAggregates = new HashMap<>(enclosingAggregates);
+    outerAggregates.put(id, result);
     Expression expression = conversion.get();
-    boundValues = enclosingValues;
+    outerAggregates = enclosingAggregates;
     return expression;
   }
 
-  Expression getBoundValue(Construct reference) {
-    Expression result = boundValues.get(reference);
+  Expression getOuterAggregate(int id) {
+    Expression result = outerAggregates.get(id);
     if (result != null) {
       return result;
     }

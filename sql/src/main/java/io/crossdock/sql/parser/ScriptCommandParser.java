@@ -32,14 +32,6 @@ final class ScriptCommandParser {
       return parseAnalyze();
     } else if (cursor.acceptTokens("create", "index")) {
       return parseCreateIndex();
-    } else if (cursor.acceptTokens("drop", "index")) {
-      return parseDropIndex();
-    } else if (cursor.acceptTokens("refresh", "materialized", "view")) {
-      cursor.acceptTokens("concurrently");
-      Statement refresh = new Statement.RefreshView(cursor.parseQualifiedName());
-      cursor.refuseTokens("with", "no", "data");
-      cursor.acceptTokens("with", "data");
-      return refresh;
     }
     SqlToken into = findIntoKeyword();
     return into == null ? null : parseSelectInto(into);
@@ -83,9 +75,7 @@ final class ScriptCommandParser {
     }
     cursor.expectTokens("on");
     String table = parseNameText();
-    if (cursor.acceptTokens("using")) {
-      cursor.parseIdentifier();
-    }
+    cursor.refuseTokens("using");
     List<String> keys =
         cursor.parseParenthesizedList(() -> {
           String key = parseExpressionText();
@@ -101,16 +91,6 @@ final class ScriptCommandParser {
         "CREATE INDEX",
         "tables have no indexes",
         List.of(new ParsedQuery("SELECT %s FROM %s".formatted(String.join(", ", keys), table))));
-  }
-
-  private Statement parseDropIndex() throws ParseException {
-    cursor.acceptTokens("concurrently");
-    cursor.acceptTokens("if", "exists");
-    cursor.parseList(cursor::parseQualifiedName);
-    if (!cursor.acceptTokens("cascade")) {
-      cursor.acceptTokens("restrict");
-    }
-    return new Statement.SkippedCommand("DROP INDEX", "tables have no indexes", List.of());
   }
 
   private @Nullable SqlToken findIntoKeyword() {

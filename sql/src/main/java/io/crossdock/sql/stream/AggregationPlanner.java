@@ -20,11 +20,11 @@ final class AggregationPlanner {
   private final StageGraph graph;
   private final IdAllocator ids;
   private final StreamTarget target;
-  private final boolean keepsWholeWindows;
+  private final boolean expiresEvents;
 
   AggregationPlanner(
-      StageGraph graph, IdAllocator ids, StreamTarget target, boolean keepsWholeWindows) {
-    this.keepsWholeWindows = keepsWholeWindows;
+      StageGraph graph, IdAllocator ids, StreamTarget target, boolean expiresEvents) {
+    this.expiresEvents = expiresEvents;
     this.graph = graph;
     this.ids = ids;
     this.target = target;
@@ -93,10 +93,9 @@ final class AggregationPlanner {
         input.branches().stream()
             .map(branch -> WindowSlicer.sliceWindows(branch.transform(), aggregate))
             .toList();
-
+    // Windows that expire by themselves would refuse the retractions of their events.
     boolean hasOneLayout =
-        !keepsWholeWindows
-            && results.stream().map(WindowSlicer.Result::window).distinct().count() == 1;
+        !expiresEvents && results.stream().map(WindowSlicer.Result::window).distinct().count() == 1;
     Flow sliced =
         hasOneLayout
             ? input.mapBranches(

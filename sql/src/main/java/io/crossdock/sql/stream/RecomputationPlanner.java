@@ -263,7 +263,7 @@ final class RecomputationPlanner {
   }
 
   /** An aggregation with only one {@code min} or {@code max} needs the first row of each group. */
-  static KeyedFunction.@Nullable Locality findLocality(PlanNode plan) {
+  private static KeyedFunction.@Nullable Locality findLocality(PlanNode plan) {
     if (plan
             instanceof
             PlanNode.Aggregate(

@@ -13,9 +13,8 @@ import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.BlobStores;
 import io.crossdock.streaming.placement.JobHistory;
-import io.crossdock.streaming.placement.PackPolicy;
+import io.crossdock.streaming.placement.SmallOutputs;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -50,9 +49,6 @@ public final class CheckpointCoordinator {
   private static final long MAX_FIRST_INTERVAL_MILLIS = 1000;
 
   private static final long IDLE_CHECK_MILLIS = 1000;
-
-  /** A checkpoint is logged if it takes longer than both this and its interval. */
-  private static final long MIN_SLOW_MILLIS = 2000;
 
   public enum State {
     STARTING,
@@ -239,7 +235,7 @@ public final class CheckpointCoordinator {
     interval =
         current.buildInterval(log, epochStart.progress().nextCheckpointId(), readRetentionMicros());
     current
-        .buildCommands(job, epochStart, interval, checkpointLog.getWorkerPackPrefix())
+        .buildCommands(job, epochStart, interval, checkpointLog.getPackPrefix())
         .forEach(command -> environment.sendCommand(workers.get(command.workerIndex()), command));
     releaseOtherWorkers(workers);
     startPublications(epochStart.snapshot());
@@ -352,15 +348,10 @@ public final class CheckpointCoordinator {
     checkpoint.addRewrites(current.rewrites().getResults());
     Supplier<CheckpointSummary> summary =
         () -> checkpoint.buildSummary(environment.getEpochMillis(), null);
-    long acknowledgedMillis = environment.getMonotonicMillis();
     List<String> advancedOutputIds = checkpoint.listAdvancedOutputIds(log.getLocalSnapshot());
 
     try {
-      checkpointLog.commitCheckpoint(
-          current,
-          checkpoint,
-          history.getPackPolicy().needsMetadataPack(acknowledgedMillis),
-          summary);
+      checkpointLog.commitCheckpoint(current, checkpoint, summary);
     } catch (QueryException e) {
       if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
         throw e;
@@ -371,8 +362,7 @@ public final class CheckpointCoordinator {
               + e.getMessage());
     }
     pending = null;
-    recordCompletion(
-        checkpoint, summary.get(), environment.getMonotonicMillis() - acknowledgedMillis);
+    history.recordCheckpoint(summary.get());
     boolean needsResize =
         history
             .getSmallOutputs()
@@ -398,8 +388,8 @@ public final class CheckpointCoordinator {
     }
     // Only the tasks of a new epoch can use an earlier retention clock.
     if (needsResize
-        || (checkpointLog.getWorkerPackPrefix() != null)
-            != PackPolicy.needsWorkerPacks(log.getLocalSnapshot())
+        || (checkpointLog.getPackPrefix() != null)
+            != SmallOutputs.needsPacks(log.getLocalSnapshot())
         || current.isOutdated(getUsableWorkers())
         || current.tableReaders().needsNewEpoch()
         || current.publications().needsNewEpoch(log.getLocalSnapshot())
@@ -420,27 +410,6 @@ public final class CheckpointCoordinator {
                       Long.hashCode(checkpoint.getId() * 0x9E3779B97F4A7C15L),
                       current.workers().size())),
           compaction);
-    }
-  }
-
-  private void recordCompletion(
-      PendingCheckpoint checkpoint, CheckpointSummary summary, long commitMillis) {
-    history.recordCheckpoint(summary);
-    long intervalMillis = getDeployment().intervalMillis();
-    if (BlobStores.isRemote(tables.getPackRoot())) {
-      history
-          .getPackPolicy()
-          .recordCheckpoint(
-              summary.durationMs(), commitMillis, intervalMillis, environment.getMonotonicMillis());
-    }
-    if (summary.durationMs() > Math.max(MIN_SLOW_MILLIS, intervalMillis)) {
-      LOGGER.info(
-          "Checkpoint {} of stream job {} took {} ms, of which the commit took {} ms; {}",
-          checkpoint.getId(),
-          job,
-          summary.durationMs(),
-          commitMillis,
-          checkpoint.describeSlowestTask());
     }
   }
 

@@ -28,10 +28,8 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.StreamReport;
-import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.FilePack;
 import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
-import io.crossdock.streaming.placement.PackPolicy;
 import io.crossdock.streaming.placement.SmallOutputs;
 import io.crossdock.vector.QueryException;
 import java.time.Duration;
@@ -87,8 +85,7 @@ final class CheckpointLog {
   private final JobLease lease;
   private final Executor executor;
   private final Map<String, Integer> commitCounts = new HashMap<>();
-  private final String packPrefix;
-  private boolean hasWorkerPacks;
+  private @Nullable String packPrefix;
   private long packCount;
 
   /** Those of the packed versions that have lost a conflict, which no listing finds. */
@@ -101,12 +98,11 @@ final class CheckpointLog {
     this.tables = tables;
     this.lease = lease;
     this.executor = executor;
-    packPrefix = tables.getPackRoot() + "/" + lease.jobId() + "-";
   }
 
-  /** Returns null unless the workers pack their files. See {@link PackPrefix}. */
-  @Nullable String getWorkerPackPrefix() {
-    return hasWorkerPacks ? packPrefix : null;
+  /** Returns null unless the epoch packs its files. See {@link PackPrefix}. */
+  @Nullable String getPackPrefix() {
+    return packPrefix;
   }
 
   /** Skips the ids that earlier epochs can have used, and discards their files. */
@@ -129,8 +125,11 @@ final class CheckpointLog {
       Publications publications = new Publications(snapshot, outputs);
       outputs.removeIf(output -> !output.isRunning() || publications.isSuspended(output));
       outputs.replaceAll(smallOutputs::resizeOutput);
-      hasWorkerPacks = PackPolicy.needsWorkerPacks(snapshot);
-      if (hasWorkerPacks || BlobStores.isRemote(packPrefix)) {
+      packPrefix =
+          !outputs.isEmpty() && SmallOutputs.needsPacks(snapshot)
+              ? tables.getPackRoot() + "/" + lease.jobId() + "-"
+              : null;
+      if (packPrefix != null) {
         transaction.put(StreamCatalog.PACK_PREFIXES, lease.jobId(), new PackPrefix(packPrefix));
       }
       ViewReaders views = new ViewReaders(snapshot, tables, outputs);
@@ -195,11 +194,7 @@ final class CheckpointLog {
    * changed table. If this throws, the outcome may be unknown, and the epoch must end.
    */
   void commitCheckpoint(
-      Deployment deployment,
-      PendingCheckpoint checkpoint,
-      boolean needsMetadataPack,
-      Supplier<CheckpointSummary> summary) {
-    boolean isPacked = hasWorkerPacks || needsMetadataPack;
+      Deployment deployment, PendingCheckpoint checkpoint, Supplier<CheckpointSummary> summary) {
     List<StreamOutput> outputs = deployment.listCommittingOutputs();
     Compaction compaction = deployment.compactions().getFinishedCompaction();
 
@@ -228,7 +223,7 @@ final class CheckpointLog {
       Consumer<StreamTables> swap =
           writer ->
               swapTables(writer, transaction, updates, compaction, erasedTableIds, preparations);
-      if (!isPacked) {
+      if (packPrefix == null) {
         swap.accept(tables);
       } else {
         tables.preparePacked(packPrefix + checkpoint.getId() + "/m" + packCount++, swap);
@@ -238,7 +233,7 @@ final class CheckpointLog {
         Garbage.addDirectory(transaction, compaction.directory());
       }
       abandonedDirectories.forEach(directory -> Garbage.addDirectory(transaction, directory));
-      if (isPacked && (!updates.isEmpty() || checkpoint.hasWrittenFiles())) {
+      if (packPrefix != null && (!updates.isEmpty() || checkpoint.hasWrittenFiles())) {
         transaction.put(
             PackGroup.KEYSPACE,
             packPrefix + checkpoint.getId(),

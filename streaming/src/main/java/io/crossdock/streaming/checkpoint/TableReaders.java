@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -218,11 +219,15 @@ final class TableReaders implements AutoCloseable {
     return readers.stream().filter(reader -> reader.output.getId().equals(output.getId())).toList();
   }
 
+  private static Optional<Relation> resolveTable(
+      RelationIndex relations, StreamOutput output, PlanNode.TableScan scan) {
+    String name = ((ScanSource.IcebergTable) scan.source()).name();
+    return relations.findByNameOrId(name, requireNonNull(output.joinedTableIds().get(name)));
+  }
+
   private static Relation findTable(RelationIndex relations, Reader reader) {
     String name = ((ScanSource.IcebergTable) reader.scan.source()).name();
-    return reader
-        .output
-        .findScannedTable(relations, reader.scan)
+    return resolveTable(relations, reader.output, reader.scan)
         .filter(table -> table.metadataLocation() != null)
         .orElseThrow(() ->
             new OutputFailedException(
@@ -247,8 +252,7 @@ final class TableReaders implements AutoCloseable {
               .forEach(
                   viewId -> pendingTableIds.add(requireNonNull(outputs.get(viewId)).tableId()));
           for (StreamStage stage : output.spec().plan().listStages(StageHead.TableChanges.class)) {
-            output
-                .findScannedTable(relations, ((StageHead.TableChanges) stage.head()).scan())
+            resolveTable(relations, output, ((StageHead.TableChanges) stage.head()).scan())
                 .ifPresent(input -> pendingTableIds.add(input.id()));
           }
         }

@@ -64,18 +64,10 @@ final class QuotedBooleanUpgrade {
         plan.context());
   }
 
-  static boolean quotesBoolean(Expression.Call call) {
-    return QUOTING_FUNCTIONS.contains(call.name())
-        && call.arguments().getFirst().type().equals(DataType.BOOLEAN);
-  }
-
-  static boolean isCounting(AggregateCall call) {
-    return COUNTING_AGGREGATES.contains(call.name());
-  }
-
-  static boolean isQuotedBoolean(Expression expression, PlanNode input) {
+  private static boolean isQuotedBoolean(Expression expression, PlanNode input) {
     if (expression instanceof Expression.Call call) {
-      return quotesBoolean(call);
+      return QUOTING_FUNCTIONS.contains(call.name())
+          && call.arguments().getFirst().type().equals(DataType.BOOLEAN);
     }
     return input.findNodes(Project.class).stream()
         .anyMatch(project ->
@@ -90,7 +82,7 @@ final class QuotedBooleanUpgrade {
       AggregateCall call, Map<Expression, Column> encodedColumns) {
     Column encoded =
         call.arguments().size() == 1 ? encodedColumns.get(call.arguments().getFirst()) : null;
-    return encoded == null || !isCounting(call)
+    return encoded == null || !COUNTING_AGGREGATES.contains(call.name())
         ? call
         : new AggregateCall(
             call.output(),

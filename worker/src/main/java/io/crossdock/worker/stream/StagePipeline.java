@@ -124,8 +124,7 @@ final class StagePipeline implements AutoCloseable {
     files =
         new IntervalFiles(
             new SinkAppender(job.getWorker(), getIntervalTarget(spec.table()), context),
-            new ErrorAppender(
-                job.getWorker(), spec, getIntervalTarget(spec.errorTable()), context));
+            new ErrorAppender(job.getWorker(), spec, getIntervalTarget(spec.errorTable())));
     List<CheckpointInterval.JoinedTable> tables =
         next.changedTables().stream()
             .filter(table -> table.outputId().equals(getOutputId()))
@@ -183,7 +182,7 @@ final class StagePipeline implements AutoCloseable {
     CompletableFuture<List<WrittenFile>> rowFiles = output.rows().addFinishSteps(steps);
     steps.addAction(() -> files = null);
     return rowFiles.thenCombine(
-        output.errors().addFinishSteps(steps),
+        output.errors().finish(),
         (dataFiles, errorFiles) ->
             new StreamReport.AppendedFiles(getOutputId(), dataFiles, errorFiles));
   }

@@ -111,10 +111,8 @@ public final class StringFunctions {
             sliceRows(row -> {
               long count = Math.max(row.getLong(1), -Long.MAX_VALUE);
               return packRange(
-                  count < 0
-                      ? skipCharacters(row, row.getStart(0), -count)
-                      : Utf8.findLastCodePoints(
-                          row.getData(0), row.getStart(0), row.getEnd(0), count),
+                  skipCharacters(
+                      row, row.getStart(0), count < 0 ? -count : countCharacters(row) - count),
                   row.getEnd(0));
             }),
             INFALLIBLE);
@@ -151,17 +149,22 @@ public final class StringFunctions {
   }
 
   static void convertCase(BytesVector input, int rowCount, boolean toUpper, BytesVector output) {
+    byte[] data = input.getData();
+    int firstLetter = toUpper ? 'a' : 'A';
     for (int i = 0; i < rowCount; i++) {
       int start = input.getStarts()[i];
       int length = input.getLengths()[i];
-      int target = output.allocateData(length);
-      if (CaseConverter.tryConvert(
-          input.getData(), start, length, toUpper, output.getData(), target)) {
-        output.appendView(target, length);
-      } else {
-        output.releaseData(length);
+      if (!Utf8.isAscii(data, start, start + length)) {
         output.appendString(convertCase(input.getString(i), toUpper));
+        continue;
       }
+      int target = output.allocateData(length);
+      byte[] converted = output.getData();
+      for (int j = 0; j < length; j++) {
+        byte value = data[start + j];
+        converted[target + j] = (byte) (value ^ ((char) (value - firstLetter) < 26 ? 0x20 : 0));
+      }
+      output.appendView(target, length);
     }
   }
 

@@ -27,7 +27,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 
 /** Finds the relations that views read, and applies RESTRICT and CASCADE to those views. */
 public final class ViewDependencies {
@@ -50,15 +49,7 @@ public final class ViewDependencies {
             scope.getEvaluationContext().timeZone(),
             query.operations(),
             resolver.getResolvedInputs(),
-            true,
-            resolver.getResolvedInputs().stream()
-                .flatMap(input ->
-                    Relations.findRelation(
-                        scope.transaction(), input.schemaName(), input.writtenName().name())
-                        .stream())
-                .map(Relation::id)
-                .distinct()
-                .toList()));
+            true));
   }
 
   /** Without RESTRICT or CASCADE the views remain, and read the next relation of the same name. */
@@ -69,15 +60,6 @@ public final class ViewDependencies {
   /** Drops the views that depend on the relations of {@code drop}, or for RESTRICT throws 2BP01. */
   public static void dropDependentViews(Statement.Drop drop, StatementScope scope) {
     ListMultimap<QualifiedName, Relation> viewsByInput = indexViewsByInput(scope);
-    ListMultimap<String, Relation> viewsByInputId =
-        indexViews(
-            scope,
-            view ->
-                scope
-                    .transaction()
-                    .get(ViewBinding.KEYSPACE, view.id())
-                    .map(ViewBinding::inputIds)
-                    .orElse(List.of()));
     Deque<Relation> pendingRelations = new ArrayDeque<>();
     for (QualifiedName name : drop.names()) {
       Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name())
@@ -87,14 +69,9 @@ public final class ViewDependencies {
         new HashSet<>(pendingRelations.stream().map(ViewDependencies::getName).toList());
     while (!pendingRelations.isEmpty()) {
       Relation relation = pendingRelations.remove();
-      List<Relation> views = new ArrayList<>(viewsByInput.get(getName(relation)));
+      List<Relation> views = viewsByInput.get(getName(relation));
       if (drop.isRestrict()) {
         checkNoDependents(relation, views, droppedNames, scope);
-      } else {
-        // dbt renames a model, drops it, and assumes that its views are gone, as in PostgreSQL.
-        viewsByInputId.get(relation.id()).stream()
-            .filter(view -> view.ownerName().equals(relation.ownerName()))
-            .forEach(views::add);
       }
       for (Relation view : views) {
         if (droppedNames.add(getName(view))) {
@@ -111,17 +88,11 @@ public final class ViewDependencies {
   }
 
   private static ListMultimap<QualifiedName, Relation> indexViewsByInput(StatementScope scope) {
-    return indexViews(
-        scope,
-        view -> findInputs(view, scope).stream().map(ViewBinding.Input::qualifyName).toList());
-  }
-
-  private static <K> ListMultimap<K, Relation> indexViews(
-      StatementScope scope, Function<Relation, List<K>> inputLister) {
-    ListMultimap<K, Relation> viewsByInput = ArrayListMultimap.create();
+    ListMultimap<QualifiedName, Relation> viewsByInput = ArrayListMultimap.create();
     for (Relation relation : scope.transaction().list(Relations.KEYSPACE).values()) {
       if (relation.kind() == Relation.Kind.VIEW) {
-        inputLister.apply(relation).forEach(input -> viewsByInput.put(input, relation));
+        findInputs(relation, scope)
+            .forEach(input -> viewsByInput.put(input.qualifyName(), relation));
       }
     }
     return viewsByInput;
