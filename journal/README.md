@@ -141,6 +141,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 ## Testing
 
 - [The black-box fault suite](fault-suite.md)
+- [Streams that did not resume after a broker's pause](stall-after-broker-pause.md)
 - [Checking SQL results](sql-conformance.md)
 - [Random scripts against PostgreSQL](random-scripts.md)
 - [Test tiers](test-tiers.md)

@@ -1,0 +1,9 @@
+# Streams that did not resume after a broker's pause
+
+**Unfinished.** `0627e478` reverts every change from `08d80972` to `7a4a6033`, because no commit among them passed the whole test suite. Revert it to restore them.
+
+With seed 1, `BROKER_FAULTS` passed on `94f8c383` and failed on nearly the same code. After broker 1 was killed and restarted, and broker 2 was paused and continued,
+three outputs did not catch up within 180 s. No statement returned a wrong result.
+
+The cause is unknown. The reverted changes parse Kafka batches in place (`79d2c2e9`), and add a transactional sink to the workload.
+`08d80972` has also failed a fault scenario once, whose name was not recorded, so it may have the same fault.
