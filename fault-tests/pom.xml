@@ -11,7 +11,7 @@
 
   <properties>
     <!-- Each test class runs a cluster, which needs about five cores. -->
-    <forkCount>0.2C</forkCount>
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencies>

@@ -15,8 +15,11 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [From 20 to 200 workers](scaling.md)
 - [The runs on 20 and 208 workers](scaling-runs.md)
 - [The scenarios and 100 workers, after the correctness fixes](scenario-runs.md)
+- [The failure targets on the pipelined engine](failure-targets.md)
 - [Measuring the main job on separate machines](cluster-run.md)
 - [The main job at 170 million events per core](dense-run.md)
+- [The other targets at that density](density-targets.md)
+- [The dense run on separate machines](dense-on-separate-machines.md)
 - [The pipelined engine on 200 machines](wide-run.md)
 - [Table maintenance, job scripts and SQL functions](maintenance-and-jobs.md)
 - [Workers with a 512 MB heap](small-workers.md)
@@ -62,14 +65,17 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The exchange store](exchange-store.md)
 - [Shuffle encoding and partitioning](shuffle-encoding.md)
 - [Pushed against pulled shuffle](pushed-shuffle.md)
+- [Relays for small shuffles](shuffle-relays.md)
 - [Priorities on the network between workers](network-priorities.md)
 - [Sharing the blob store](store-congestion.md)
+- [Checkpoints on a busy blob store](checkpoint-latency.md)
 - [Kafka and S3 as they are operated](real-services.md)
 - [Queries on live data](live-queries.md)
 - [A join of ten times the memory beside the views](spilling-join.md)
 - [The workers' disks as one cache](cluster-cache.md)
 - [Joins and aggregations without a shuffle in each execution](partition-cache.md)
 - [Derived data](derived-data.md)
+- [An independent test of derived data and batch features](batch-feature-test.md)
 
 ## Planning
 
@@ -88,6 +94,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The scale of computed NUMERIC values](numeric-scale.md)
 - [The padding of CHAR values](char-padding.md)
 - [Catalog queries on many tables](catalog-scans.md)
+- [dbt and Superset](dbt-and-superset.md)
 - [Hash tables, aggregation and joins](hash-tables.md)
 - [Dense integer keys](dense-keys.md)
 - [CPU time inside tasks](task-cpu.md)
@@ -109,6 +116,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Retained snapshots, column changes and conflicts of rewrites](table-history.md)
 - [Metadata of tables with 250,000 files](large-tables.md)
 - [Readers outside the cluster](external-readers.md)
+- [Writers outside the cluster](external-writers.md)
 - [Files and tables of other systems](foreign-files.md)
 - [COPY and CSV files](text-files.md)
 - [Reading and writing one text file in parallel](parallel-text-files.md)

@@ -37,6 +37,3 @@ One run each, with 5,000 tables and masters of 1 GB, on a machine with two to th
 - Each statement still lists the names of all relations. `NOT IN`, and `IN` with a subquery below `OR`, select no tables.
 - A query's reservation ends when its job starts. Job admission bounds the running plans.
 - Runs of durable jobs do not queue here; only the heap check applies to them.
-
-**Unfinished: `pg_depend`.** The reverted commit "List the inputs of views in pg_depend and pg_rewrite" passes its test in one process; its cluster test and dbt were not run.
-Test a second `dbt build` before restoring it. Our views follow names, whereas PostgreSQL's follow a renamed table, so dbt may take a view for dropped that still exists.

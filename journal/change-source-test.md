@@ -45,3 +45,15 @@ Without such flushes, a step would have to fit in memory. Instead, errors wait f
 - After `CREATE OR REPLACE FUNCTION`, a view differed from its query. Functions now follow the rule for plain views.
 - A view that was renamed to the name of its table read itself, and changed at each checkpoint. It now fails.
 - A text key in braces was parsed as JSON, so its tombstone deleted nothing.
+
+## A second test, on Garage
+
+It was also model-run from the documents, with 3 masters and 3 workers of 512 MB, 3 brokers and 3 Garage nodes. The schema registry was a mock.
+
+| Workload | Oracle | Result |
+| --- | --- | --- |
+| Up to 18 views and 6 sinks over events, upserts, Debezium in Avro, views and a changing table; 570,600 events; rescales, pauses and erasure; kills and freezes of workers and masters, and freezes of brokers | The batch query and the producer's records, after each of 4 rounds in two runs | Equal |
+| 63 views over NULL, NaN, and keys with several forms, such as `1.0` and `1.00` | The batch query's text | Equal |
+| Paused chains, `retention` below a view, rollbacks, a recreated sink topic, five codecs with aborted transactions, compaction, 60,000 random JSON events | The batch query or the sent records | Equal |
+| 33 commits of PyIceberg beside inserts, a sink and views, with two master kills | The acknowledged writes | Equal |
+| Backdated records of new keys after an erasure | The batch query | [Rejected](bugs/erased-key-returned-from-another-partition.md) |

@@ -45,6 +45,16 @@ The cluster had 3 workers of one core on a shared machine, and checkpoints of 1 
 So upserts cost 30 times as much as events, and the transcoding is the smaller part. An operator that compares a change with the stored row, instead of
 running the windows before and after, is the next step.
 
+`KeyedUpsert` is that operator, on the same plan and stored rows. `PlainChanges` passes a Debezium row without a wrapper to the JSON decoder unchanged, unless a value needs a conversion.
+The table has the tasks' microseconds per record, for 2 million keyed records of 400,000 keys on one worker, with checkpoints of 0.3 s. It lists two warm rounds of each of two alternating clusters on a busy machine.
+
+| Source | Before | After |
+| --- | --- | --- |
+| JSON upserts | 4.6, 3.3; 3.4, 3.7 | 3.4, 2.6; 1.9, 1.6 |
+| Debezium JSON without a wrapper | 7.3, 7.1; 6.2, 6.5 | 4.3, 4.6; 2.8, 2.7 |
+
+"After" also has the new Kafka input and a reused JSON generator, whose creation had 8% of the samples. These changes were not measured apart. Avro, Protobuf and wrapped JSON still pass through maps.
+
 ## The registry
 
 - The fetching thread loads schemas, because it may block. A failure restarts the job. Retrying in that thread would hide the cause from `system.jobs`.

@@ -125,13 +125,44 @@ scanned columns in the order of a filter column.
 
 The lookup misses its target of 20 ms on this machine: its tasks take 6 ms, and the master shared their cores. One index in 16 then returned a false match; it is now one in 128.
 
+## When to build
+
+Each change has a unit or in-process test, from which these counts come. None was timed in the dense run.
+
+| Problem | Change | Gain by itself |
+| --- | --- | --- |
+| On separate machines, builds competed with cold queries for the blob store | No build starts while the disk caches fetch over 2 MB/s per core. If that lasts 60 s, builds get up to a fifth of the time | Not measured alone: a local cold start with Garage stayed below that rate |
+| One ad-hoc query with a new column rebuilt every part | A part is rebuilt for a column that two scans have requested | 0 instead of 100 files copied after such a query |
+| Each new column restarted the build at the first file | Files without a part come first | Earlier queries are fully covered after one pass |
+| 16 queries with `LIMIT`, of 4 splits each, requested sorted copies of all files | Such a scan records no demand | No build |
+| With over 50,000 files, each lookup evicted the demand of the one before, so no index was built | Runs of files share one demand, at most about 2,048 per scan | 60,000 files are requested by the 4th lookup, and 1,000,000 by the 19th |
+
+A table that is replaced every few scans is still copied each time. The commit "Back off copies of often replaced tables, and count NULLs by column"
+doubles the required statement count, up to 32, if most copied rows go within 4 scans of their build. With 5 scans per version, its unit test stops building after the
+second version. It passed its tests, but was not measured on a cluster, and the next commit reverts it.
+
+We first took slow builds on busy workers for starvation. They get the batch share, 15 to 25% of each core in a profile of the dense run, where they restarted for each new column. Their priority
+is therefore unchanged.
+
+## The costs on one table
+
+24 million rows of four columns on Garage, with 3 workers of one core and 2 GB; one run at a load average near 100. The values are periodic, so the copies compress unusually well.
+
+| Kind | Disk | Task CPU of the build | Complete after | Query before; after | First query after a worker's loss |
+| --- | ---: | ---: | ---: | --- | --- |
+| Key index | 53 MB | 1.9 s | 1.0 s | 0.15-0.32 s; 0.02-0.06 s | 0.08 s, and 0.16 s after a second loss |
+| Sorted copy of three columns | 7 MB | 2.7 s | 1.4 s | 0.05-0.14 s; 0.03-0.07 s | 0.04 s and 0.16 s |
+| Bucketed copy of three columns, with replicas | 168 MB | 1.5 s | 1.2 s | 1.1-1.6 s; 0.25-0.44 s | 0.36 s and 0.39 s |
+
+The replacements fetched their 55 MB of buckets in 2.2 s and 1.6 s. Indexes and sorted copies have no replica, and are built again on demand.
+
 ## Wrong guesses and limits
 
 - The nightly join first got no copies. The test for hot keys divided the table's rows by the distinct keys of the six days.
 - A tolerance of 65,536 rows in the skew check let one task read all rows of a small table's hot key.
 - Builds yield to queries. On cold workers, the first four parts took 178 s instead of 10, so the copies barely finish within the dense run's warm-up.
-- A new column rebuilds every part that lacks it. Strings of unequal length and columns with NULLs use the exchange encoding, without compression.
+- A repeated new column rebuilds every part that lacks it. Strings of unequal length and columns with NULLs use the exchange encoding, without compression.
 - While any file is uncovered, each partition sends a request to every producer. That was not measured on a wide cluster.
 - Nothing survives a worker's restart, because its source files may have been erased meanwhile. A restart of all workers means a new build.
-- 200 workers of 32 cores were tested only in the placement policy's unit test. A lookup lists every file of its table on the master, and the demand for indexes is
-  kept for 50,000 files, so a table of 30 TB would need an index per part.
+- 200 workers of 32 cores were tested only in the placement policy's unit test. A lookup lists every file of its table on the master,
+  so a fast lookup in a million files would need an index per part.

@@ -101,8 +101,36 @@ stopped, and never rejoined, so the wait for a full cluster timed out. Its proce
 A static search found no cycle of locks or of class initializers, and 42 restarts with diagnostics did not reproduce it.
 The suite now takes thread dumps when that wait times out.
 
-## Stream joins and Kafka sinks are not in the workload yet
+## Statements near the clients' timeout
 
-The commit "Add a stream join, a chained view and a Kafka sink to the fault suite" had passed only `BROKER_FAULTS`, the one scenario with three brokers. With one
-broker, Kafka could not create `__transaction_state`, so the sink never published. `IsolatedCluster` must set `transaction.state.log.replication.factor` and
-`transaction.state.log.min.isr`. The commit was reverted until all scenarios have passed with these. The join had no violation in the three scenarios that had finished.
+`FaultScenarioTest` failed once in a whole run of `08d80972`, and the truncated output did not name the scenario. `scripts/test.sh` now ends with each failed test and violation.
+**That failure did not repeat, so its cause is inferred** from the margins of a later run that passed:
+
+- In all six scenarios, the self-join took 56 to 71 s without a fault, against a baseline of 4 s and a client timeout of 90 s. Later executions overtook it. Admission
+  permits that: a master reuses freed memory before its peers hear of it. A waiting query now ignores the jobs that arrived over 2 s after it.
+- The scenarios ran beside the other fault tests at a load average of 220, and took 765 s. Linux gives each session an equal CPU share. Every node of a local cluster has its own session,
+  while the 50 processes of the scenarios shared one. They now run alone, with unchanged limits, workload and seed.
+
+## Stream joins and Kafka sinks in the workload
+
+Their first addition failed in the five scenarios with one broker. Kafka's default of three replicas for `__transaction_state` kept the sink from publishing.
+`IsolatedCluster` now sets `transaction.state.log.replication.factor` and `transaction.state.log.min.isr`.
+
+## The clients of the workload
+
+Each statement goes to a random master, and has a distributed plan.
+
+| Clients | Work |
+| --- | --- |
+| Queries | Sums of doubles, a shuffled join, a sorted window query, and a shuffle on `random()`, which exposes mixed task attempts |
+| Writers | `INSERT`, `INSERT OVERWRITE`, transactions, `UPDATE`, `MERGE`, `DELETE`, `REPLACE WHERE`, `CREATE OR REPLACE TABLE`, `COPY` and `add_files`, also beside a sink. A write that conflicts with another may fail with 40001 |
+| Catalog | Grants, revocations, passwords, roles and table definitions |
+| Jobs | `CREATE JOB` with retries, and a job that is due every minute |
+| Producer | Up to 1,000 events/s in 4 partitions, with a hot key, late events and invalid JSON |
+| Readers | The tables, a windowed view, a view that joins a table, a stream join over another view, and three sinks. One uses `REPEATABLE READ` |
+
+To aim a fault at an alignment, upload or commit, the test first pauses the nodes that this step needs. A lost master receives reads and
+logins just before its repair, when its state is stale.
+
+With both changes and a larger workload, the scenarios took 483 s. In their first 360 s, the slowest statement took 20 to 31 s in five of them, and 60 s in `WORKER_PARTITIONS`.
+The changes were not measured apart.

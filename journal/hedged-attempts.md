@@ -40,6 +40,12 @@ settings alternated.
 
 With Garage and 3 workers of one core, the slowest queries took 352, 325 and 406 ms. It has not been timed under load.
 
+## Readers continue
+
+A hedge used to delete the suspect's output and restart every reader, which on 200 workers is 200 tasks for one collection pause. The output now stays while its task reruns.
+A reader leaves the suspect only when the rerun's commit arrives first, and repeats only if it has already read a part of the old output. Stages on bucketed copies
+receive no commits, and still restart. This was not timed by itself.
+
 ## What still waits for failure detection
 
 - A client that reads a stored result from the frozen worker, or a large result that awaits its replica there.

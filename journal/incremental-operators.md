@@ -56,3 +56,11 @@ this size, the joins are at two to three times that floor. No function has over 
 - Window functions reread all rows of a changed key. Top-N and sessions [no longer do](large-keys.md).
 - A top-N that ends a view stores its rows twice.
 - A table cannot be joined after a revising operator, because a retraction would have to find the table's earlier rows.
+
+## Subqueries and temporal joins
+
+`NOT IN`, and `IN` or `EXISTS` within an expression, are mark joins. A mark in `KeyedJoin` would need a NULL in one key group to revise the rows of all others.
+Instead the planner writes two left joins: with the distinct values, and with whether the subquery has rows and a NULL. Without a correlation, the second has no key and runs on one core.
+
+A temporal join as a lateral `LIMIT 1` needed no new code; the documented refusal was out of date. `FOR SYSTEM_TIME AS OF` a column is refused, because a source with a primary key has no event time
+to order its versions, and the record timestamp would only approximate Flink's result.

@@ -74,3 +74,39 @@ That can hold up both the consumer's metadata and the admin client, for which th
 
 The connection timeout now stays at 3 s, a client without metadata for 8 s returns to the bootstrap servers, and an admin client is replaced
 after a timeout. With seeds 2 to 5 the scenario then waited 10 to 22 s for that fault's recovery. The three changes were not measured separately.
+
+## Batches in place, and one member at a time
+
+Two of the options that were rejected above are now built. In a warm profile of the freight views, the reader's thread had 30% of the workers' samples, garbage collection 5% and the
+decoder 21%. Of the 30%, only decompression (6%) and the socket (2%) are necessary.
+
+`BatchCollector` replaces one private iterator of the consumer, and takes each batch after the client has checked its checksum and transaction. So the client still owns
+everything that made an own fetcher risky. `RecordCursor` parses the batches, and its test compares it with the client in every codec and message format.
+
+The table has the CPU-seconds of two workers and three masters for 5 million freight events: the range of five or six warm rounds. The versions ran one after another, at load averages
+of 200 to 375, so only large differences count. [Nexmark](nexmark.md) has the alternating comparison.
+
+| Version | CPU-seconds | Kafka; decoder, of the workers' samples |
+| --- | --- | --- |
+| Before, twice | 10.3 to 12.5; 8.1 to 12.1 | 30%; 21% |
+| Batches in place, and member loops without a prefetch | 8.7 to 9.5 | 17%; 36% |
+| With the prefetch, vectorized strings, and decompression on the decoder's thread | 7.1 to 7.9 | 23%; 17% |
+
+The last of these three was not measured alone. It replaces a queue of eight cold chunks by one that stays in the cache, and puts decompression under the CPU scheduler.
+
+`LayoutDecoder` takes 64 records of one layout. Each loop handles one member, so it has no type switch, and no check of the record's end: positions only grow, and are checked after the last member.
+These are medians of 300 alternating repetitions in one JVM, in ns per event.
+
+| Decoder | Freight, 8 of 14 columns | Bids, 3 of 7 |
+| --- | ---: | ---: |
+| One record at a time | 354 | 194 |
+| Member loops, in another run whose baseline was 376 and 205 | 311 | 166 |
+| And a pass that loads the block's cache lines | 213 | 124 |
+| **And string scans with the Vector API** | **205** | **94** |
+| And names compared as 16-byte vectors. Not kept | 197 | 91 |
+| Blocks of 32 records. Not kept | 201 | 94 |
+
+On input outside the cache, the loops without the prefetch took 549 and 357 ns, which repeats the earlier failure. A member still takes about 14 ns on a busy vCPU, or 9 ns in the best repetition.
+Fusing the name's loop with the value's should save a third of the instructions, or 5% of the views' time. It was not tried.
+
+With uncompressed events, the client's work per fetch was then a third of q2's worker time, because each partition returned at most 1 MB. Heaps of 2 GB or more now fetch 4 MB. That was not measured alone.

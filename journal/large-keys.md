@@ -42,6 +42,22 @@ CPU milliseconds of one step with 100 new rows on one key, in the single-threade
 - A failing row removed the result of its whole key. A range cannot know that, so it would have retracted rows that were never emitted. The unit is now the session.
 - A scan remembers where the cancelled rows at a key's start end. That position was first kept by hash, which two keys can share.
 
+## Several extremes
+
+`max_by`, and `min` beside `max` or `count`, still needed the whole key, because a store has one order.
+
+| Option | Problem |
+| --- | --- |
+| Stream the key through the aggregation | No failure, but each checkpoint of the job waits for the scan |
+| Cache partial states for ranges of row hashes | A few thousand changes touch most ranges |
+| **One sorted stage for each extreme, one for the sums, and one that combines them** | More stages for small groups too |
+
+All stages receive the same rows, and each stores only its key and value, so equal values become one weighted row. `max_by` is the maximum of a row value, which has no sort prefix,
+so its first field is stored again as the order. Views that exist keep their plan.
+
+Small groups pay for it. `min`, `max`, `count` and `sum` for 100,000 groups of 4 rows took 13.6 to 22.7 CPU-seconds over 2 million upserts, against 9.2 to 13.1 before, in four warm rounds each on a busy machine.
+The planner cannot know a group's size, and the former plan fails on a large one. The feature `split_extremes` switches between the plans.
+
 ## Open
 
-Window functions, and aggregations of a revised input that combine `min` or `max` with another call, still need their whole key.
+Window functions, and aggregations of a revised input with other calls, such as a sum of floats, still need their whole key.

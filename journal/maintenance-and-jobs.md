@@ -14,7 +14,7 @@ None of these choices was timed. Each follows from what a conflict or a failover
 | Several statements in a job | Each commits with the run's position, under a run id of its own | One transaction: adoption would need every staged change in the log |
 | Their syntax | A dollar-quoted string | `BEGIN ATOMIC`, which psql splits at each semicolon outside `CREATE FUNCTION` |
 | `pg_cancel_backend` | The master applies it to the query's result | A kernel: a worker knows no sessions, and a retry would repeat the signal |
-| `max_by` | `max` of a row, so it merges, spills and runs in streams without a new stored state | An accumulator of its own, which would be faster |
+| `max_by` | An accumulator whose state is the `max` of a row | That `max` as a macro, which [evaluated the key twice](bugs/macros-repeated-and-dropped-arguments.md) |
 | SQL functions | Substitution after name resolution, so a body cannot capture a column | Bodies with subqueries, which Calcite must register before that |
 
 ## Wrong guesses

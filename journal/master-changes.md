@@ -50,4 +50,20 @@ were restarted with a wider version range, and the upgrade was finalized. Three 
 | Longest time until an event was visible | No report | 5.9 s |
 
 The second report failed three checks. 44 of 1,564 statements and three view digests got 57P01: the benchmark did not reconnect after a drain had closed an idle session, and could not tell that from an interruption.
-The error now says so, and the benchmark reconnects; that has not been run again. The batch job's overlap check failed too. All 296 compared answers and 407 batch outputs were right.
+The error now says so, and the benchmark reconnects. The batch job's overlap check failed too. All 296 compared answers and 407 batch outputs were right.
+
+## Independent runs
+
+`bench mixed --fault none` ran at scale 0.2 on three two-core workers, at load averages of 40 to 390. Beside it ran stream joins, two Kafka sinks, a scheduled job and two psycopg clients with transactions.
+A master was replaced, every node was restarted with a wider version range, the upgrade was finalized, and backups were written. Both releases were one build.
+
+| | Garage | Local | Garage, 74 outputs in packs |
+| --- | --- | --- | --- |
+| Procedures within the benchmark | Only a backup | All | All |
+| The benchmark's checks | Hold | Hold | Hold |
+| Its successful statements | 645 of 645 | 3,511 of 3,511 | 670 of 670 |
+| Longest time until an event was visible | 8.0 s | 5.2 s | 11.5 s |
+| psycopg's `BEGIN` lost its connection without 57P01 | 3 times | 3 times | Never, after the fix |
+
+A drain sent 57P01 directly after a transaction's last reply. libpq treats an error in that position as a notice, so the client could not tell that a resend was safe.
+The error is now the reply to the next message, or is sent after an idle second.

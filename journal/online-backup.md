@@ -39,4 +39,15 @@ The first restore by `cluster start` locked its user out, because it kept the ad
 ## Measurement
 
 During the [second loaded run](master-changes.md#under-load), a backup copied 883 of its 1,160 files (68 MB) in 1.7 s, and a second cluster started from it in 10.8 s. Once both had read all 800,000 events,
-their three views and the sink's table had equal row counts and checksums. All locations were directories; S3 and large backups are untested.
+their three views and the sink's table had equal row counts and checksums. All locations were directories.
+
+One incremental backup of each [independent run](master-changes.md#independent-runs) was restored while Kafka was frozen. Transactions were whole, and the counts in views and sink tables matched their offsets.
+With Kafka running again, the joins equalled their batch queries. Kafka sinks failed as documented, because the original had published since.
+
+| Store | Copies at once | Backup | Restore |
+| --- | --- | --- | --- |
+| Local | 4 | 1,702 files in 2.2 s | 2,733 files in 13 s |
+| Garage, with 0.9 s per write | 4 | 153 to 187 s each; the last had 2,109 files | 2,109 files in 103 s |
+| Garage | 32 small or 4 large | 3,389 files in 89 s; 2,113 in 73 s | 5,270 files in 202 s, including a build |
+
+The machine's load differed between the rows. A backup that outlasts a drain's timeout is interrupted. Backups of gigabytes are untested.

@@ -53,3 +53,11 @@ a master [compiles without type profiles](query-fixed-cost.md); its gain is with
 The target of 1 is missed. A row takes about 800 ns of the master's CPU time, of which formatting has 60%, and 500 ns of the workers', mostly
 to store and replicate the result. With all 4 vCPUs shared, encoding on the workers would save none of that, so it was not built. It would help
 a cluster whose masters have few cores. The next steps are to write exported files from the workers, and not to replicate a result that can be restarted.
+
+Copying short fields as words instead of with `System.arraycopy` gained nothing measurable on 8 vCPUs: 1.43 to 1.80 s to a file, against 1.60 to 1.82 s.
+
+## Parsing on the task's thread
+
+The parsers block on their input, so they ran on virtual threads, outside the CPU scheduler. The byte scanner now takes buffered records on the task's thread, and
+a virtual thread only refills the buffer. An error is also created there, because it counts the lines before the part. A warm CSV load took 0.82 to 0.90 s, against
+0.88 to 0.96 s. The effect on concurrent queries was not measured. JSON, decompression, and a batch that starts with a declined record still bypass the scheduler.

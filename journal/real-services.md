@@ -44,8 +44,17 @@ The first test of this passed with a lag of 2.4 s and showed nothing: probably a
   kept space that their restart frees for the larger job.
 - A metadata snapshot is decoded from a stream, because an array ends at 2 GiB. No snapshot of that size was loaded.
 
+## Versions and MinIO
+
+At first the manual only named lifecycle rules, because deleting versions can defeat an operator's reason for versioning. But an erasure then erased nothing by default.
+A deletion that creates a delete marker now also removes that key's versions, at three further requests. An operator who wants them denies the permission, and a refusal
+stops the attempts for an hour. The leader removes its claim's old versions after every sixth write.
+
+MinIO lists uploads by their exact key, or all of them without a prefix (minio issue 20989), so the leader filters that listing.
+
+In one run against MinIO 2025-01-20, a versioned bucket kept only its current objects, also of a key with 1,100 versions. A bucket with Object Lock kept its versions without an error,
+and only the directory's uploads were aborted. Amazon S3 was not run.
+
 ## Not changed
 
-- Deleting object versions needs another permission, fails under Object Lock, and defeats the operator's reason for versioning. The manual names the lifecycle rules.
-- MinIO lists uploads only by their exact key, which only the lost worker knew. It expires them itself (minio-go issue 1517).
 - A silent Garage node costs 3 s per request inside the other Garage nodes, so [no choice of endpoint avoids it](bugs/requests-returned-to-silent-s3-server.md).

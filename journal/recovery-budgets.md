@@ -78,6 +78,5 @@ the accepting node moves it. `RaftMetadataLogTest` reads and commits while all s
 ## Not built
 
 - The budgets are per master.
-- A hedge still discards a suspect's unreplicated output and restarts its readers. They could instead abandon only their reads from the suspect.
 - Idle connections stay open, so a worker has up to two descriptors per peer. Closing one means a failure to stream channels and replicas.
 - Reads into the disk cache have no budget beyond the blob store's windows. The workers fetched 93 to 116 MB in the runs that recorded it, at either density.

@@ -93,6 +93,22 @@ The last row looked like a clear gain. Repeated with newer kernels and the night
 but warm tasks took 28.1 s instead of 25.7. An [earlier attempt](dense-run.md#what-failed) had lost the same 9%. **So no option was adopted,** and first executions
 remain slow. C2 still took 14% of q16's sixth to ninth executions at scale 68.
 
+### Batch methods are not inlined
+
+The options above limit inlining everywhere, including the helpers of a loop, which probably cost warm tasks their 9%. A compiler directive can name methods instead.
+At its start a worker scans four jars for the methods that take a batch or a row count, about 700, and forbids C2 to inline them. That costs 0.6 CPU-seconds.
+
+CPU-seconds of one cold one-core worker for 80 s of the query mix at scale 2, after its start. The variants ran at the same time, in three rounds:
+
+| | C2 | Tasks | Process |
+| --- | --- | --- | --- |
+| Without `inlining_directives` | 10.3; 8.7; 8.7 | 16.8; 15.5; 15.4 | 31.4; 28.2; 28.2 |
+| **With them** | 7.0; 6.3; 7.6 | 15.9; 15.0; 15.9 | 27.1; 25.1; 27.6 |
+| With them, without `operator_times` | 6.5; 6.3; 7.2 | 16.5; 14.9; 15.6 | 27.1; 25.0; 27.0 |
+
+At scale 68, within one cluster, C2 took 23.8 and 24.0 s without directives, 17.6 s if only methods with loops were named, and 15.9 s with all.
+The effect on streams, whose batches are smaller, was not measured. `operator_times` costs less than the noise here, and 1% of a worker's profile at scale 68.
+
 ### The reference run's regression
 
 Higher C2 thresholds had been chosen on one core and applied to all workers. On four cores the compiler has room, and the threads contend for the counters of

@@ -163,3 +163,16 @@ have other values: `'x'` and `'x'::text` are one key in a `ROLLUP`, and `coalesc
 - Nested correlated subqueries that need a domain copy their outer plan at each level, so the plan can reach its size limit.
   Both timeouts above have such subqueries over 5,000 outer rows.
 - One group of `string_agg` or `array_agg` must fit in memory, as its result must.
+
+## The long runs before the pipelined engine
+
+| Test | Cluster | Result |
+| --- | --- | --- |
+| TPC-H and TPC-DS at scale 1, 125 query files | 2 workers | All equal DuckDB's results, also with 64 kB per operator, where 110 spill |
+| The whole corpus, 622 files | 3 workers | 5,456,189 queries: no wrong answer, and 27 errors |
+| Random queries | 1 to 5 workers; operator limits from 256 bytes to none; a worker killed repeatedly in five of eight runs | 165,616 compared: no wrong answer, 2 timeouts of deeply correlated subqueries, and 1 sum beyond 38 digits. With limits up to 512 bytes, over 70% spill |
+| Random scripts | 2 workers, and 3 of which one is killed repeatedly; operator limits from 1 kB to none | 4,800 compared: no difference |
+| Random views | 2 workers; pauses, and the loss of a worker's disk | 101,980 views, each compared after up to four rounds of events: no difference |
+
+One further random query differs because PostgreSQL 15 returns NULL for `last_value` with `EXCLUDE TIES` over some frames that
+end before the current row and are not empty.

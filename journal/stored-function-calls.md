@@ -34,6 +34,23 @@ A new plan must mean the same query, although the creator's session is gone.
 
 **Changed keys and aggregates cannot be repaired.** The stored group `ab` of a key that is now `'ab  '` for some events and `'ab    '` for others does not show how its count divides,
 and Kafka may have deleted the events. Using the new key only for new events would split one group into two rows with partial counts, which is worse than one row with the earlier text.
-Such a view keeps its whole plan, and the master logs it. `ReplannedStreamTest` has the expected failure.
+Such a view keeps its whole plan.
 
 A wrong guess: the first test archive used a `CASE` of two lengths, which 20858241 already padded correctly. It now uses `least`, and its script prints the stored rows.
+
+## Outputs that cannot be repaired stop
+
+At first the master only logged these outputs, and they went on differing from their queries. The upgrade now fails them once. The error names the repair, and `RESUME JOB` accepts the difference.
+Rows, state and offsets stay.
+
+| Option | Assessment |
+| --- | --- |
+| Fail every output that cannot be planned again | It would stop `sum(coalesce(amount, 0))`, whose values are right |
+| Rebuild the view from Kafka without asking | Loses the events that Kafka has deleted, and repeats lookups in today's tables |
+| **Fail only if a changed form reaches a value** | `OutdatedText` follows a padding or scale to its conversion into text, and a corrected function into a key or aggregate |
+
+Only the last was built. It reads the plan and not the state, so it also stops a view of `to_char(span, 'MS')` that never had a negative interval, and one whose pattern is no literal.
+`OutdatedTextTest` and `ReplannedStreamTest` test it.
+
+In an upgrade of 12 views from a running 20858241, the one with a changed key stopped. Two stopped without need: `to_char` and `round(x, 1)` ignore the scale of `sum(coalesce(n, 0))`, which the rule does not know.
+Two continued with equal values in their stored column types, `0.00` for `0` and `'ab'` for `'ab  '`. The other seven had the text of their queries.

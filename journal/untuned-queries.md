@@ -82,7 +82,7 @@ other changes to shuffles. The target, 0.5 with no statement above 1.5, is not m
 
 ## After the redesign of tasks
 
-Two more workloads were written, and each was [recorded at its first run](../docs/performance.md#queries-that-nobody-tuned-for). In `music`, joins took 0.2 to 0.6 times
+Two more workloads were written, and at their first runs on 4 busy vCPUs, `music` took 0.55 and `builds` 0.46 times DuckDB's time. In `music`, joins took 0.2 to 0.6 times
 DuckDB's time. The slowest statements were decimal division with sums of mixed scales (2.57), `count(DISTINCT)` of text beside other aggregates (1.43), and
 millions of groups with a text key (1.0 to 1.06). One answer differed, because DuckDB rounds `coalesce` of `DECIMAL(38, 2)` and `DECIMAL(38, 4)` to two
 digits. With a cast, it gives Crossdock's answer.
@@ -95,3 +95,48 @@ digits. With a cast, it gives Crossdock's answer.
 | No comparison after finding a one-byte delimiter, with other changes to aggregation | `06_context_types` from 1.43 to 1.01 |
 
 An exact quotient needs an estimated 70 instructions, where DuckDB has one floating-point division. Statistical aggregates were not changed.
+
+## Hotels
+
+The workload `hotels` has self-joins, set operations, sparse keys and unnested text. It ran on 8 vCPUs without competing load, three times before and three times
+after the changes below, alternately; [performance](../docs/performance.md#queries-that-nobody-tuned-for) has the means. **The earlier 0.46 for `builds` did not
+hold:** it took 0.71 to 0.80 there. A likely cause is that idle cores cost nothing on an overloaded machine.
+
+A first attempt ended when the benchmark's process reached 43 GB. DuckDB's join order for statement 01 is the suspect, since it alone took seconds.
+That statement now has a `LEFT JOIN`, and DuckDB a memory limit.
+
+| Change | Statement | Before, ms | After |
+| --- | --- | ---: | ---: |
+| A long broadcast build costs every core that waits for it | 05 | 407-474 | 115-118 |
+| | 10 | 212-234 | 143-162 |
+| `LIKE` with a valid constant pattern cannot fail | 24 | 387-441 | 26-29 |
+| `string_to_array` and case conversion on bytes | 25 | 169-189 | 97-98 |
+| The first and the last change | 09 | 184-232 | 127-171 |
+| Cause unknown | 06 | 75-83 | **101-107** |
+
+The changes were timed together, and are attributed by what each statement uses. 05, 10 and 24 can now use bucketed copies or cached hash tables, and were not
+timed without them. In 24, a subquery that could fail below `OR` had made the outer query run twice. `builds` went from 0.74-0.80 to 0.71-0.74.
+
+A broadcast build is still serial: 04 builds 2.3 million rows on one thread of each worker. The other slow statements are 08 (`StrictMath`), 12 (`ntile`
+without partitions) and `builds` 09. The per-operator timing had 0.4% of a worker's samples, so it does not explain a rise of 9% in query CPU time.
+
+## First executions
+
+After a start, a first round takes about 4 times a warm one. In one profile, with the tables loaded twice, 40% of the Java samples were in the first compiler's
+profiling code, and 10% in the interpreter. Uncompiled Vector API code had only 2%. The guess is that a worker's threads contend for the profile counters.
+
+Workers' CPU-seconds for `hotels` on a busy machine, one run each:
+
+| JVM options | Round 1: C2 | Round 1: other threads | Round 3: other threads |
+| --- | ---: | ---: | ---: |
+| Default, two runs | 39.6; 39.1 | 58.5; 60.2 | 17.0; 16.7 |
+| A: C2 earlier for loops and later for other methods, without load feedback | 17.2 | 57.3 | 17.1 |
+| B: no profiles of inlined calls or argument types; and tier 2 while C2 has a queue | 26.9 | 53.0 | 17.0 |
+| A, those profiles off, `InlineSmallCode=1000`, six compiler threads and earlier C1 | 21.8 | 48.4 | 19.1 |
+| Earlier C1, and no strip mining | 43.8 | 55.6 | 15.9 |
+| A later build with `InliningDirectives` and the changes above: default | 16.8 | 33.4 | 13.2 |
+| The same with A, and those profiles off | 12.0 | 39.0 | 13.6 |
+| The same with those profiles off, and earlier C1 | 16.9 | 36.0 | 12.7 |
+
+A halved the compiler's time, but gains nothing beside the inlining directives, so **no option was adopted**. About 40 CPU-seconds of warm-up remain for two workers.
+A new query on workers that have long run other queries was not timed.

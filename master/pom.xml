@@ -69,7 +69,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.1C</forkCount>
+          <forkCount>0.13C</forkCount>
         </configuration>
       </plugin>
     </plugins>

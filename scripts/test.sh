@@ -26,7 +26,11 @@ run_step() {
     echo "PASSED: $name in $((SECONDS - start_seconds)) s"
   else
     cat "$log_file"
-    echo "FAILED: $name; see $log_file" | tee -a "$log_directory/failures"
+    # The run ends with these lines, so that a truncated output still names the cause.
+    {
+      echo "FAILED: $name; see $log_file"
+      grep --text -E '^(\[ERROR\]  +[A-Z]|VIOLATION )' "$log_file" | cut -c -500 | awk '!seen[$0]++ && ++count <= 6' || true
+    } | tee -a "$log_directory/failures"
   fi
 }
 
@@ -80,11 +84,11 @@ run_unit_and_sql_tests() {
 }
 
 # These tests have timeouts and latency limits, so they do not run beside the CPU-bound unit and SQL tests.
-# FaultScenarioTest starts one cluster per five cores by itself.
+# FaultScenarioTest starts one cluster per five cores, and so fills the machine by itself.
 run_fault_and_compatibility_tests() {
+  run_test_classes fault-scenarios fault-tests FaultScenarioTest
   run_module_tests fault-tests FaultScenarioTest &
   wait_for_job_slot $((core_count / 8))
-  run_test_classes fault-scenarios fault-tests FaultScenarioTest
   run_module_tests compatibility-tests
   wait
 }

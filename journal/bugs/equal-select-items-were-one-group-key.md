@@ -15,7 +15,9 @@ too few or too many. `name` is now a text variant, and such a maximum is `text`.
 Also, `HAVING`, a subquery or a third select item read the equal key that `GROUP BY` names first. In PostgreSQL 15 only `GROUPING` does
 that; the others read the first key in the select list. A `SeparateKey` now has its offset in that list.
 
-Two differences stay, and are in the manual. `oid` is an alias of `bigint`. A cast to `name` does not truncate, because identifiers can exceed
-63 bytes here, and `relname = $1::name` must find them.
+`oid` is an alias of `bigint`, so `ROLLUP (b, b::oid)` had one key. PostgreSQL has two unless `b` is an `oid`, which its type here does not show. The query is now 0A000.
+
+A cast to `name` does not truncate, as in a PostgreSQL built with a larger `NAMEDATALEN`. Identifiers can exceed 63 bytes here, so truncation would make
+`relname = $1::name` miss an existing table, and a refusal would fail that lookup. `max_identifier_length` still reports 63.
 
 **Test.** `type_modifiers.slt` and `grouping_keys.slt`.

@@ -19,7 +19,10 @@ table, and compares identity, time and bucket partitions. A table property recor
 master's first filtered scan. Never pruning foreign files was rejected, because every query would pay for it.
 
 Footers still missed text that differs after 12 bytes, buckets of text, and files without statistics. The master now reads the partition column of each file
-whose footer does not confirm its partition. The exception is a bucket of a file with field ids: an Iceberg writer derived it from the rows, and checking it would
-read the key column of a whole table on one master. An earlier registration is also recognized by a manifest outside the table's directory.
+whose footer does not confirm its partition. An earlier registration is also recognized by a manifest outside the table's directory.
 
-**Test.** `ExistingDataTest.refusesAFileThatContradictsItsPartition` and `ImportedFileTest.doesNotPruneAnUnverifiedFileThatContradictsItsPartition`.
+The bucket of a file with field ids was exempt, because an Iceberg writer derived it from the rows. Its bounds alone do not reveal the ids 1, 3 and 4 in the first of two buckets, although
+3 belongs to the second. Such files are now read too, until 100 million values have been compared. That covers smaller tables, and a writer with another hash function in any table.
+Without a limit, one master would read the key column of the whole table. Beyond it, buckets are trusted like the bounds in a footer.
+
+**Test.** `ExistingDataTest.refusesAFileThatContradictsItsPartition`, `refusesAFileWithFieldIdsThatContradictsItsBucket` and `ImportedFileTest.doesNotPruneAnUnverifiedFileThatContradictsItsPartition`.

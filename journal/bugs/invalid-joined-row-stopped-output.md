@@ -12,9 +12,12 @@ event matched it.
 which a condition fails, and the join repeats the condition, so only a matching event gets an error row. Stored plans do not change,
 and a valid table costs nothing more.
 
-The output still stops if the failure is in a join key, a computed column, another role's view, or at or below an aggregation, outer
-join or similar step of the joined query. Without a key, the matching events are unknown.
+A repeated condition cannot pass an aggregation. `DeferredErrors` has since replaced it: the row carries the error's message in a column, through projections,
+aggregations and joins. The output still stops if the failed value decides which events match, because rejecting all events would be worse. It also stops in another
+role's view, if an aggregate itself fails, and below a window function or another step that the rewrite does not know.
 
 **Test.** `StreamIsolationTest.rejectsOnlyTheEventsThatMatchAnInvalidJoinedRow`.
 `resumesSinkAfterItsJoinedRowIsCorrectedUnlessItHasASuccessor` now fails its sinks with a join key.
-`survivesInvalidRowBelowAJoinedAggregation` is an expected failure.
+`rejectsOnlyTheEventsThatMatchAFailedValueOrGroup` covers the error column. `survivesInvalidRowBelowAJoinedWindowFunction` is an expected failure.
+
+**Mistake.** The first version removed `is_true_or_error`, which stored plans of `20858241` call. `UpgradedStreamTest` found that, and the function remains.

@@ -8,8 +8,6 @@
   <logger name="io.crossdock" level="${CROSSDOCK_LOG_LEVEL:-INFO}"/>
   <!-- A broker that is still starting refuses connections. -->
   <logger name="org.apache.kafka.clients.NetworkClient" level="${crossdock.kafkaNetworkLogLevel:-WARN}"/>
-  <!-- It logs an error whenever BoundedDeserializer ends a poll. Real failures are also thrown. -->
-  <logger name="org.apache.kafka.clients.consumer.internals.CompletedFetch" level="OFF"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

@@ -7,6 +7,7 @@ CREATE TABLE backlog (event_time TIMESTAMP(3), WATERMARK FOR event_time AS event
   'properties.bootstrap.servers' = '${bootstrap_servers}',
   'properties.enable.metrics.push' = 'false',
   'properties.max.poll.records' = '5000',
+  'properties.max.partition.fetch.bytes' = '4194304',
   'properties.receive.buffer.bytes' = '-1',
   'scan.startup.mode' = 'earliest-offset',
   'scan.bounded.mode' = 'latest-offset',
@@ -29,10 +30,12 @@ CREATE TABLE untimed (auction_id BIGINT) WITH (
   'properties.bootstrap.servers' = '${bootstrap_servers}',
   'properties.enable.metrics.push' = 'false',
   'properties.max.poll.records' = '5000',
+  'properties.max.partition.fetch.bytes' = '4194304',
   'properties.receive.buffer.bytes' = '-1',
   'scan.startup.mode' = 'earliest-offset',
   'scan.bounded.mode' = 'latest-offset',
-  'format' = 'json');
+  'format' = 'json',
+  'json.timestamp-format.standard' = 'ISO-8601');
 CREATE TABLE untimed_bid (price BIGINT) LIKE untimed;
 CREATE TABLE url_bid (bidder_id BIGINT, channel STRING, url STRING) LIKE untimed_bid;
 CREATE TABLE shipment_stream (event_type STRING, hub_id INT, route_id INT, customer_id INT, weight_kg DECIMAL(10, 2),

@@ -97,6 +97,38 @@ def check_finished_jobs() -> None:
     assert not get_texts("img")
 
 
+def check_statement_rows() -> None:
+    with suppress(psycopg.errors.UndefinedColumn):
+        connection.execute("SELECT unknown_column")
+    connection.execute("WITH RECURSIVE iterations(n) AS (SELECT 1::bigint UNION ALL SELECT n + i FROM iterations, generate_series(1, 9) t(i) "
+                       "WHERE n < 5 AND i = 1) SELECT max(n) FROM iterations")
+    open_page()
+    expand_job("unknown_column")
+    wait_for_text("pre.failed", "does not exist")
+    expand_job("RECURSIVE iterations")
+    wait_for_text(".details tr", "succeeded")
+
+
+def check_interrupted_query() -> None:
+    open_page()
+    expand_job("interrupted_sum")
+    wait_for_text("pre.failed", "master master-1 was lost")
+
+
+def check_many_workers() -> None:
+    """Renders copies of the real worker's row."""
+    open_page()
+    click_element("#paused")
+    layout = browser.execute_script("""return (async () => {
+        const {renderNodes} = await import(`${location.origin}/nodes.js`);
+        const worker = (await (await fetch(`${location.origin}/api/nodes`)).json()).find(node => node.role === 'worker');
+        const element = document.getElementById('nodes');
+        element.replaceChildren(renderNodes(Array.from({length: 500}, (_, i) => ({...worker, name: `w${i}`, state: i === 321 ? 'lost' : 'running'}))));
+        return [element.querySelector('td').innerText, element.offsetHeight < innerHeight / 2];
+    })()""")
+    assert layout == ["w321", True], layout
+
+
 def check_running_job() -> None:
     name = "nightly_consolidation_of_all_regional_shipment_charges"
     connection.execute(f"CREATE JOB {name} AS CREATE TABLE never AS {ENDLESS_QUERY}")
@@ -116,6 +148,7 @@ def check_running_job() -> None:
     assert "of user admin" in confirmation.text and ENDLESS_QUERY in confirmation.text, confirmation.text
     confirmation.accept()
     wait_for_text(".details tr", "Join", "cancelled")
+    wait_for_text("pre.failed", "cancelled by admin")
     assert not get_texts(".cancel")
     wait_until("the cancelled run has its counters",
                lambda: connection.execute("SELECT 1 FROM system.jobs WHERE name = %s AND task_count > 0", [name]).fetchall())
@@ -175,8 +208,11 @@ def check_faults(master_process_id: int, worker_process_id: int, broker_process_
         connection.execute(statement)
     with psycopg.connect(user="view_owner", password="secret", autocommit=True) as owner:
         owner.execute("CREATE MATERIALIZED VIEW east.joined AS SELECT hub_id, count(*) FROM scans JOIN hubs USING (hub_id) GROUP BY hub_id")
+    connection.execute("CREATE JOB invalid_ratio AS SELECT 1 / (hub_id - 1) FROM hubs")
     open_page()
+    wait_for_text("#problems", "invalid_ratio")
     wait_for_text("#health", "healthy")
+    wait_until("each view shows its rejected events", lambda: get_texts("#streams td.number .failed") == ["2"] * 3)
 
     connection.execute("SET search_path = east; PAUSE JOB totals; RESET search_path")
     connection.execute("REVOKE SELECT ON hubs FROM view_owner")

@@ -41,7 +41,7 @@ assert catalog.table_exists("lake.restricted") and not catalog.table_exists("lak
 assert_raises(NoSuchNamespaceError, lambda: catalog.list_tables("missing"))
 assert_raises(NoSuchTableError, lambda: catalog.load_table("lake.missing"))
 assert_raises(ForbiddenError, lambda: catalog.load_table("lake.restricted"))
-assert_raises(NotImplementedError, lambda: catalog.drop_table(("lake", sys.argv[1])))
+assert_raises(ForbiddenError, lambda: catalog.drop_table(("lake", sys.argv[1])))
 
 for name in sys.argv[1:]:
     for row in catalog.load_table(("lake", name)).scan().to_arrow().to_pylist():

@@ -28,12 +28,12 @@ const getElement = id => document.getElementById(id);
 const updateElement = (id, ...children) => updateChildren(getElement(id), [...createElement('div', {}, ...children).childNodes]);
 
 /** Returns one line for each state in which a node, stream or named job needs attention. */
-function listProblems() {
+function listProblems(failedJobNames) {
   const entries = [
     ...snapshot.nodes.filter(node => getNodeState(node) === 'lost').map(node => [`lost ${node.role}`, node.name]),
     ...snapshot.streams.filter(stream => stream.derivedState !== 'running')
         .map(stream => [`${stream.derivedState.replace('unknown', 'unreachable')} stream`, stream.qualifiedName]),
-    ...snapshot.job_page.failed_job_names.map(name => ['failed job', name]),
+    ...failedJobNames.map(name => ['failed job', name]),
     ...snapshot.job_page.active_jobs.filter(job => isUnfinished(job) && deriveJobState(job, snapshot) === 'stalled')
         .map(job => ['stalled job', job.name ?? job.job_id]),
   ];
@@ -47,8 +47,9 @@ function listProblems() {
 
 function renderHeader() {
   const isStale = refreshError !== null || snapshot === null || getElement('paused').checked;
-  const problems = isStale ? [] : listProblems();
-  const verdict = problems.length > 0 ? 'degraded' : 'healthy';
+  const problems = isStale ? [] : listProblems(snapshot.job_page.failed_job_names);
+  // A job usually fails because of its own statement.
+  const verdict = !isStale && listProblems([]).length > 0 ? 'degraded' : 'healthy';
   document.body.classList.toggle('stale', isStale);
   updateElement('health', createState(isStale ? 'unknown' : verdict));
   updateElement('problems', ...problems.map(problem => createElement('li', {}, problem)));

@@ -55,6 +55,8 @@ export function renderStreams(streams) {
     ['State', stream => createState(stream.derivedState)],
     ['Topic', stream => stream.partitions[0]?.topic, 'name'],
     ['Committed', stream => formatCount(sumColumn(stream.partitions, 'committed_offset')), 'number'],
+    ['Rejected', stream => stream.error_row_count === null
+      ? '' : createElement('span', {className: stream.error_row_count > 0 ? 'failed' : ''}, formatCount(stream.error_row_count)), 'number'],
     ['Backlog', renderIfKnown(({partitions}) => formatCount(sumColumn(partitions, 'end_offset') - sumColumn(partitions, 'committed_offset'))), 'number'],
     ['Lag', renderIfKnown(stream => createChart(stream.lagHistory, formatMillis))],
     ['Checkpoint age', stream => stream.checkpointAgeMillis === null ? '' : formatMillis(stream.checkpointAgeMillis), 'number'],

@@ -275,12 +275,10 @@ final class SqlCommand extends BenchmarkCommand {
           name.equals(NIGHTLY)
               ? runNightlyJob(dataOptions.getNightlyJob(), oracle)
               : runQueries(listQueries(workload, oracle));
-      if (round >= factor * warmupRoundCount) {
-        results.forEach(
-            (kind, result) -> rounds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(result));
-      }
+      results.forEach(
+          (kind, result) -> rounds.computeIfAbsent(kind, _ -> new ArrayList<>()).add(result));
     }
-    return Timings.summarizeRounds(name, rounds);
+    return Timings.summarizeRounds(name, rounds, factor * warmupRoundCount);
   }
 
   private List<Query> listQueries(Workload workload, DuckDbEngine oracle)

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class FooterComparison {
   /** Writers truncate the bounds of footers and manifests to different lengths beyond this. */
   private static final int COMPARED_PREFIX_BYTES = 12;
+
+  /** No footer confirms a bucket, so without a limit one master would read a whole key column. */
+  private static final long MAX_DERIVED_BUCKET_VALUES = 100_000_000;
 
   private final IcebergTable table;
   private final BlobStore blobStore;
@@ -95,23 +99,29 @@ final class FooterComparison {
     // The footers are read concurrently, but the chunks one at a time, which bounds the memory.
     List<DataFile> files =
         table.streamDataFiles().filter(file -> file.partition().size() > 0).toList();
-    List<Boolean> needsRowCheck =
+    AtomicLong derivedValueCount = new AtomicLong();
+    List<List<PartitionColumn>> checkedColumns =
         ConcurrentCalls.mapAll(
             files,
             file -> {
               if (!isSelected.test(file)) {
-                return false;
+                return List.of();
               }
               ParquetFooter footer = readFooter(file);
               // A scan reports the differences that hasChanged returns.
               var _ = hasChanged(file, footer);
-              return !listUnconfirmedColumns(file, footer).isEmpty();
+              return listUnconfirmedColumns(file, footer).stream()
+                  .filter(column ->
+                      !column.isDerivedBucket(footer)
+                          || derivedValueCount.getAndAdd(file.recordCount())
+                              < MAX_DERIVED_BUCKET_VALUES)
+                  .toList();
             });
     for (int i = 0; i < files.size(); i++) {
-      if (needsRowCheck.get(i)) {
+      if (!checkedColumns.get(i).isEmpty()) {
         DataFile file = files.get(i);
         ParquetFooter footer = readFooter(file);
-        for (PartitionColumn column : listUnconfirmedColumns(file, footer)) {
+        for (PartitionColumn column : checkedColumns.get(i)) {
           if (!column.matchesRows(blobStore, file.location(), footer)) {
             throw createPartitionError(column.source(), file);
           }

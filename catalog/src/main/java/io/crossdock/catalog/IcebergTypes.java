@@ -2,6 +2,7 @@ package io.crossdock.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
@@ -97,6 +98,20 @@ final class IcebergTypes {
     Map<String, String> properties = new HashMap<>();
     recordSqlTypes(List.of(column), List.of(field), properties);
     staged.setProperties(properties);
+  }
+
+  /**
+   * Returns those of {@code properties} that change how a stored value is decoded. The other type
+   * properties are constraints.
+   */
+  static Map<String, String> selectEncodingProperties(Map<String, String> properties) {
+    return Maps.filterEntries(
+        properties,
+        entry ->
+            entry.getKey().startsWith(TYPE_PROPERTY_PREFIX)
+                ? Set.of("NUMERIC", "INTERVAL").contains(entry.getValue())
+                : entry.getKey().startsWith(MODIFIER_PROPERTY_PREFIX)
+                    && TypeModifier.parseText(entry.getValue()).hasInferredScale());
   }
 
   private static List<NestedField> toFields(List<TableColumn> columns, AtomicInteger lastId) {

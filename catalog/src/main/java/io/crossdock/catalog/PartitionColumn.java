@@ -33,9 +33,7 @@ record PartitionColumn(
     if (!ParquetTypes.isImportableAs(stored, createColumn())) {
       return false;
     } else if (!PartitionBounds.isOrdered(field, source.type())) {
-      // A writer that stores field ids has derived the bucket from the rows.
-      return FileSelector.getBucketCount(field, source) > 0
-          && footer.fields().stream().noneMatch(other -> other.fieldId() == source.fieldId());
+      return FileSelector.getBucketCount(field, source) > 0;
     }
     ColumnBounds partition = PartitionBounds.convertValue(field, source.type(), partitionValue);
     StatisticsDecoder decoder =
@@ -44,6 +42,12 @@ record PartitionColumn(
     return !footer.rowGroups().stream()
         .map(rowGroup -> decoder.decodeChunkBounds(rowGroup.getChunk(stored.requireLeaf())))
         .allMatch(bounds -> containsBounds(partition, bounds));
+  }
+
+  /** A writer that stores field ids has derived the bucket from the rows. */
+  boolean isDerivedBucket(ParquetFooter footer) {
+    return FileSelector.getBucketCount(field, source) > 0
+        && footer.fields().stream().anyMatch(other -> other.fieldId() == source.fieldId());
   }
 
   /** Reads the column, and returns whether each value belongs to the partition. */

@@ -2,24 +2,34 @@ package io.crossdock.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
+import java.util.Map;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
 /** The form of a table's metadata that other Iceberg readers receive. */
 public final class PortableMetadata {
   private PortableMetadata() {}
 
   /**
-   * Returns {@code metadataJson} with file deletion disabled, which versions of earlier releases
-   * permit, and with the transform void in each partition field by which a reader prunes matching
-   * files.
+   * Returns the metadata of {@code table} with file deletion disabled, which versions of earlier
+   * releases permit, and with the transform void in each partition field by which a reader prunes
+   * matching files.
+   *
+   * @param stagingLocation where the client writes; null if a stream maintains the table
    */
-  public static String convertMetadata(IcebergTable table, String metadataJson) throws IOException {
-    JsonNode root = JsonUtil.mapper().readTree(metadataJson);
+  public static String formatMetadata(IcebergTable table, @Nullable String stagingLocation) {
+    JsonNode root = JsonUtil.parse(TableMetadataParser.toJson(table.getMetadata()), node -> node);
     root.withObjectProperty("properties").put(TableProperties.GC_ENABLED, "false");
+    if (stagingLocation != null) {
+      getWriterProperties(stagingLocation).forEach(root.withObjectProperty("properties")::put);
+      if (!needsVersion3(table)) {
+        ((ObjectNode) root).put(TableProperties.FORMAT_VERSION, 2).remove("next-row-id");
+      }
+    }
     for (JsonNode spec : root.path("partition-specs")) {
       for (JsonNode field : spec.path("fields")) {
         if (isPrunedWrongly(table.getMetadata(), field)) {
@@ -28,6 +38,28 @@ public final class PortableMetadata {
       }
     }
     return root.toString();
+  }
+
+  /**
+   * A commit reads the client's manifests only to find the changed files, so merging them is
+   * useless.
+   */
+  static Map<String, String> getWriterProperties(String stagingLocation) {
+    return Map.of(
+        TableProperties.WRITE_DATA_LOCATION,
+        stagingLocation,
+        TableProperties.WRITE_METADATA_LOCATION,
+        stagingLocation,
+        TableProperties.MANIFEST_MERGE_ENABLED,
+        "false");
+  }
+
+  /** PyIceberg 0.11 cannot write version 3, and Trino 476 cannot read it. */
+  private static boolean needsVersion3(IcebergTable table) {
+    return table.streamDeleteFiles().findAny().isPresent()
+        || table.getMetadata().schemas().stream()
+            .flatMap(schema -> schema.columns().stream())
+            .anyMatch(field -> field.initialDefault() != null || field.writeDefault() != null);
   }
 
   private static boolean isPrunedWrongly(TableMetadata metadata, JsonNode partitionField) {

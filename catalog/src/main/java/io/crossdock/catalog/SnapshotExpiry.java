@@ -73,12 +73,21 @@ final class SnapshotExpiry {
     manifests.forEach(manifest -> unlistedManifests.remove(manifest.getFile().path()));
   }
 
-  /** A snapshot reaches nothing that was added with a higher sequence number than its own. */
+  /**
+   * A snapshot reaches nothing that was added with a higher sequence number than its own. If it is
+   * newer than all expired ones, it shares with them only what its parent has.
+   */
   private Collection<Manifest> listRetainedManifests(long minSequenceNumber) {
     Map<String, Manifest> manifests = new HashMap<>();
+    long lastExpiredNumber =
+        expiredSnapshots.stream().mapToLong(Snapshot::sequenceNumber).max().orElse(0);
     ConcurrentCalls.mapLazily(
             table.current().snapshots().stream()
                 .filter(snapshot -> snapshot.sequenceNumber() >= minSequenceNumber)
+                .filter(snapshot ->
+                    snapshot.sequenceNumber() <= lastExpiredNumber
+                        || snapshot.parentId() == null
+                        || table.current().snapshot(snapshot.parentId()) == null)
                 .toList(),
             table::listManifests)
         .flatMap(List::stream)

@@ -3,6 +3,7 @@ package io.crossdock.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.util.SnapshotUtil;
 
 /**
  * The versions that statements replaced, as the properties of a table record them. Each keeps its
@@ -24,8 +26,12 @@ import org.apache.iceberg.TableProperties;
 public final class TableHistory {
   static final String PROPERTY_PREFIX = "crossdock.history.v1.";
   static final int MAX_POINT_COUNT = 100;
+
+  /** Each adds about 700 bytes to the metadata file of every commit. */
+  static final int MAX_ANCESTOR_COUNT = 1000;
+
   private static final int ALWAYS_KEPT_POINT_COUNT = 20;
-  private static final Duration DEFAULT_RETENTION = Duration.ofDays(3);
+  static final Duration DEFAULT_RETENTION = Duration.ofDays(3);
   static final String POINTS_PROPERTY = PROPERTY_PREFIX + "restore-points";
 
   /** The number of the last version in which a stream added rows that no rollback has undone. */
@@ -59,6 +65,23 @@ public final class TableHistory {
    */
   public List<RestorePoint> listVersions() {
     return Stream.concat(listReplacedVersions().stream(), findCurrentVersion().stream()).toList();
+  }
+
+  /**
+   * Returns the snapshots that incremental readers need, the newest first: every one within the
+   * retention, if the table sets that option.
+   */
+  Stream<Snapshot> streamRecentAncestors(Instant now) {
+    long cutoffMillis = now.minus(getRetention()).toEpochMilli();
+    return metadata.currentSnapshot() == null
+            || !metadata.properties().containsKey(TableProperties.MAX_SNAPSHOT_AGE_MS)
+            || getRetention().isZero()
+        ? Stream.empty()
+        : Streams.stream(
+                SnapshotUtil.ancestorsOf(
+                    metadata.currentSnapshot().snapshotId(), metadata::snapshot))
+            .limit(MAX_ANCESTOR_COUNT)
+            .takeWhile(snapshot -> snapshot.timestampMillis() > cutoffMillis);
   }
 
   /** Returns when the oldest replaced version was replaced. */

@@ -286,6 +286,10 @@ public final class TableStore implements ScanPlanner {
         });
   }
 
+  MetadataFiles getMetadataFiles() {
+    return metadataFiles;
+  }
+
   BlobStore getBlobStore() {
     return blobStore;
   }

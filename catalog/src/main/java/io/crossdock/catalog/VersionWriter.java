@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -95,6 +96,7 @@ final class VersionWriter {
     long firstRetainedVersion = getBaseVersion() - 2L * retainedSnapshotCount;
     return writeVersion(
         retainedSnapshotCount,
+        _ -> true,
         () ->
             Stream.concat(
                     selectVersionsBefore(listing.get().orElse(List.of()), firstRetainedVersion),
@@ -160,7 +162,14 @@ final class VersionWriter {
                 .map(TableMetadata.MetadataLogEntry::file)
                 .filter(staged::ownsFile)
                 .toList();
-    return writeVersion(1, () -> oldFiles);
+    // No other transaction may see a snapshot between two statements of this one.
+    return writeVersion(
+        1,
+        snapshot ->
+            (isBaseCommitted || !snapshot.equals(base.getMetadata().currentSnapshot()))
+                && !(edit instanceof TableEdit.ExpireSnapshots(Instant cutoff)
+                    && Instant.ofEpochMilli(snapshot.timestampMillis()).isBefore(cutoff)),
+        () -> oldFiles);
   }
 
   /** An edit that writes no rows keeps their snapshot id, even if it has rewritten manifests. */
@@ -273,12 +282,19 @@ final class VersionWriter {
         && staged.ownsFile(manifest.path());
   }
 
+  /** {@code ancestorFilter} ends the snapshots that are kept for incremental readers. */
   private TableStore.PreparedVersion writeVersion(
-      int retainedSnapshotCount, Supplier<List<String>> oldVersions) {
+      int retainedSnapshotCount,
+      Predicate<Snapshot> ancestorFilter,
+      Supplier<List<String>> oldVersions) {
     Set<Long> retainedIds = new HashSet<>();
     SnapshotUtil.currentAncestorIds(staged.getTable()).stream()
         .limit(retainedSnapshotCount)
         .forEach(retainedIds::add);
+    new TableHistory(staged.current())
+        .streamRecentAncestors(Instant.now())
+        .takeWhile(ancestorFilter)
+        .forEach(snapshot -> retainedIds.add(snapshot.snapshotId()));
     restorePoints.forEach(point -> retainedIds.add(point.storedSnapshotId()));
     Set<String> unreferencedFiles = SnapshotExpiry.expireSnapshots(staged, retainedIds);
     TableStore.PreparedVersion written = staged.writeVersion();

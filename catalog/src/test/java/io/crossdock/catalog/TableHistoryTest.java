@@ -26,7 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TableHistoryTest {
   @TempDir Path directory;
@@ -74,8 +74,11 @@ class TableHistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void keepsExactlyTheFilesOfRetainedVersions(int seed) throws IOException {
+  @CsvSource({"1,false", "2,false", "3,true"})
+  void keepsExactlyTheFilesOfRetainedVersions(int seed, boolean setsRetention) throws IOException {
+    if (setsRetention) {
+      commitEdit(new TableEdit.SetOptions(Map.of("snapshot_retention", "1 hour")));
+    }
     Random random = new Random(seed);
     commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
     for (int step = 0; step < 200; step++) {
@@ -223,5 +226,18 @@ class TableHistoryTest {
     assertThat(listVersions()).hasSize(5);
     assertThat(listVersions().getLast().validFrom()).isBeforeOrEqualTo(Instant.now());
     assertThat(new TableStore(blobStore).loadTable(location).countRows()).isEqualTo(2);
+  }
+
+  @Test
+  void explicitRetentionKeepsTheSnapshotsOfStreamCommitsUntilAnErasure() throws IOException {
+    commitEdit(new TableEdit.SetOptions(Map.of("snapshot_retention", "1 hour")));
+    for (int i = 0; i < 12; i++) {
+      commitVersion(store.prepareCommitAndExpire(location, createChange(List.of(), false), 2));
+    }
+    assertThat(store.loadTable(location).getMetadata().snapshots()).hasSize(12);
+
+    commitEdit(new TableEdit.ExpireSnapshots(Instant.MAX));
+
+    assertThat(store.loadTable(location).getMetadata().snapshots()).hasSize(1);
   }
 }

@@ -2,8 +2,15 @@ package io.crossdock.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Stage;
+import io.crossdock.rpc.RecordCodec;
+import io.crossdock.vector.DataType;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -14,9 +21,30 @@ class StoredSchemaTest {
       Set.of(
           "EvaluationContext.functionVersion: int",
           "EvaluationContext.isStream: Boolean",
-          "Stage.cacheLayout: String",
           "StreamPlan.aggregation: AggregationPlan",
           "StreamPlan.input: PlanNode");
+
+  /** The decoder ignores these components. Each has a test below. */
+  private static final Set<String> IGNORED_LINES = Set.of("Stage.cacheLayout: String");
+
+  private record CachedStage(
+      int id,
+      PlanNode root,
+      List<Column> partitionKeys,
+      int partitionCount,
+      boolean isIndeterminate,
+      boolean keepsPages,
+      String cacheLayout) {}
+
+  /** The third release, too, ran such a stage of a durable job without its cache. */
+  @Test
+  void aStageOfThePartitionCacheBecomesAnOrdinaryShuffle() {
+    List<Column> keys = List.of(new Column(1, "id", DataType.BIGINT));
+    PlanNode root = new PlanNode.ExchangeRead(0, keys, false);
+    byte[] stored = RecordCodec.encode(new CachedStage(1, root, keys, 8, false, true, "layout"));
+    assertThat(RecordCodec.decode(stored, Stage.class))
+        .isEqualTo(new Stage(1, root, keys, 8, false, null, true, null));
+  }
 
   @Test
   void keepsEveryNameAndTypeOfTheThirdRelease() throws Exception {
@@ -27,6 +55,11 @@ class StoredSchemaTest {
         .isNotEmpty()
         .filteredOn(line -> !currentLines.contains(line))
         .as("released names that need a @TypeTag or a migration")
-        .isSubsetOf(MIGRATED_LINES);
+        .isSubsetOf(Sets.union(MIGRATED_LINES, IGNORED_LINES));
+    for (String ignored : IGNORED_LINES) {
+      assertThat(currentLines)
+          .as("a component with an ignored name would receive the stored values")
+          .noneMatch(line -> line.startsWith(ignored.substring(0, ignored.indexOf(' '))));
+    }
   }
 }

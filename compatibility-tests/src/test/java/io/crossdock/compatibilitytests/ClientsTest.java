@@ -494,6 +494,18 @@ class ClientsTest {
   }
 
   @Test
+  void servesSuperset() {
+    Prerequisites.requireProgram(
+        "test -x \"${CROSSDOCK_SUPERSET_PYTHON:?}\"", "Superset as .ci/run does");
+    CommandResult result =
+        cluster.runClient(
+            SqlResources.readText("clients/superset_client.py"),
+            System.getenv("CROSSDOCK_SUPERSET_PYTHON"),
+            "-");
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+  }
+
+  @Test
   void servesPsqlOdbc() {
     Prerequisites.requireProgram(
         "/usr/bin/python3 -c 'import pyodbc; assert \"PostgreSQL Unicode\" in pyodbc.drivers()'",

@@ -197,6 +197,8 @@ class HttpEndpointsTest {
   @ValueSource(
       strings = {
         "check_finished_jobs",
+        "check_statement_rows",
+        "check_many_workers",
         "check_running_job",
         "check_other_role",
         "check_time_breakdown"
@@ -210,7 +212,7 @@ class HttpEndpointsTest {
   void showsFaultsInABrowser() {
     CommandResult result =
         cluster.runClient(
-            "{\"hub_id\": 1}\n",
+            "{\"hub_id\": 1}\n{\"hub_id\": \"x\"}\nnot JSON\n",
             LocalCluster.getLauncher(),
             "cluster",
             "send-events",
@@ -222,8 +224,22 @@ class HttpEndpointsTest {
 
   @Test
   @Order(Order.DEFAULT + 2)
-  void listsALostWorkerAfterAMasterRestart() throws Exception {
+  void listsAnInterruptedQueryAndALostWorkerAfterAMasterRestart() throws Exception {
+    Future<?> query =
+        Tasks.startTask(
+            "query",
+            () ->
+                cluster.queryRows(
+                    "SELECT sum(x % 7) AS interrupted_sum FROM generate_series(1, 1000000000000) g(x)"));
+    TestCluster.waitUntil(
+        "master-1 has reported the query several times",
+        () ->
+            !cluster
+                .queryRows(
+                    "SELECT 1 FROM system.jobs WHERE kind = 'query' AND state = 'running' AND elapsed_ms > 6000")
+                .isEmpty());
     cluster.killNode("master-1");
+    assertThatThrownBy(query::get).hasMessageContaining("I/O error");
     cluster.killNode("worker-1");
     cluster.startNodes("master-1");
     TestCluster.waitUntil(
@@ -232,6 +248,8 @@ class HttpEndpointsTest {
             sendRequest(createRequest("/api/nodes", adminCredentials))
                 .body()
                 .contains("\"name\":\"worker-1\",\"role\":\"worker\",\"state\":\"lost\""));
+    cluster.startNodes("worker-1");
+    runBrowserCheck("check_interrupted_query");
   }
 
   /** Calls a function of the browser client with the process ids of {@code nodeNames}. */

@@ -5,16 +5,20 @@ import io.crossdock.exchange.SegmentMessage.PageHeader;
 import io.crossdock.exchange.SegmentMessage.ReadBlocks;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.Lane;
+import io.crossdock.storage.IoClass;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -25,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Prefetches and verifies the blocks of a list of segments. One request covers many segments of one
  * source. All copies of a segment have the same frames in the same order, so after a failure the
  * next copy continues at the same frame, and each block is returned exactly once. A segment without
- * a readable copy waits for a replacement from the feed, while the others are read.
+ * a readable copy waits for a replacement from the feed, while the others are read. A query also
+ * leaves a holder that has not failed if the feed supersedes its segment, because it may be frozen.
  */
 final class BlockFetcher {
   /** A page stays below half of G1's smallest region, so that it is not a humongous object. */
@@ -55,6 +60,9 @@ final class BlockFetcher {
     }
   }
 
+  /** A request for the first cursors of {@code queue}. */
+  private record Request(ReadBlocks message, Deque<Cursor> queue, List<Cursor> cursors) {}
+
   private final SegmentFeed feed;
   private final Function<SegmentRef, List<BlockSource>> sourceLister;
   private final ReadOptions options;
@@ -67,6 +75,7 @@ final class BlockFetcher {
   private final Deque<Deque<Cursor>> idleQueues = new ArrayDeque<>();
 
   private final Map<Cursor, SegmentLostException> unreadableCursors = new LinkedHashMap<>();
+  private final Set<Request> pendingRequests = Collections.newSetFromMap(new IdentityHashMap<>(4));
   private final Deque<Block> readyBlocks = new ArrayDeque<>();
   private CompletableFuture<?> feedChange;
   private long readyBytes;
@@ -94,7 +103,12 @@ final class BlockFetcher {
 
   /** Takes new segments and replacements from the feed, and returns whether there were any. */
   private boolean pollFeed() {
+    CompletableFuture<?> previousChange = feedChange;
     feedChange = feed.getChangeFuture();
+    boolean hasAbandonedReads =
+        feedChange != previousChange
+            && options.ioClass() == IoClass.QUERY
+            && abandonSupersededReads();
     List<Cursor> cursors = new ArrayList<>();
     for (SegmentRef segment : feed.pollSegments()) {
       cursors.add(new Cursor(segment, sourceLister.apply(segment)));
@@ -114,10 +128,36 @@ final class BlockFetcher {
       cursors.getLast().frameCount = unreadable.frameCount;
     }
     addQueues(cursors);
-    return !cursors.isEmpty();
+    return hasAbandonedReads || !cursors.isEmpty();
   }
 
-  private void addQueues(List<Cursor> cursors) {
+  /** Returns whether segments must be requested again, because their request was abandoned. */
+  private boolean abandonSupersededReads() {
+    for (Request request : List.copyOf(pendingRequests)) {
+      if (request.queue().stream().anyMatch(cursor -> feed.isSuperseded(cursor.segment))) {
+        removeRequest(request);
+        idleQueues.add(request.queue());
+      }
+    }
+    List<Cursor> superseded =
+        idleQueues.stream()
+            .flatMap(Deque::stream)
+            .filter(cursor -> feed.isSuperseded(cursor.segment))
+            .toList();
+    superseded.forEach(cursor -> markUnreadable(cursor, "its holder does not answer"));
+    idleQueues.forEach(queue -> queue.removeAll(superseded));
+    idleQueues.removeIf(Deque::isEmpty);
+    return !idleQueues.isEmpty();
+  }
+
+  /** Returns false if the request has been abandoned. */
+  private boolean removeRequest(Request request) {
+    boolean isPending = pendingRequests.remove(request);
+    requestedBytes -= isPending ? request.message().maxBytes() : 0;
+    return isPending;
+  }
+
+  private Collection<Deque<Cursor>> groupBySource(Collection<Cursor> cursors) {
     Map<Object, Deque<Cursor>> queues = new LinkedHashMap<>();
     for (Cursor cursor : cursors) {
       if (cursor.sources.isEmpty()) {
@@ -127,8 +167,13 @@ final class BlockFetcher {
         queues.computeIfAbsent(queueKey, _ -> new ArrayDeque<>()).add(cursor);
       }
     }
+    return queues.values();
+  }
+
+  private void addQueues(List<Cursor> cursors) {
+    Collection<Deque<Cursor>> queues = groupBySource(cursors);
     // Concurrent readers start at different holders.
-    List<Deque<Cursor>> shuffledQueues = new ArrayList<>(queues.values());
+    List<Deque<Cursor>> shuffledQueues = new ArrayList<>(queues);
     Collections.shuffle(shuffledQueues, ThreadLocalRandom.current());
     idleQueues.addAll(shuffledQueues);
     unrequestedQueueCount += queues.size();
@@ -141,7 +186,7 @@ final class BlockFetcher {
   }
 
   synchronized @Nullable Block pollBlock() {
-    if (feedChange.isDone() && needsFeed()) {
+    if (feedChange.isDone()) {
       startRequests();
     }
     if (failure != null) {
@@ -179,7 +224,7 @@ final class BlockFetcher {
     if (blockingFuture == null) {
       blockingFuture = new CompletableFuture<>();
     }
-    return blockingFuture;
+    return CompletableFuture.anyOf(blockingFuture, feedChange);
   }
 
   private boolean isBlocked() {
@@ -194,7 +239,7 @@ final class BlockFetcher {
     try {
       do {
         requestPages();
-      } while (failure == null && !isClosed && needsFeed() && pollFeed());
+      } while (failure == null && !isClosed && (needsFeed() || feedChange.isDone()) && pollFeed());
     } catch (SegmentLostException e) {
       failure = e;
     }
@@ -212,7 +257,7 @@ final class BlockFetcher {
               .limit(MAX_SEGMENTS_PER_REQUEST)
               .takeWhile(cursor -> cursor.sources.element().equals(source))
               .toList();
-      ReadBlocks request =
+      ReadBlocks message =
           new ReadBlocks(
               cursors.stream().map(cursor -> cursor.segment.id()).toList(),
               cursors.stream().mapToInt(cursor -> cursor.frameCount).toArray(),
@@ -221,15 +266,17 @@ final class BlockFetcher {
               options.blockNumbers(),
               getNextPageBytes(),
               options.ioClass());
-      requestedBytes += request.maxBytes();
+      Request request = new Request(message, queue, cursors);
+      pendingRequests.add(request);
+      requestedBytes += message.maxBytes();
       unrequestedQueueCount = Math.max(0, unrequestedQueueCount - 1);
-      CompletableFuture<BlockPage> page = source.readPage(request, selectLane());
+      CompletableFuture<BlockPage> page = source.readPage(message, selectLane());
       if (page.state() == Future.State.SUCCESS) {
-        finishRequest(request, queue, cursors, page.resultNow(), null);
+        finishRequest(request, page.resultNow(), null);
       } else if (page.state() == Future.State.FAILED) {
-        finishRequest(request, queue, cursors, null, page.exceptionNow());
+        finishRequest(request, null, page.exceptionNow());
       } else {
-        page.whenComplete((result, cause) -> handleReply(request, queue, cursors, result, cause));
+        page.whenComplete((result, cause) -> handleReply(request, result, cause));
       }
     }
   }
@@ -240,15 +287,10 @@ final class BlockFetcher {
         : options.lane();
   }
 
-  private void handleReply(
-      ReadBlocks request,
-      Deque<Cursor> queue,
-      List<Cursor> cursors,
-      @Nullable BlockPage page,
-      @Nullable Throwable cause) {
+  private void handleReply(Request request, @Nullable BlockPage page, @Nullable Throwable cause) {
     synchronized (this) {
       try {
-        finishRequest(request, queue, cursors, page, cause);
+        finishRequest(request, page, cause);
         startRequests();
       } catch (RuntimeException e) {
         failure = e;
@@ -269,16 +311,12 @@ final class BlockFetcher {
     future.complete(null);
   }
 
-  private void finishRequest(
-      ReadBlocks request,
-      Deque<Cursor> queue,
-      List<Cursor> cursors,
-      @Nullable BlockPage page,
-      @Nullable Throwable cause) {
-    requestedBytes -= request.maxBytes();
-    if (isClosed) {
+  private void finishRequest(Request request, @Nullable BlockPage page, @Nullable Throwable cause) {
+    if (!removeRequest(request) || isClosed) {
       return;
     }
+    Deque<Cursor> queue = request.queue();
+    List<Cursor> cursors = request.cursors();
     if (page == null) {
       String error = Failures.unwrap(Objects.requireNonNull(cause)).toString();
       cursors.forEach(cursor -> moveToNextSource(cursor, error));
@@ -288,7 +326,10 @@ final class BlockFetcher {
     if (!unreadableCursors.isEmpty()) {
       queue.removeIf(cursor -> cursor.sources.isEmpty());
     }
-    if (!queue.isEmpty()) {
+    if (hasFailedCopy && !options.isOrdered()) {
+      // The next sources of the segments can differ, and are then read concurrently.
+      idleQueues.addAll(groupBySource(queue));
+    } else if (!queue.isEmpty()) {
       idleQueues.add(queue);
     }
   }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param blockNumbers the ascending numbers, within the partitions, of the blocks to read; null for
  *     all
  * @param lane the network priority of remote reads
+ * @param route the relays to try before the holders, or null
  */
 public record ReadOptions(
     int firstPartition,
@@ -22,7 +23,8 @@ public record ReadOptions(
     boolean isOrdered,
     int prefetchBytes,
     int @Nullable [] blockNumbers,
-    Lane lane) {
+    Lane lane,
+    @Nullable RelayRoute route) {
   public ReadOptions(
       int firstPartition,
       int endPartition,
@@ -37,7 +39,8 @@ public record ReadOptions(
         isOrdered,
         prefetchBytes,
         blockNumbers,
-        Lanes.getLane(ioClass));
+        Lanes.getLane(ioClass),
+        null);
   }
 
   public ReadOptions(
@@ -47,7 +50,31 @@ public record ReadOptions(
 
   public ReadOptions withLane(Lane newLane) {
     return new ReadOptions(
-        firstPartition, endPartition, ioClass, isOrdered, prefetchBytes, blockNumbers, newLane);
+        firstPartition,
+        endPartition,
+        ioClass,
+        isOrdered,
+        prefetchBytes,
+        blockNumbers,
+        newLane,
+        route);
+  }
+
+  /** Ignores a route that lacks some of the partitions. */
+  public ReadOptions withRoute(@Nullable RelayRoute newRoute) {
+    return newRoute == null
+            || newRoute.firstPartition() > firstPartition
+            || newRoute.endPartition() < endPartition
+        ? this
+        : new ReadOptions(
+            firstPartition,
+            endPartition,
+            ioClass,
+            isOrdered,
+            prefetchBytes,
+            blockNumbers,
+            lane,
+            newRoute);
   }
 
   /** Reads all partitions of all segments in order. */

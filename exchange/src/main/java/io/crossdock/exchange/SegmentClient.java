@@ -2,6 +2,7 @@ package io.crossdock.exchange;
 
 import io.crossdock.exchange.SegmentMessage.PageHeader;
 import io.crossdock.exchange.SegmentMessage.ReadBlocks;
+import io.crossdock.exchange.SegmentMessage.RelayBlocks;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -44,23 +46,28 @@ public final class SegmentClient {
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
   private static final Duration UNAVAILABLE_PERIOD = Duration.ofSeconds(30);
 
+  private static final Counter RELAY_FAILURE_COUNT = Counter.forName("relay_failure_count");
+
   private final Transport transport;
   private final BlobStore blobStore;
   private final IoScheduler ioScheduler;
   private final BlockPage.@Nullable SegmentLookup localSegments;
+  private final @Nullable SegmentRelay localRelay;
   private final Set<NodeAddress> suspectedWorkers = new HashSet<>();
   private final Set<NodeAddress> unprobedWorkers = ConcurrentHashMap.newKeySet();
   private final Map<NodeAddress, Long> unavailableUntilNanos = new ConcurrentHashMap<>();
 
   public SegmentClient(Transport transport, BlobStore blobStore, IoScheduler ioScheduler) {
-    this(transport, blobStore, ioScheduler, null);
+    this(transport, blobStore, ioScheduler, null, null);
   }
 
   SegmentClient(
       Transport transport,
       BlobStore blobStore,
       IoScheduler ioScheduler,
-      BlockPage.@Nullable SegmentLookup localSegments) {
+      BlockPage.@Nullable SegmentLookup localSegments,
+      @Nullable SegmentRelay localRelay) {
+    this.localRelay = localRelay;
     this.transport = transport;
     this.blobStore = blobStore;
     this.ioScheduler = ioScheduler;
@@ -75,12 +82,42 @@ public final class SegmentClient {
 
   /** Returns a reader of the segments that {@code feed} supplies, in the order of their arrival. */
   public SegmentReader openReader(SegmentFeed feed, List<DataType> types, ReadOptions options) {
-    return new SegmentReader(new BlockFetcher(feed, this::listSources, options), types);
+    return new SegmentReader(createFetcher(feed, options), types);
   }
 
   /** Returns a group of partitions that are expected to fit in {@code options.prefetchBytes()}. */
   public PartitionGroup openGroup(SegmentFeed feed, ReadOptions options) {
-    return new PartitionGroup(() -> new BlockFetcher(feed, this::listSources, options), options);
+    return new PartitionGroup(() -> createFetcher(feed, options), options);
+  }
+
+  private BlockFetcher createFetcher(SegmentFeed feed, ReadOptions options) {
+    RelayRoute route = options.route();
+    if (route == null) {
+      return new BlockFetcher(feed, this::listSources, options);
+    }
+    Map<NodeAddress, RelaySource> relays = new HashMap<>();
+    return new BlockFetcher(
+        feed,
+        segment -> {
+          List<BlockSource> sources = listSources(segment);
+          if (!sources.isEmpty()
+              && sources.getFirst() instanceof RemoteSource(_, NodeAddress holder)
+              && !isUnavailable(holder)) {
+            RelaySource relay =
+                relays.computeIfAbsent(
+                    route.selectRelay(holder), address -> new RelaySource(address, route));
+            relay.holders.put(segment.id(), holder);
+            sources.addFirst(relay);
+          }
+          return sources;
+        },
+        options);
+  }
+
+  BlockSource getSource(NodeAddress holder) {
+    return localSegments != null && holder.equals(transport.getLocalAddress())
+        ? new DirectSource(localSegments, ioScheduler)
+        : new RemoteSource(this, holder);
   }
 
   /** Fails the pending reads from a lost worker, and makes new reads skip it for a while. */
@@ -143,11 +180,8 @@ public final class SegmentClient {
     }
     List<BlockSource> sources = new ArrayList<>();
     for (NodeAddress holder : segment.holders()) {
-      if (localSegments != null && holder.equals(transport.getLocalAddress())) {
-        sources.addFirst(new DirectSource(localSegments, ioScheduler));
-      } else {
-        sources.add(new RemoteSource(this, holder));
-      }
+      BlockSource source = getSource(holder);
+      sources.add(source instanceof DirectSource ? 0 : sources.size(), source);
     }
     if (segment.blobLocation() != null) {
       // The blob store always has the segment, so a worker that may be frozen is not worth waiting
@@ -174,20 +208,67 @@ public final class SegmentClient {
   private record RemoteSource(SegmentClient client, NodeAddress address) implements BlockSource {
     @Override
     public CompletableFuture<BlockPage> readPage(ReadBlocks request, Lane lane) {
-      if (client.isUnavailable(address)) {
-        return CompletableFuture.failedFuture(
-            new IOException("worker %s is lost".formatted(address)));
+      return client.requestPage(address, request, request.ioClass(), lane, READ_TIMEOUT);
+    }
+  }
+
+  /** A relay of one reader, which calls it under its lock. */
+  private final class RelaySource implements BlockSource {
+    final Map<SegmentId, NodeAddress> holders = new HashMap<>();
+    private final NodeAddress address;
+    private final RelayRoute route;
+    private volatile @Nullable Throwable failure;
+
+    RelaySource(NodeAddress address, RelayRoute route) {
+      this.address = address;
+      this.route = route;
+    }
+
+    @Override
+    public CompletableFuture<BlockPage> readPage(ReadBlocks read, Lane lane) {
+      Throwable earlierFailure = failure;
+      if (earlierFailure != null) {
+        return CompletableFuture.failedFuture(earlierFailure);
       }
-      Connection connection = client.transport.getConnection(address);
-      client.probeSuspect(address);
-      return connection
-          .request(lane, request, PageHeader.class, READ_TIMEOUT)
-          .thenApply(response -> {
-            String prefix = request.ioClass().name().toLowerCase(Locale.ROOT) + "_shuffle_";
-            Counter.forName(prefix + "received_bytes").add(response.payload().length);
-            Counter.forName(prefix + "requests").add(1);
-            return new BlockPage(response.message(), List.of(ByteBuffer.wrap(response.payload())));
+      RelayBlocks request =
+          new RelayBlocks(
+              read,
+              read.segments().stream().map(holders::get).toList(),
+              route.firstPartition(),
+              route.endPartition(),
+              lane);
+      if (localRelay != null && address.equals(transport.getLocalAddress())) {
+        // Completing a slice calls its other readers, so this reader's lock must not be held.
+        SegmentRelay relay = localRelay;
+        return CompletableFuture.supplyAsync(() -> relay.readPage(request))
+            .thenCompose(page -> page);
+      }
+      return requestPage(
+              address, request, read.ioClass(), lane, Duration.ofMillis(route.timeoutMillis()))
+          .whenComplete((_, cause) -> {
+            if (cause != null) {
+              failure = cause;
+              RELAY_FAILURE_COUNT.add(1);
+            }
           });
     }
+  }
+
+  private CompletableFuture<BlockPage> requestPage(
+      NodeAddress address, SegmentMessage request, IoClass ioClass, Lane lane, Duration timeout) {
+    if (isUnavailable(address)) {
+      return CompletableFuture.failedFuture(
+          new IOException("worker %s is lost".formatted(address)));
+    }
+    Connection connection = transport.getConnection(address);
+    probeSuspect(address);
+    return connection
+        .request(lane, request, PageHeader.class, timeout)
+        .thenApply(response -> {
+          String prefix = ioClass.name().toLowerCase(Locale.ROOT) + "_shuffle_";
+          Counter.forName(prefix + "received_bytes").add(response.payload().length);
+          Counter.forName(prefix + "requests").add(1);
+          return new BlockPage(response.message(), List.of(ByteBuffer.wrap(response.payload())));
+        });
   }
 }

@@ -23,6 +23,11 @@ public interface SegmentFeed {
    */
   @Nullable SegmentRef findReplacement(SegmentRef segment, SegmentLostException cause);
 
+  /** Returns whether {@link #findReplacement} would return a segment with another first holder. */
+  default boolean isSuperseded(SegmentRef segment) {
+    return false;
+  }
+
   /** Returns a future that completes at the next arrival or replacement. It never fails. */
   CompletableFuture<?> getChangeFuture();
 

@@ -1,19 +1,31 @@
 package io.crossdock.exchange;
 
-import java.util.regex.Pattern;
+import com.google.common.base.CharMatcher;
 
 /**
  * Names a segment in the whole cluster. An id is never reused for other contents, so {@code name}
  * includes the epoch and the attempt or checkpoint id. Both parts become a file name.
  */
 public record SegmentId(String jobId, String name) {
-  private static final Pattern PART = Pattern.compile("[A-Za-z0-9_.:-]{1,120}");
+  private static final int MAX_PART_LENGTH = 120;
+  private static final CharMatcher PART_CHARACTERS =
+      CharMatcher.inRange('a', 'z')
+          .or(CharMatcher.inRange('A', 'Z'))
+          .or(CharMatcher.anyOf("0123456789_.:-"))
+          .precomputed();
 
   public SegmentId {
-    if (!PART.matcher(jobId).matches() || !PART.matcher(name).matches()) {
+    if (!isValidPart(jobId) || !isValidPart(name)) {
       throw new IllegalArgumentException(
-          "jobId '%s' and name '%s' must each match %s".formatted(jobId, name, PART));
+          "jobId '%s' and name '%s' must each match [A-Za-z0-9_.:-]{1,%d}"
+              .formatted(jobId, name, MAX_PART_LENGTH));
     }
+  }
+
+  private static boolean isValidPart(String part) {
+    return !part.isEmpty()
+        && part.length() <= MAX_PART_LENGTH
+        && PART_CHARACTERS.matchesAllOf(part);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crossdock.exchange;
 
+import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.IoClass;
 import java.util.List;
@@ -23,6 +24,16 @@ sealed interface SegmentMessage {
       int @Nullable [] blockNumbers,
       int maxBytes,
       IoClass ioClass)
+      implements SegmentMessage {}
+
+  /**
+   * Like {@code read}, for segments that other workers hold.
+   *
+   * @param holders the holder of each segment
+   * @param firstPartition with {@code endPartition}, what the receiver fetches for all its readers
+   */
+  record RelayBlocks(
+      ReadBlocks read, List<NodeAddress> holders, int firstPartition, int endPartition, Lane lane)
       implements SegmentMessage {}
 
   /**

@@ -53,6 +53,7 @@ public final class SegmentStore implements AutoCloseable {
   private final PeerSelector peers;
   private final SegmentReplicator replicator;
   private final SegmentClient client;
+  private final SegmentRelay relay;
 
   /** By job id, then by name. Guarded by this. */
   private final Map<String, Map<String, StoredSegment>> segments = new HashMap<>();
@@ -90,7 +91,9 @@ public final class SegmentStore implements AutoCloseable {
             (segment, holder) ->
                 (segment.isReplica() ? orphanListener : replicaListener)
                     .accept(segment.getId(), holder));
-    client = new SegmentClient(transport, blobStore, ioScheduler, this::getReadableSegment);
+    relay = new SegmentRelay(holder -> getClient().getSource(holder), ioScheduler, memoryPool);
+    client = new SegmentClient(transport, blobStore, ioScheduler, this::getReadableSegment, relay);
+    timer.scheduleWithFixedDelay(relay::expireSlices, 500, 500, TimeUnit.MILLISECONDS);
     transport.registerHandler(SegmentMessage.class, this::handleMessage);
   }
 
@@ -438,16 +441,21 @@ public final class SegmentStore implements AutoCloseable {
   private void handleMessage(SegmentMessage message, MessageContext context) {
     switch (message) {
       case ReadBlocks request ->
-          BlockPage.read(request, this::getReadableSegment, resources.ioScheduler())
-              .thenAccept(
-                  page -> context.reply(page.header(), page.frames().toArray(ByteBuffer[]::new)))
-              .exceptionally(failure -> replyFailure(context, failure));
+          replyPage(
+              context, BlockPage.read(request, this::getReadableSegment, resources.ioScheduler()));
+      case SegmentMessage.RelayBlocks request -> replyPage(context, relay.readPage(request));
       case AppendReplica append ->
           appendReplica(append, context.getPayload())
               .thenAccept(context::reply)
               .exceptionally(failure -> replyFailure(context, failure));
       case DeleteReplicas(List<SegmentId> ids) -> ids.forEach(this::deleteReplica);
     }
+  }
+
+  private static void replyPage(MessageContext context, CompletableFuture<BlockPage> reading) {
+    reading
+        .thenAccept(page -> context.reply(page.header(), page.frames().toArray(ByteBuffer[]::new)))
+        .exceptionally(failure -> replyFailure(context, failure));
   }
 
   private static @Nullable Void replyFailure(MessageContext context, Throwable failure) {
@@ -491,6 +499,7 @@ public final class SegmentStore implements AutoCloseable {
   public void close() {
     resources.timer().shutdownNow();
     resources.memory().close();
+    relay.close();
   }
 
   /**

@@ -8,6 +8,7 @@ import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.TransportConfig;
+import io.crossdock.storage.Counter;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.LocalFiles;
 import io.crossdock.vector.BytesVector;
@@ -158,7 +159,8 @@ class SegmentStoreTest {
   }
 
   /** Supplies one segment, and its replacement once the test has completed that future. */
-  private record ReplacingFeed(SegmentFeed original, CompletableFuture<SegmentRef> replacement)
+  private record ReplacingFeed(
+      SegmentFeed original, CompletableFuture<SegmentRef> replacement, boolean supersedes)
       implements SegmentFeed {
     @Override
     public List<SegmentRef> pollSegments() {
@@ -176,9 +178,153 @@ class SegmentStoreTest {
     }
 
     @Override
-    public CompletableFuture<?> getChangeFuture() {
-      return replacement;
+    public boolean isSuperseded(SegmentRef segment) {
+      return supersedes && !replacement.getNow(segment).equals(segment);
     }
+
+    @Override
+    public CompletableFuture<?> getChangeFuture() {
+      return replacement.isDone() ? new CompletableFuture<>() : replacement;
+    }
+  }
+
+  /**
+   * Returns a transport whose connections stay in the listen queue, like those of a frozen worker.
+   */
+  private static NettyTransport bindFrozenNode() throws IOException {
+    return NettyTransport.bind(new TransportConfig(new NodeAddress("127.0.0.1", 0), "secret", 1));
+  }
+
+  @Test
+  void aQueryLeavesAFrozenHolderWhenItsSegmentIsSuperseded() throws IOException {
+    TestNode node = startNode();
+    try (NettyTransport frozen = bindFrozenNode()) {
+      SegmentRef original =
+          SegmentRef.of(new SegmentId("job", "a"), List.of(frozen.getLocalAddress()));
+      CompletableFuture<SegmentRef> rerun = new CompletableFuture<>();
+      SegmentReader reader =
+          node.store
+              .getClient()
+              .openReader(
+                  new ReplacingFeed(SegmentFeed.of(List.of(original)), rerun, true),
+                  TYPES,
+                  new ReadOptions(0, PARTITION_COUNT, IoClass.QUERY, false, 256 * 1024));
+      CompletableFuture<?> blocked = reader.getBlockingFuture();
+
+      rerun.complete(writeSegment(node, "b", 10, AWAITED));
+
+      assertThat(blocked).isDone();
+      assertThat(readValues(reader, Integer.MAX_VALUE))
+          .isEqualTo(getExpectedValues(10, 0, PARTITION_COUNT));
+      assertThat(reader.hasFailedCopy()).isFalse();
+    }
+  }
+
+  private static void assertRelayedPartition(
+      TestNode node, List<SegmentRef> segments, int blockCount, int partition, RelayRoute route) {
+    SegmentReader reader =
+        node.store
+            .getClient()
+            .openReader(
+                segments,
+                TYPES,
+                new ReadOptions(partition, partition + 1, IoClass.QUERY, false, 4 << 20)
+                    .withRoute(route));
+    assertThat(LongStream.of(readValues(reader, Integer.MAX_VALUE)).sorted().toArray())
+        .isEqualTo(
+            segments.stream()
+                .flatMapToLong(
+                    _ -> LongStream.of(getExpectedValues(blockCount, partition, partition + 1)))
+                .sorted()
+                .toArray());
+  }
+
+  @Test
+  void aRelayAsksEachHolderOnceForAllItsReaders() throws IOException {
+    List<SegmentRef> segments = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      segments.add(writeSegment(startNode(), "a" + index, 10, AWAITED));
+    }
+    TestNode relay = startNode();
+    TestNode reader = startNode();
+    RelayRoute route = new RelayRoute(List.of(relay.getAddress()), 1, PARTITION_COUNT, 60_000);
+    long previousCount = Counter.readValues().getOrDefault("query_shuffle_requests", 0L);
+
+    // All readers open before the first one is read, as the tasks of a stage do.
+    List<SegmentReader> readers =
+        IntStream.range(1, PARTITION_COUNT)
+            .mapToObj(partition ->
+                (partition == 1 ? relay : reader)
+                    .store
+                    .getClient()
+                    .openReader(
+                        segments,
+                        TYPES,
+                        new ReadOptions(partition, partition + 1, IoClass.QUERY, true, 4 << 20)
+                            .withRoute(route)))
+            .toList();
+
+    for (int partition = 1; partition < PARTITION_COUNT; partition++) {
+      long[] expected = getExpectedValues(10, partition, partition + 1);
+      assertThat(readValues(readers.get(partition - 1), Integer.MAX_VALUE))
+          .isEqualTo(segments.stream().flatMapToLong(_ -> LongStream.of(expected)).toArray());
+    }
+    assertThat(readers).noneMatch(SegmentReader::hasFailedCopy);
+    // 9 requests, or 6 more each time that the slices expire; direct reads need 24.
+    assertThat(Counter.readValues().get("query_shuffle_requests") - previousCount)
+        .isIn(9L, 15L, 21L);
+  }
+
+  @Test
+  void aReaderAsksTheHoldersIfItsRelayFails() throws IOException {
+    TestNode writer = startNode();
+    TestNode reader = startNode();
+    TestNode relay = startNode();
+    List<SegmentRef> segments =
+        List.of(
+            writeSegment(writer, "a", 10, AWAITED), writeSegment(startNode(), "b", 10, AWAITED));
+    RelayRoute route = new RelayRoute(List.of(relay.getAddress()), 0, PARTITION_COUNT, 60_000);
+
+    // 4.8 MB exceed the size of a slice.
+    assertRelayedPartition(
+        reader, List.of(writeSegment(writer, "large", 200, AWAITED)), 200, 2, route);
+    try (NettyTransport frozen = bindFrozenNode()) {
+      assertRelayedPartition(
+          reader,
+          segments,
+          10,
+          2,
+          new RelayRoute(List.of(frozen.getLocalAddress()), 0, PARTITION_COUNT, 50));
+    }
+    relay.transport.close();
+    assertRelayedPartition(reader, segments, 10, 2, route);
+  }
+
+  @Test
+  void aReaderContinuesAtTheHolderIfItsRelayIsLostBetweenPages() throws IOException {
+    SegmentRef segment = writeSegment(startNode(), "a", 80, AWAITED);
+    TestNode relay = startNode();
+    SegmentReader reader =
+        startNode()
+            .store
+            .getClient()
+            .openReader(
+                List.of(segment),
+                TYPES,
+                new ReadOptions(1, 4, IoClass.QUERY, false, 256 * 1024)
+                    .withRoute(
+                        new RelayRoute(List.of(relay.getAddress()), 0, PARTITION_COUNT, 60_000)));
+    long[] firstValues = readValues(reader, 3);
+
+    relay.transport.close();
+
+    assertThat(
+            LongStream.concat(
+                    LongStream.of(firstValues),
+                    LongStream.of(readValues(reader, Integer.MAX_VALUE)))
+                .toArray())
+        .isEqualTo(getExpectedValues(80, 1, 4));
+    assertThat(reader.hasFailedCopy()).isTrue();
   }
 
   private static SegmentReader openWaitingReader(
@@ -186,7 +332,7 @@ class SegmentStoreTest {
     return node.store
         .getClient()
         .openReader(
-            new ReplacingFeed(SegmentFeed.of(List.of(segment)), replacement),
+            new ReplacingFeed(SegmentFeed.of(List.of(segment)), replacement, false),
             TYPES,
             new ReadOptions(0, PARTITION_COUNT, IoClass.QUERY, false, 256 * 1024));
   }

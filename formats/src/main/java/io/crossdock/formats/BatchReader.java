@@ -11,4 +11,12 @@ public interface BatchReader {
 
   /** Returns null at the end. The batch has all columns, and is valid until the next call. */
   @Nullable RowBatch readBatch() throws IOException;
+
+  /**
+   * Like {@link #readBatch}, but never blocks. Returns null if the next record is not buffered, or
+   * only that method can read it or report its error.
+   */
+  default @Nullable RowBatch readBufferedBatch() throws IOException {
+    return null;
+  }
 }

@@ -18,6 +18,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a CSV or COPY text file. Every error names its line. */
@@ -40,6 +41,9 @@ public final class DelimitedReader implements BatchReader {
 
   /** The lines that {@code scanner} has consumed, and {@code parser} therefore does not count. */
   private long scannedLineCount;
+
+  /** Creating the error blocks, because it counts the lines before the part. */
+  private @Nullable Supplier<QueryException> valueError;
 
   /** Whether {@code parser} has consumed a part of the next record, or stopped within a line. */
   private boolean isParserAhead;
@@ -98,6 +102,18 @@ public final class DelimitedReader implements BatchReader {
   }
 
   @Override
+  public @Nullable RowBatch readBufferedBatch() throws IOException {
+    vectors.forEach(FlatVector::clear);
+    int rowCount = 0;
+    while (rowCount < RowBatch.MAX_ROW_COUNT
+        && input.hasBufferedBytes()
+        && tryAppendPlainRecord() > 0) {
+      rowCount++;
+    }
+    return rowCount == 0 || valueError != null ? null : new RowBatch(vectors, rowCount);
+  }
+
+  @Override
   public @Nullable RowBatch readBatch() throws IOException {
     vectors.forEach(FlatVector::clear);
     int rowCount = 0;
@@ -108,6 +124,8 @@ public final class DelimitedReader implements BatchReader {
         charCount += byteCount;
         rowCount++;
         continue;
+      } else if (valueError != null) {
+        throw valueError.get();
       }
       TextRecord record = readRecord();
       if (record == null) {
@@ -120,10 +138,13 @@ public final class DelimitedReader implements BatchReader {
     return rowCount == 0 ? null : new RowBatch(vectors, rowCount);
   }
 
-  /** Returns the bytes of the next record, or 0 if {@code parser} must read it. */
+  /**
+   * Returns the bytes of the next record, or 0 if {@code parser} must read it or after a {@code
+   * valueError}.
+   */
   private int tryAppendPlainRecord() throws IOException {
     long line = scannedLineCount + parser.getNextLine();
-    if (scanner == null || isParserAhead || isTitleOrHeader(line)) {
+    if (scanner == null || valueError != null || isParserAhead || isTitleOrHeader(line)) {
       return 0;
     }
     byte[] data = input.peekBytes();
@@ -145,7 +166,9 @@ public final class DelimitedReader implements BatchReader {
         }
         constraints.checkValue(columns.get(i), vector, vector.getSize() - 1);
       } catch (QueryException failure) {
-        throw input.createValueError(line, columns.get(i).name(), failure);
+        String columnName = columns.get(i).name();
+        valueError = () -> input.createValueError(line, columnName, failure);
+        return 0;
       }
     }
     input.skipToLine(end);

@@ -8,6 +8,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.encoding.ByteSink;
 import io.crossdock.vector.text.ColumnText;
+import io.crossdock.vector.text.Utf8;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,8 @@ public final class RowFormatter {
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   private static final byte[] END_MARKER = RecordParser.END_MARKER.getBytes(UTF_8);
+
+  private static final int SHORT_VALUE_BYTES = 3 * Long.BYTES;
 
   private final TextFormat format;
   private final ZoneId zone;
@@ -102,20 +105,41 @@ public final class RowFormatter {
   /** Appends the line of a selected {@code row}. */
   public void appendRow(int row) {
     for (int i = 0; i < texts.length; i++) {
-      for (int j = 0; i > 0 && j < delimiterBytes.length; j++) {
-        lines.write(delimiterBytes[j]);
-      }
       ColumnText text = texts[i];
       int length = text.locateRow(row);
+      byte[] data = text.getData();
+      int start = text.getStart(row);
+      boolean isLast = i == texts.length - 1;
+      byte terminator = isLast ? (byte) '\n' : delimiterBytes[0];
       if (length < 0) {
-        lines.write(nullBytes);
-      } else if (isPlainColumn[i]) {
-        lines.write(text.getData(), text.getStart(row), length);
+        appendTerminated(nullBytes, 0, nullBytes.length, terminator);
+      } else if (isPlainColumn[i] || !mayNeedEscaping(data, start, start + length)) {
+        appendTerminated(data, start, length, terminator);
       } else {
-        appendField(text.getData(), text.getStart(row), text.getStart(row) + length);
+        appendField(data, start, start + length);
+        lines.write(terminator);
+      }
+      if (delimiterBytes.length > 1 && !isLast) {
+        lines.write(delimiterBytes, 1, delimiterBytes.length - 1);
       }
     }
-    lines.write('\n');
+    if (texts.length == 0) {
+      lines.write('\n');
+    }
+  }
+
+  /** Copies a short value as three words, which takes a fraction of the time of a call. */
+  private void appendTerminated(byte[] data, int start, int length, byte terminator) {
+    int offset = lines.allocate(length + 1L);
+    byte[] output = lines.getBytes();
+    if (length <= SHORT_VALUE_BYTES && start <= data.length - SHORT_VALUE_BYTES) {
+      for (int i = 0; i < SHORT_VALUE_BYTES; i += Long.BYTES) {
+        Utf8.writeWord(output, offset + i, Utf8.readWord(data, start + i));
+      }
+    } else {
+      System.arraycopy(data, start, output, offset, length);
+    }
+    output[offset + length] = terminator;
   }
 
   /** Escapes the UTF-8 bytes without copying them, since a value can take much of the heap. */
@@ -178,7 +202,8 @@ public final class RowFormatter {
   }
 
   private static boolean equalsBytes(byte[] text, int start, int end, byte[] expected) {
-    return Arrays.equals(text, start, end, expected, 0, expected.length);
+    return end - start == expected.length
+        && Arrays.equals(text, start, end, expected, 0, expected.length);
   }
 
   private static boolean hasBytesAt(byte[] text, int textEnd, int offset, byte[] expected) {

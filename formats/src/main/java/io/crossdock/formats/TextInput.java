@@ -225,6 +225,16 @@ public final class TextInput extends Reader {
     return buffer;
   }
 
+  /** Returns whether {@link #peekBytes} would not block. */
+  public boolean hasBufferedBytes() {
+    return isAtEnd || limit - position >= MIN_BUFFERED_BYTES;
+  }
+
+  /** Blocks until {@link #hasBufferedBytes}. */
+  public void prefetchBytes() throws IOException {
+    fillBuffer(MIN_BUFFERED_BYTES);
+  }
+
   int getPosition() {
     return position;
   }

@@ -27,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,14 +148,8 @@ class FilePartTest {
                           : selectElement(random, List.copyOf(VALUES_BY_TYPE.keySet()))))
               .toList();
       String text = generateFile(random, format, columns);
-      Path file = Files.writeString(directory.resolve("input"), text);
-      Outcome expected =
-          readParts(
-              file,
-              List.of(FilePart.WHOLE_FILE),
-              (input, part) ->
-                  readRows(
-                      new DelimitedReader(input, part, format, columns, ZoneOffset.UTC, 0, false)));
+      Path file = directory.resolve("input");
+      Outcome expected = readWholeFile(file, text, format, columns);
       Outcome actual =
           readParts(
               file,
@@ -165,22 +160,42 @@ class FilePartTest {
       if (expected.errors().isEmpty()) {
         validFileCount++;
         assertThat(actual).as("seed %d:%n%s", seed, text).isEqualTo(expected);
-      } else if (expected.errors().getFirst().contains("invalid quoting")) {
-        // After a stray quote, a part can end before the line at which the whole file fails.
-        assertThat(actual.errors())
-            .as("seed %d:%n%s", seed, text)
-            .first()
-            .asString()
-            .containsPattern("invalid quoting|end marker");
       } else {
-        assertThat(actual.errors())
+        assertThat(actual.errors()).as("seed %d:%n%s", seed, text).isNotEmpty();
+        int lastLine = parseLineNumber(expected.errors().getFirst());
+        int firstLine = lastLine;
+        if (expected.errors().getFirst().contains("invalid quoting")) {
+          // A part can end inside the invalid record, and then reports an earlier line of it. The
+          // search for its end starts after the longest valid prefix that ends with a line feed.
+          List<String> lines = List.of(text.split("(?<=\\n)|(?<=\\r)(?!\\n)", -1));
+          while ((firstLine > 1 && lines.get(firstLine - 2).endsWith("\r"))
+              || !readWholeFile(
+                      file, String.join("", lines.subList(0, firstLine - 1)), format, columns)
+                  .errors()
+                  .isEmpty()) {
+            firstLine--;
+          }
+        }
+        assertThat(parseLineNumber(actual.errors().getFirst()))
             .as("seed %d:%n%s", seed, text)
-            .first()
-            .asString()
-            .startsWith(expected.errors().getFirst().split(":")[0] + ":");
+            .isBetween(firstLine, lastLine);
       }
     }
     assertThat(validFileCount).isBetween(SEED_COUNT / 3, SEED_COUNT - 1);
+  }
+
+  /** Writes {@code text} to {@code file}, and reads it with one character parser. */
+  private Outcome readWholeFile(
+      Path file, String text, TextFormat format, List<TableColumn> columns) throws IOException {
+    return readParts(
+        Files.writeString(file, text),
+        List.of(FilePart.WHOLE_FILE),
+        (input, part) ->
+            readRows(new DelimitedReader(input, part, format, columns, ZoneOffset.UTC, 0, false)));
+  }
+
+  private static int parseLineNumber(String error) {
+    return Integer.parseInt(error.substring(0, error.indexOf(':')).replaceAll("\\D", ""));
   }
 
   private static String generateFile(
@@ -324,7 +339,7 @@ class FilePartTest {
 
   static List<List<ScalarValue>> readRows(BatchReader reader) throws IOException {
     List<List<ScalarValue>> rows = new ArrayList<>();
-    for (RowBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
+    for (RowBatch batch = readNextBatch(reader); batch != null; batch = readNextBatch(reader)) {
       for (int i = 0; i < batch.rowCount(); i++) {
         int row = i;
         rows.add(batch.columns().stream().map(vector -> ScalarValue.readRow(vector, row)).toList());
@@ -340,5 +355,11 @@ class FilePartTest {
       trees.add(JsonRecords.MAPPER.readTree(objects.getBytes(trees.size())));
     }
     return trees;
+  }
+
+  /** Prefers the buffered records, as a scan does. */
+  private static @Nullable RowBatch readNextBatch(BatchReader reader) throws IOException {
+    RowBatch batch = reader.readBufferedBatch();
+    return batch != null ? batch : reader.readBatch();
   }
 }

@@ -1,6 +1,9 @@
 package io.crossdock.kafka;
 
-import java.lang.reflect.Field;
+import static io.crossdock.kafka.PrivateFields.createAccessError;
+import static io.crossdock.kafka.PrivateFields.readFieldPath;
+import static io.crossdock.kafka.PrivateFields.writeField;
+
 import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.nio.channels.SelectionKey;
@@ -113,35 +116,5 @@ public final class KafkaClients {
   private static void limitFirstReplies(Object selector) {
     ChannelBuilder builder = (ChannelBuilder) readFieldPath(selector, "channelBuilder");
     writeField(selector, "channelBuilder", new BoundedChannelBuilder(builder));
-  }
-
-  private static Object readFieldPath(Object root, String... fieldNames) {
-    try {
-      Object value = root;
-      for (String fieldName : fieldNames) {
-        value = getField(value, fieldName).get(value);
-      }
-      return value;
-    } catch (ReflectiveOperationException e) {
-      throw createAccessError(e);
-    }
-  }
-
-  private static void writeField(Object owner, String fieldName, Object value) {
-    try {
-      getField(owner, fieldName).set(owner, value);
-    } catch (ReflectiveOperationException e) {
-      throw createAccessError(e);
-    }
-  }
-
-  private static Field getField(Object owner, String fieldName) throws NoSuchFieldException {
-    Field field = owner.getClass().getDeclaredField(fieldName);
-    field.setAccessible(true);
-    return field;
-  }
-
-  private static IllegalStateException createAccessError(ReflectiveOperationException cause) {
-    return new IllegalStateException("unsupported version of kafka-clients", cause);
   }
 }

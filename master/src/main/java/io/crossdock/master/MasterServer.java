@@ -3,6 +3,7 @@ package io.crossdock.master;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.exchange.SegmentClient;
@@ -10,6 +11,7 @@ import io.crossdock.master.catalog.SnapshotExpirer;
 import io.crossdock.master.catalog.TableCompactor;
 import io.crossdock.master.catalog.TableMetadataBroadcast;
 import io.crossdock.master.history.ClusterHistory;
+import io.crossdock.master.history.InterruptedJobs;
 import io.crossdock.master.history.LoadSampler;
 import io.crossdock.master.job.DurableJobManager;
 import io.crossdock.master.migration.CatalogUpgrade;
@@ -40,7 +42,6 @@ import io.crossdock.metastore.lease.LeaseManager;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.metastore.warehouse.WriteIntent;
-import io.crossdock.protocol.EvictFiles;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
 import io.crossdock.rpc.Connection;
@@ -56,6 +57,7 @@ import io.crossdock.scheduler.admission.DemandQueue;
 import io.crossdock.scheduler.derived.DerivedCatalog;
 import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.scheduler.job.JobSummary;
+import io.crossdock.scheduler.membership.DeletionBroadcaster;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.MasterChanges;
 import io.crossdock.scheduler.membership.MasterGroup;
@@ -178,7 +180,12 @@ public final class MasterServer implements AutoCloseable {
             warehouse.getLease());
     GarbageCollector collector =
         new GarbageCollector(log, blobStore, context.tableStore(), masters::getPinnedFiles);
-    collector.setDeletionListener(this::evictCachedFiles);
+    DeletionBroadcaster deletions =
+        new DeletionBroadcaster(
+            Ticker.systemTicker(),
+            (worker, message) -> worker.connection().send(Lane.BATCH, message));
+    workers.addListener(deletions);
+    collector.setDeletionListener(deletions::publishDeletion);
 
     SnapshotExpirer expirer = new SnapshotExpirer(context);
     RecentQueries recentQueries = new RecentQueries();
@@ -202,7 +209,7 @@ public final class MasterServer implements AutoCloseable {
           }
         });
     DerivedCatalog derivedCatalog =
-        new DerivedCatalog(context, scheduler, masters::getPeerConnections);
+        new DerivedCatalog(context, scheduler, workers, masters::getPeerConnections);
     ClusterHistory history =
         new ClusterHistory(
             context,
@@ -222,6 +229,7 @@ public final class MasterServer implements AutoCloseable {
             streams,
             segments,
             derivedCatalog);
+    InterruptedJobs interruptedJobs = new InterruptedJobs(context, masters, services.jobs());
     TableCompactor compactor = new TableCompactor(services);
     LoadSampler loadSampler = new LoadSampler(config.name(), workers);
     systemCatalog.addTable(
@@ -276,6 +284,7 @@ public final class MasterServer implements AutoCloseable {
     resources.addAll(
         List.of(
             warehouseClaim,
+            interruptedJobs,
             history,
             loadSampling,
             warehouse,
@@ -317,6 +326,7 @@ public final class MasterServer implements AutoCloseable {
             collector.start(warehouse.getLease());
             expirer.start();
             history.start();
+            interruptedJobs.start();
             loadSampling.start(
                 "load-sampler",
                 LoadSampler.INTERVAL,
@@ -431,13 +441,6 @@ public final class MasterServer implements AutoCloseable {
       case FindLiveJobs request ->
           Thread.startVirtualThread(() -> replyWithLiveJobs(request, context));
       default -> forwardToScheduler(message, context);
-    }
-  }
-
-  private void evictCachedFiles(List<String> locations) {
-    EvictFiles message = new EvictFiles(locations);
-    if (!message.locations().isEmpty()) {
-      workers.getLiveWorkers().forEach(worker -> worker.connection().send(Lane.CONTROL, message));
     }
   }
 

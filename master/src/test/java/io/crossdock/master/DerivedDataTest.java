@@ -5,6 +5,7 @@ import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.crossdock.master.session.Session;
 import io.crossdock.storage.Counter;
 import java.io.File;
@@ -29,22 +30,30 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Compares queries that read bucketed copies, sorted copies and key indexes with the same queries
- * on the tables' files.
+ * Compares queries that read bucketed copies, sorted copies, key indexes and partial aggregates
+ * with the same queries on the tables' files.
  */
 @Timeout(300)
 final class DerivedDataTest {
   private static final long SEED = Long.getLong("crossdock.seed", 1);
-  private static final String COPY_COUNTER = "sorted_copy_read_bytes";
+  private static final String COPY_COUNTER = "sorted_copy_open_count";
   private static final String BUCKET_COUNTER = "bucketed_copy_read_bytes";
   private static final String INDEX_COUNTER = "key_index_search_count";
+  private static final String AGGREGATE_COUNTER = "aggregate_cache_hit_count";
   private static final String JOIN =
       "SELECT count(*), count(s.id), count(p.id), sum(s.amount * p.weight), max(p.owner), max(CAST(p.due AS text)) FROM scans s FULL JOIN parcels p ON s.id = p.id";
   private static final String LOOKUP =
       "SELECT * FROM parcels WHERE owner = 'owner-4242' ORDER BY id, weight";
+  private static final String FREQUENT_FILTER =
+      "SELECT amount, count(*), sum(id) FROM scans WHERE depot IN ('depot-5', 'depot-%d') GROUP BY 1 ORDER BY 1";
+  private static final String DAILY_TOTALS =
+      "SELECT due::date::text, count(*), sum(weight), max_by(owner, id) FROM parcels WHERE id < 90000 GROUP BY due::date ORDER BY 1";
 
+  private final AtomicInteger filterCount = new AtomicInteger();
   @TempDir Path directory;
   private InProcessCluster cluster;
   private Session derived;
@@ -56,7 +65,12 @@ final class DerivedDataTest {
     derived = openDerivedSession("admin");
     reference = cluster.openSession("master-1");
     runSql(reference, "SET disabled_rewrites = 'bucketed_copies, sorted_copies, key_indexes'");
-    runSql(reference, "CREATE TABLE scans (id bigint, amount integer, depot text)");
+    // No operator reaches this limit, but it disables the reuse of partial aggregates.
+    runSql(reference, "SET operator_memory_kb = 1000000");
+    // The partitions leave enough files for sorted copies after a compaction.
+    runSql(
+        reference,
+        "CREATE TABLE scans (id bigint, amount integer, depot text) WITH (partitioning = 'truncate(amount, 34)')");
     runSql(
         reference,
         "CREATE TABLE parcels (id bigint, weight integer, owner text, tag uuid, price numeric(20, 2), due timestamptz, legs integer[])");
@@ -106,15 +120,25 @@ final class DerivedDataTest {
                 "DELETE FROM parcels WHERE id %% 1000 = %d".formatted(random.nextInt(1000)),
                 "UPDATE scans SET id = id + 1, amount = 7 WHERE id %% 100 = %d AND id < 30000"
                     .formatted(random.nextInt(100)),
+                "MERGE INTO scans USING (SELECT id FROM scans WHERE id %% 500 = %d GROUP BY id) s ON scans.id = s.id + 170000 WHEN MATCHED AND amount < 50 THEN DELETE WHEN MATCHED THEN UPDATE SET depot = 'depot-5' WHEN NOT MATCHED THEN INSERT VALUES (s.id, 3, 'depot-5')"
+                    .formatted(random.nextInt(500)),
                 "CALL system.rewrite_data_files('scans', true)",
+                "ALTER TABLE scans ALTER COLUMN amount TYPE bigint",
                 "ALTER TABLE parcels ALTER COLUMN weight TYPE bigint",
                 "ALTER TABLE parcels DROP COLUMN due; ALTER TABLE parcels ADD COLUMN due timestamptz",
                 "ALTER TABLE parcels RENAME COLUMN legs TO old_legs; ALTER TABLE parcels ADD COLUMN legs integer[]",
                 "CALL system.rollback_to_snapshot('parcels', %s)".formatted(snapshotId)));
     Collections.shuffle(changes, random);
+    runSql(reference, "CREATE ROLE analyst LOGIN PASSWORD 'analyst-password'");
+    List<Session> sessions = List.of(derived, openDerivedSession("analyst"));
     compareQueries(random);
     for (String change : changes) {
       runSql(reference, change);
+      for (String query : List.of(JOIN, LOOKUP, FREQUENT_FILTER.formatted(5), DAILY_TOTALS)) {
+        assertSqlState(sessions.getLast(), query, "42501");
+      }
+      runSql(reference, "GRANT SELECT ON scans, parcels TO analyst");
+      derived = sessions.get(random.nextInt(sessions.size()));
       String timeZone =
           "SET TIME ZONE '%s'".formatted(random.nextBoolean() ? "Asia/Kolkata" : "America/Denver");
       runSql(reference, timeZone);
@@ -124,14 +148,21 @@ final class DerivedDataTest {
         cluster.stopWorker(workerName);
         compareResults(JOIN);
         compareResults(LOOKUP);
+        compareResults(FREQUENT_FILTER.formatted(5));
+        compareResults(DAILY_TOTALS);
         cluster.startWorker(workerName);
       }
       compareQueries(random);
+      runSql(reference, "REVOKE SELECT ON scans, parcels FROM analyst");
     }
   }
 
   private void compareQueries(Random random) {
     int id = random.nextInt(80_000);
+    compareUntilUsed(DAILY_TOTALS, AGGREGATE_COUNTER);
+    compareUntilUsed(
+        "SELECT depot, count(*), sum(amount) FROM scans GROUP BY 1 ORDER BY 1", AGGREGATE_COUNTER);
+    compareFrequentFilters();
     compareUntilUsed(JOIN, BUCKET_COUNTER);
     compareUntilUsed(
         "SELECT sum(r * weight), count(legs[2]), sum(legs[1]) FROM (SELECT weight, legs, rank() OVER (PARTITION BY id ORDER BY weight) AS r FROM parcels WHERE id >= %d) t"
@@ -220,31 +251,32 @@ final class DerivedDataTest {
   }
 
   @Test
-  void aFrequentFilterReadsACopyInItsOrder() {
-    AtomicInteger queryCount = new AtomicInteger();
+  void aScanThatEndsAtItsLimitRequestsNoCopy() {
+    for (int i = 1; i <= 20; i++) {
+      assertThat(
+              runSql(derived, "SELECT * FROM scans WHERE depot = 'depot-%d' LIMIT 5".formatted(i)))
+          .hasSize(5);
+    }
+    // Requests for sorted copies would have reached the workers before those for these indexes.
+    compareUntilUsed(LOOKUP, INDEX_COUNTER);
+    assertThat(compareAndCount(FREQUENT_FILTER.formatted(1), COPY_COUNTER)).isZero();
+  }
+
+  /** Each query has another constant, because a repeated one would read partial aggregates. */
+  private void compareFrequentFilters() {
     waitUntil(() ->
-        compareAndCount(
-                "SELECT amount, count(*), sum(id) FROM scans WHERE depot = 'depot-%d' GROUP BY 1 ORDER BY 1"
-                    .formatted(queryCount.incrementAndGet() % 97),
-                COPY_COUNTER)
+        compareAndCount(FREQUENT_FILTER.formatted(filterCount.incrementAndGet()), COPY_COUNTER)
             > 0);
   }
 
   @Test
-  void transactionsRolesAndRewritesSeeTheirOwnRows() {
+  void transactionsAndRewritesSeeTheirOwnRows() {
     compareUntilUsed(JOIN, BUCKET_COUNTER);
     compareUntilUsed(LOOKUP, INDEX_COUNTER);
     runSql(derived, "BEGIN; DELETE FROM parcels WHERE owner = 'owner-4242'");
     assertThat(runSql(derived, LOOKUP)).isEmpty();
     assertThat(runSql(derived, JOIN)).isNotEqualTo(runSql(reference, JOIN));
     runSql(derived, "ROLLBACK");
-    runSql(reference, "CREATE ROLE analyst LOGIN PASSWORD 'analyst-password'");
-    Session analyst = openDerivedSession("analyst");
-    assertSqlState(analyst, JOIN, "42501");
-    assertSqlState(analyst, LOOKUP, "42501");
-    runSql(reference, "GRANT SELECT ON scans, parcels TO analyst");
-    assertThat(runSql(analyst, JOIN)).isEqualTo(runSql(reference, JOIN));
-    assertThat(runSql(analyst, LOOKUP)).hasSize(1);
     runSql(reference, "INSERT OVERWRITE parcels SELECT * FROM parcels");
     compareUntilUsed(JOIN, BUCKET_COUNTER);
     compareResults(LOOKUP);
@@ -274,8 +306,10 @@ final class DerivedDataTest {
     compareUntilUsed(LOOKUP, INDEX_COUNTER);
   }
 
-  @Test
-  void erasureDeletesTheEntriesOfARewrittenFile() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DELETE FROM parcels WHERE id = 4242", "ALTER TABLE parcels DROP COLUMN owner"})
+  void noEntryHoldsAnErasedValue(String change) {
     String secret = "Zq8#vK2@xW9!";
     // An UPDATE would write a file of one row, which is too small for an entry.
     runSql(
@@ -288,14 +322,25 @@ final class DerivedDataTest {
       compareResults(JOIN);
       return isStoredInEntry(secret);
     });
-    runSql(reference, "DELETE FROM parcels WHERE id = 4242");
+    runSql(reference, change);
     runSql(reference, "CALL system.expire_snapshots('parcels')");
     waitUntil(() -> !isStoredInEntry(secret));
+  }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM %1$s; CALL system.expire_snapshots('%1$s')",
+        "CREATE OR REPLACE TABLE %1$s AS SELECT 1 AS amount; CALL system.expire_snapshots('%1$s')",
+        "DROP TABLE %s"
+      })
+  void erasingAllRowsDeletesEntriesOfEveryKind(String script) {
+    compareUntilUsed(JOIN, BUCKET_COUNTER);
     compareUntilUsed(LOOKUP, INDEX_COUNTER);
-    runSql(reference, "DELETE FROM parcels; DELETE FROM scans");
-    runSql(reference, "CALL system.expire_snapshots('parcels')");
-    runSql(reference, "CALL system.expire_snapshots('scans')");
+    compareFrequentFilters();
+    for (String table : List.of("parcels", "scans")) {
+      Splitter.on(';').split(script.formatted(table)).forEach(sql -> runSql(reference, sql));
+    }
     waitUntil(() -> listEntryFiles().isEmpty());
   }
 

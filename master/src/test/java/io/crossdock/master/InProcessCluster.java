@@ -121,9 +121,14 @@ public final class InProcessCluster implements AutoCloseable {
             null,
             true,
             1L << 30,
+            0,
             null,
             CpuScheduler.DEFAULT_BATCH_SHARE);
     return WorkerServer.start(config, Duration.ZERO);
+  }
+
+  public Map<String, NodeAddress> getMasterAddresses() {
+    return Map.copyOf(masterAddresses);
   }
 
   public MasterServer getMaster(String name) {
@@ -145,13 +150,23 @@ public final class InProcessCluster implements AutoCloseable {
 
   /** Starts a master for ALTER CLUSTER ADD MASTER, and returns its address. */
   public NodeAddress startNewMaster(String name) throws IOException {
+    NodeAddress address = allocateMasterAddress(name);
+    startMaster(name);
+    return address;
+  }
+
+  public NodeAddress allocateMasterAddress(String name) {
     masterAddresses.putAll(TestConfigs.allocateAddresses(List.of(name)));
+    return masterAddresses.get(name);
+  }
+
+  /** Starts a master that has an address, and does not wait until it is ready. */
+  public void startMaster(String name) throws IOException {
     masters.put(
         name,
         MasterServer.start(
             TestConfigs.buildConfig(name, masterAddresses, directory, StartupMode.JOIN, limits),
             options));
-    return masterAddresses.get(name);
   }
 
   /** Stops a master, and omits it from later starts. */

@@ -134,6 +134,55 @@ class PlanIndependenceTest {
   }
 
   @Test
+  void percentilesOfCountedValuesEqualThoseOfSortedRows() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 2);
+        Session session = cluster.openSession("master-1")) {
+      // Group 0 has no value, and group 4 has two rows.
+      runSql(
+          session,
+          """
+          CREATE TABLE samples AS SELECT CASE WHEN i < 3 THEN 4 ELSE nullif(i % 4, 3) END AS g,
+            CASE WHEN i % 4 > 0 THEN (i * 7919 % 101 - 50)::int END AS n, (i % 997 * 0.01)::numeric(9, 2) AS amount,
+            (ARRAY['-Infinity', '-0', '0', '2.5', 'Infinity', 'NaN', NULL])[i % 7 + 1]::float8 AS x, 'v' || i % 13 AS label,
+            CASE WHEN i % 4 > 0 THEN i::bigint * 7919 % 100003 - 30000 END AS wide
+          FROM generate_series(1, 200000) i;
+          CREATE TABLE labels AS SELECT DISTINCT label FROM samples;
+          SET disabled_rewrites = 'percentile_selection'
+          """);
+      String fractions = "(ARRAY[0, 0.1, 0.25, 0.33333, 0.45, 0.5, 0.75, 1])";
+      Map<String, List<String>> expectedRows = new LinkedHashMap<>();
+      for (String template :
+          List.of(
+              "g, percentile_cont%s WITHIN GROUP (ORDER BY n) FROM samples GROUP BY g ORDER BY g",
+              "g, percentile_disc%s WITHIN GROUP (ORDER BY n DESC) FROM samples GROUP BY g ORDER BY g",
+              "g, percentile_cont%s WITHIN GROUP (ORDER BY x) FROM samples GROUP BY g ORDER BY g",
+              "percentile_cont%s WITHIN GROUP (ORDER BY x DESC) FROM samples",
+              "percentile_disc%s WITHIN GROUP (ORDER BY x) FROM samples",
+              "percentile_disc%s WITHIN GROUP (ORDER BY label) FROM samples",
+              "g, percentile_cont%s WITHIN GROUP (ORDER BY wide) FROM samples GROUP BY g ORDER BY g",
+              "g, max(n), percentile_disc%s WITHIN GROUP (ORDER BY wide DESC) FROM samples GROUP BY g ORDER BY g",
+              "percentile_cont%s WITHIN GROUP (ORDER BY x * wide) FILTER (WHERE n > 0) FROM samples",
+              "percentile_disc%s WITHIN GROUP (ORDER BY x * wide) FROM samples",
+              "percentile_cont%s WITHIN GROUP (ORDER BY wide) FILTER (WHERE g = 5) FROM samples",
+              "percentile_cont%s WITHIN GROUP (ORDER BY amount) FILTER (WHERE amount IN (0.01, 5, 9)) FROM samples",
+              "percentile_cont%s WITHIN GROUP (ORDER BY n) FILTER (WHERE g = 4) FROM samples",
+              "percentile_disc%s WITHIN GROUP (ORDER BY n) FILTER (WHERE g = 5) FROM samples",
+              """
+              g, count(*), avg(n), percentile_cont%1$s WITHIN GROUP (ORDER BY n), count(DISTINCT label),
+                percentile_disc%1$s WITHIN GROUP (ORDER BY amount)
+              FROM samples JOIN labels USING (label) JOIN labels copy USING (label) GROUP BY g ORDER BY g
+              """)) {
+        String query = "SELECT " + template.formatted(fractions);
+        assertThat(String.join("\n", runSql(session, "EXPLAIN " + query))).contains("value_count");
+        expectedRows.put(query, runSql(session, query));
+      }
+      SoftAssertions.assertSoftly(assertions ->
+          compareRows(
+              cluster, "disabled_rewrites = 'percentile_counting'", expectedRows, assertions));
+    }
+  }
+
+  @Test
   void spilledWindowKeepsTheRowsOfAFrameThatMovesBack() throws IOException {
     try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1);
         Session session = cluster.openSession("master-1")) {

@@ -3,6 +3,7 @@ package io.crossdock.master;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.session.Session;
 import io.crossdock.metadata.MasterThreads;
@@ -10,6 +11,7 @@ import io.crossdock.metadata.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -58,7 +60,7 @@ class PlanningCancellationTest {
         "repeat('a', 4000000) LIKE '%' || repeat('a_', 200000) || 'b%'",
         "strpos(repeat('a', 12000000), repeat('a', 4000000) || 'ba')",
         "ltrim(repeat('a', 4000000), repeat('b', 4000000) || 'a')",
-        "string_to_array(repeat('a', 4000000), repeat('a', 1000000) || 'b')",
+        "string_to_array(repeat('a', 4000000), repeat('a', 1000000) || 'ba')",
         "regexp_replace(repeat('a', 1000000), 'a*b|a', 'c', 'g')"
       })
   void statementTimeoutEndsConstantCall(String call) {
@@ -111,12 +113,14 @@ class PlanningCancellationTest {
                       "WITH RECURSIVE r(n) AS (SELECT 1::bigint UNION ALL SELECT n + i FROM r, generate_series(1, 2000000) t(i) WHERE md5((n + i)::text) = md5((n + 1)::text)) SELECT max(n) FROM r",
                       "57014"),
               Thread::startVirtualThread);
-      String finishedJobs = "SELECT job_id FROM system.jobs WHERE state = 'succeeded'";
-      Polling.waitUntil(() -> !InProcessCluster.runSql(admin, finishedJobs).isEmpty());
-      InProcessCluster.runSql(
-          admin,
-          "CANCEL JOB \"%s\"".formatted(InProcessCluster.runSql(admin, finishedJobs).getFirst()));
+      String jobQuery = "SELECT job_id FROM system.jobs WHERE finished_task_count > 0";
+      Polling.waitUntil(() -> !InProcessCluster.runSql(admin, jobQuery).isEmpty());
+      List<String> earlierIds = InProcessCluster.runSql(admin, jobQuery);
+      Polling.waitUntil(() -> !InProcessCluster.runSql(admin, jobQuery).equals(earlierIds));
+      InProcessCluster.runSql(admin, "CANCEL JOB \"%s\"".formatted(earlierIds.getFirst()));
       query.get();
+      assertThat(InProcessCluster.runSql(admin, "SELECT state, error FROM system.jobs"))
+          .containsExactly("cancelled|canceling statement due to CANCEL JOB by admin");
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Lets one thread end another's statement. The first reason wins. Thread-safe. */
 public final class Cancellation {
@@ -39,9 +40,14 @@ public final class Cancellation {
     reason.whenComplete((_, _) -> action.run());
   }
 
+  public @Nullable QueryException findReason() {
+    return reason.state() == Future.State.SUCCESS ? reason.resultNow() : null;
+  }
+
   public void throwIfCancelled() {
-    if (reason.state() == Future.State.SUCCESS) {
-      throw reason.resultNow();
+    QueryException error = findReason();
+    if (error != null) {
+      throw error;
     }
   }
 

@@ -2,5 +2,9 @@ package io.crossdock.protocol;
 
 import java.util.List;
 
-/** Tells a worker to remove deleted files and directories from its disk cache. One-way. */
-public record EvictFiles(List<String> locations) {}
+/**
+ * Tells a worker that the files at or below {@code locations} were deleted. One-way.
+ *
+ * @param isIncomplete true if the worker may have missed deletions that the master no longer knows
+ */
+public record EvictFiles(List<String> locations, boolean isIncomplete) {}

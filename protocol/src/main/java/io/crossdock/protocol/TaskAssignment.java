@@ -1,8 +1,10 @@
 package io.crossdock.protocol;
 
+import io.crossdock.exchange.RelayRoute;
 import io.crossdock.plan.Split;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The share of a stage's input that one attempt reads.
@@ -16,6 +18,7 @@ import java.util.Map;
  * @param driverCount the most threads that may run the attempt. With 1, it reads its input in order
  * @param inputBytes an estimate of the size of its partitions, or 0
  * @param rangeSplits the splits of each of several key ranges, in place of {@code splits}; or empty
+ * @param relayRoutes by input stage id; an input without one is read from its holders
  */
 public record TaskAssignment(
     AttemptId attempt,
@@ -26,7 +29,13 @@ public record TaskAssignment(
     boolean isIsolated,
     int driverCount,
     long inputBytes,
-    List<Map<Integer, List<Split>>> rangeSplits) {
+    List<Map<Integer, List<Split>>> rangeSplits,
+    Map<Integer, RelayRoute> relayRoutes) {
+  public TaskAssignment {
+    // A master of an earlier version sends none.
+    relayRoutes = Objects.requireNonNullElse(relayRoutes, Map.of());
+  }
+
   /** Creates the assignment of an attempt that has one driver and is not isolated. */
   public TaskAssignment(
       AttemptId attempt,
@@ -34,7 +43,17 @@ public record TaskAssignment(
       int firstPartition,
       int endPartition,
       Map<Integer, ProducerRange> producerRanges) {
-    this(attempt, splits, firstPartition, endPartition, producerRanges, false, 1, 0, List.of());
+    this(
+        attempt,
+        splits,
+        firstPartition,
+        endPartition,
+        producerRanges,
+        false,
+        1,
+        0,
+        List.of(),
+        Map.of());
   }
 
   /** Creates an assignment of at most one key range, whose input has an unknown size. */
@@ -55,7 +74,8 @@ public record TaskAssignment(
         isIsolated,
         driverCount,
         0,
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   /** Returns the splits of one of the attempt's key ranges, by scan id. */

@@ -122,6 +122,20 @@ class SqlFileTest {
   }
 
   @Test
+  void refusesAValueAndItsOidCastInGroupingSets() throws SQLException {
+    assertReturnsOne(
+        "SELECT b::oid FROM (SELECT 1::bigint AS b) s GROUP BY ROLLUP (b::oid) HAVING grouping(b::oid) = 0");
+    try (Connection connection = CLUSTER.openConnection()) {
+      assertThat(
+              Outcome.executeSql(
+                      connection,
+                      "SELECT b, b::oid FROM (SELECT 1::bigint AS b) s GROUP BY ROLLUP (b, b::oid)")
+                  .describeError())
+          .contains("0A000", "cast to oid");
+    }
+  }
+
+  @Test
   @ExpectedFailure("integer out of range")
   void subqueryDoesNotOverflowOnTheRowOfAnotherKey() throws SQLException {
     assertReturnsOne(

@@ -202,6 +202,9 @@ public sealed interface Statement {
 
   record WaitForJob(String name) implements Statement {}
 
+  /** REFRESH MATERIALIZED VIEW. */
+  record RefreshView(QualifiedName name) implements Statement {}
+
   record CancelJob(String name) implements Statement {}
 
   record PauseJob(QualifiedName name) implements Statement {}
@@ -314,7 +317,7 @@ public sealed interface Statement {
   /** ALTER ROLE ... RESOURCE GROUP; {@code groupName} is null for NONE. */
   record AssignResourceGroup(String roleName, @Nullable String groupName) implements Statement {}
 
-  /** ALTER TABLE, VIEW or SCHEMA ... OWNER TO. */
+  /** ALTER TABLE, [MATERIALIZED] VIEW or SCHEMA ... OWNER TO. */
   record ChangeOwner(ObjectKind kind, QualifiedName name, String ownerName) implements Statement {}
 
   /** ALTER DEFAULT PRIVILEGES. The first two components are null without FOR ROLE and IN SCHEMA. */

@@ -76,6 +76,9 @@ public interface BlobStore extends AutoCloseable {
     }
   }
 
+  /** Removes the earlier contents of an overwritten object from a versioned bucket. */
+  default void deleteOldVersions(String location) throws IOException {}
+
   /** Deletes every object below {@code directory}. */
   default void deleteDirectory(String directory) throws IOException {
     deleteAll(list(directory).stream().map(BlobInfo::location).toList());
@@ -99,6 +102,9 @@ public interface BlobStore extends AutoCloseable {
 
   /** Discards one upload, unless it has ended; see {@link BlobWriter#setUploadListener}. */
   void abortUpload(String location, String uploadId) throws IOException;
+
+  /** Sets the number of workers, including this one, whose batch uploads share the store. */
+  default void setWorkerCount(int workerCount) {}
 
   @Override
   void close();

@@ -59,6 +59,11 @@ public final class BlobStores {
     }
 
     @Override
+    public void setWorkerCount(int workerCount) {
+      s3Store.setWorkerCount(workerCount);
+    }
+
+    @Override
     public void close() {
       fileStore.close();
       s3Store.close();

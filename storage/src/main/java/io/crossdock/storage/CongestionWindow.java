@@ -9,14 +9,16 @@ import java.util.Arrays;
  * thread-safe.
  */
 final class CongestionWindow {
-  /** The initial size, at which the target delay applies unscaled. */
-  private static final int REFERENCE_BYTES = 5 << 20;
+  private static final int MAX_REFERENCE_BYTES = 5 << 20;
+
+  /** From a smaller size, a window would take too long to grow on a store without a queue. */
+  private static final int MIN_REFERENCE_BYTES = 768 << 10;
 
   /** A whole window of replies changes the size by at most e to this power. */
   private static final double GAIN = 0.3;
 
   private static final double MAX_TARGET_SCALE = 4;
-  private static final Duration MAX_PAUSE = Duration.ofSeconds(3);
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(4);
 
   private static final int DELAY_SAMPLE_COUNT = 8;
 
@@ -27,6 +29,10 @@ final class CongestionWindow {
   private final long targetDelayNanos;
   private final long minBytes;
   private final long maxBytes;
+
+  /** The initial size, at which the target delay applies unscaled. */
+  private double referenceBytes = MAX_REFERENCE_BYTES;
+
   private double sizeBytes;
   private int nextSampleIndex;
 
@@ -34,7 +40,15 @@ final class CongestionWindow {
     this.targetDelayNanos = targetDelayNanos;
     this.minBytes = minBytes;
     this.maxBytes = Math.max(minBytes, maxBytes);
-    resize(REFERENCE_BYTES);
+    resize(referenceBytes);
+  }
+
+  /**
+   * Sets this node's expected share of the bytes that the store can have in flight. Otherwise, the
+   * smaller windows of a wider cluster would accept more delay.
+   */
+  void setExpectedShare(long shareBytes) {
+    referenceBytes = Math.clamp(shareBytes, MIN_REFERENCE_BYTES, MAX_REFERENCE_BYTES);
   }
 
   long getSizeBytes() {
@@ -49,7 +63,7 @@ final class CongestionWindow {
    */
   void recordReply(long costBytes, long latencyNanos, long baseNanos, boolean isLimiting) {
     // A smaller window accepts more delay, so that the windows of all nodes converge.
-    double scale = Math.clamp(REFERENCE_BYTES / sizeBytes, 1 / MAX_TARGET_SCALE, MAX_TARGET_SCALE);
+    double scale = Math.clamp(referenceBytes / sizeBytes, 1 / MAX_TARGET_SCALE, MAX_TARGET_SCALE);
     double headroom =
         1 - removeJitter(latencyNanos - baseNanos) / (scale * targetDelayNanos + baseNanos / 4.0);
     if (headroom < 0 || isLimiting) {
@@ -66,9 +80,15 @@ final class CongestionWindow {
         Arrays.stream(recentDelayNanos).min().orElseThrow(), delayNanos - MAX_JITTER.toNanos());
   }
 
-  /** Discards growth from a time when other nodes may have been idle. */
-  void restartAfterIdleness() {
-    resize(Math.min(sizeBytes, REFERENCE_BYTES));
+  /**
+   * Discards growth from a time when other nodes may have been idle. Returns the period over which
+   * the nodes spread a first request of {@code costBytes}, because a stage starts on all at once.
+   */
+  long restartAfterIdleness(long costBytes) {
+    resize(Math.min(sizeBytes, referenceBytes));
+    return referenceBytes < MAX_REFERENCE_BYTES
+        ? computePauseNanos(costBytes, targetDelayNanos)
+        : 0;
   }
 
   /** A whole window of throttled requests halves the size. */
@@ -85,6 +105,8 @@ final class CongestionWindow {
   }
 
   private void resize(double newSizeBytes) {
-    sizeBytes = Math.clamp(newSizeBytes, (double) minBytes, (double) maxBytes);
+    sizeBytes =
+        Math.clamp(
+            newSizeBytes, minBytes * referenceBytes / MAX_REFERENCE_BYTES, (double) maxBytes);
   }
 }

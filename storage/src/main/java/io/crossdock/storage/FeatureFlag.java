@@ -73,6 +73,9 @@ public enum FeatureFlag {
   /** Each user has an admission queue, instead of one queue for all. */
   FAIR_QUEUES,
 
+  /** Beside other resource groups, one with many jobs runs one recent query per core. */
+  FLOOD_LIMIT,
+
   /** Large queries wait while others need the cluster's memory or blob store bandwidth. */
   DEMAND_ADMISSION,
 
@@ -90,6 +93,11 @@ public enum FeatureFlag {
   /** The senders of a streaming top-N drop the rows that cannot be in its result. */
   RANK_COMBINER,
 
+  /**
+   * Each {@code min} and {@code max} of revised rows has its own stage. See journal/large-keys.md.
+   */
+  SPLIT_EXTREMES,
+
   /** A top-N or session reads only the needed range of a large key. See journal/large-keys.md. */
   LARGE_KEY_RANGES,
 
@@ -97,6 +105,9 @@ public enum FeatureFlag {
   SESSION_MERGING,
   /** A lookup of stream rows skips the state files whose Bloom filter lacks the key. */
   STATE_KEY_FILTER,
+
+  /** A worker's JIT compiler does not inline the methods that process a whole batch. */
+  INLINING_DIRECTIVES,
 
   /** A new worker replays recent queries before it gets tasks. */
   WORKER_WARM_UP,
@@ -113,6 +124,8 @@ public enum FeatureFlag {
   TASK_DIVISION,
   /** A task fetches its partitions in groups, and one group ahead. */
   SHUFFLE_READ_AHEAD,
+  /** From 64 workers, the small shuffles and broadcasts of a query pass through relays. */
+  SHUFFLE_RELAYS,
   /** A consumer starts while its producers run. */
   STAGE_OVERLAP,
   /** A reader waits for the replacement of a lost segment, and does not restart. */

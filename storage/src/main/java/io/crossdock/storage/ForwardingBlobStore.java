@@ -44,6 +44,11 @@ abstract class ForwardingBlobStore implements BlobStore {
   }
 
   @Override
+  public void deleteOldVersions(String location) throws IOException {
+    selectStore(location).deleteOldVersions(location);
+  }
+
+  @Override
   public void deleteDirectory(String directory) throws IOException {
     selectStore(directory).deleteDirectory(directory);
   }

@@ -115,6 +115,11 @@ public final class PackingBlobStore extends ForwardingBlobStore {
   }
 
   @Override
+  public void setWorkerCount(int workerCount) {
+    store.setWorkerCount(workerCount);
+  }
+
+  @Override
   public void close() {
     store.close();
   }

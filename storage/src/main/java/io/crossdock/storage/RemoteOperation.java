@@ -20,6 +20,11 @@ record RemoteOperation(
         : new RemoteOperation(IoClass.CHECKPOINT, "", new CompletableFuture<>(), new LongAdder());
   }
 
+  /** Returns false on a master. */
+  static boolean isWorkerCheckpoint() {
+    return CURRENT.isBound() && CURRENT.get().ioClass() == IoClass.CHECKPOINT;
+  }
+
   /** Runs {@code action} as a part of this operation, on a new virtual thread. */
   Thread startThread(Runnable action) {
     return Thread.ofVirtual()

@@ -50,6 +50,11 @@ final class RequestAdmission {
             .toList();
   }
 
+  /** See {@link CongestionWindow#setExpectedShare}. */
+  void setExpectedBatchShare(long shareBytes) {
+    queues.get(RequestPriority.BATCH.ordinal()).setExpectedShare(shareBytes);
+  }
+
   /** Blocks until the current operation may transfer {@code byteCount}. */
   Permit acquirePermit(long byteCount) throws IOException {
     RemoteOperation operation = RemoteOperation.getCurrent();

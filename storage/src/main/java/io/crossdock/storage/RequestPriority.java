@@ -5,8 +5,11 @@ package io.crossdock.storage;
  * it yields first to the load of any node.
  */
 enum RequestPriority {
-  /** Checkpoints, and all requests of a master. */
-  COMMIT(16, 16 << 20),
+  /**
+   * Checkpoints, and all requests of a master. If the heap permits, the files of a checkpoint do
+   * not wait for those of a merge.
+   */
+  COMMIT(16, Math.clamp(Runtime.getRuntime().maxMemory() / 32, 16 << 20, 64 << 20)),
 
   /** The first megabytes of each job, and requests without data. */
   SHORT_JOB(8, 8 << 20),

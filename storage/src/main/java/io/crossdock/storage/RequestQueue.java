@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** Admits the S3 requests of one priority and direction within a congestion window. Thread-safe. */
@@ -25,7 +26,7 @@ final class RequestQueue {
   private final Queue<Permit> waiting =
       new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos - right.dueNanos));
   private long inFlightBytes;
-  private long lastReleaseNanos = System.nanoTime();
+  private long lastReleaseNanos = System.nanoTime() - MAX_IDLE_TIME.toNanos();
 
   RequestQueue(String counterPrefix, CongestionWindow window, BaseLatencies baseLatencies) {
     this.window = window;
@@ -45,7 +46,9 @@ final class RequestQueue {
     Permit permit = new Permit(operation, byteCount, arrivalNanos + deferralNanos);
     synchronized (this) {
       if (inFlightBytes == 0 && arrivalNanos - lastReleaseNanos > MAX_IDLE_TIME.toNanos()) {
-        window.restartAfterIdleness();
+        long spreadNanos = window.restartAfterIdleness(permit.getCostBytes());
+        inFlightBytes = permit.getCostBytes();
+        releaseBytesAfter(inFlightBytes, ThreadLocalRandom.current().nextLong(spreadNanos + 1));
       }
       waiting.add(permit);
       admitRequests();
@@ -56,6 +59,11 @@ final class RequestQueue {
     permit.startNanos = System.nanoTime();
     waitMicros.add((permit.startNanos - arrivalNanos) / 1000);
     return permit;
+  }
+
+  /** See {@link CongestionWindow#setExpectedShare}. */
+  synchronized void setExpectedShare(long shareBytes) {
+    window.setExpectedShare(shareBytes);
   }
 
   private void admitRequests() {
@@ -70,6 +78,15 @@ final class RequestQueue {
   /** A window is rounded to the nearest number of requests, and admits at least one. */
   private boolean hasCapacity(long costBytes) {
     return inFlightBytes == 0 || inFlightBytes + costBytes / 2 <= window.getSizeBytes();
+  }
+
+  private void releaseBytesAfter(long costBytes, long pauseNanos) {
+    if (pauseNanos == 0) {
+      releaseBytes(costBytes);
+    } else {
+      CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(() -> releaseBytes(costBytes));
+    }
   }
 
   private synchronized void releaseBytes(long costBytes) {
@@ -141,12 +158,7 @@ final class RequestQueue {
 
     @Override
     public void close() {
-      if (pauseNanos == 0) {
-        releaseBytes(getCostBytes());
-      } else {
-        CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS, Runnable::run)
-            .execute(() -> releaseBytes(getCostBytes()));
-      }
+      releaseBytesAfter(getCostBytes(), pauseNanos);
     }
   }
 }

@@ -12,11 +12,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
@@ -45,10 +48,13 @@ final class S3BlobStore implements BlobStore {
   private static final Counter READ_BYTES = Counter.forName("store_read_bytes");
 
   private final S3Requests requests;
+  private final S3Versions versions;
+  private final Set<String> versionedBuckets = ConcurrentHashMap.newKeySet();
   private final Semaphore deletionPermits = new Semaphore(MAX_CONCURRENT_DELETIONS, true);
 
   S3BlobStore(S3Config config) {
     requests = new S3Requests(config, S3Requests.THROTTLING_TIMEOUT);
+    versions = new S3Versions(requests);
   }
 
   @Override
@@ -185,10 +191,29 @@ final class S3BlobStore implements BlobStore {
   @Override
   public void delete(String location) throws IOException {
     S3ObjectName name = S3ObjectName.parse(location);
-    requests.sendWrite(
-        location,
-        0,
-        client -> client.deleteObject(request -> request.bucket(name.bucket()).key(name.key())));
+    DeleteObjectResponse reply =
+        requests.sendWrite(
+            location,
+            0,
+            client ->
+                client.deleteObject(request -> request.bucket(name.bucket()).key(name.key())));
+    if (Boolean.TRUE.equals(reply.deleteMarker())) {
+      versionedBuckets.add(name.bucket());
+    }
+    deleteHiddenVersions(List.of(name));
+  }
+
+  @Override
+  public void deleteOldVersions(String location) throws IOException {
+    versions.deleteOldVersions(S3ObjectName.parse(location));
+  }
+
+  private void deleteHiddenVersions(List<S3ObjectName> deletedNames) throws IOException {
+    for (S3ObjectName name : deletedNames) {
+      if (versionedBuckets.contains(name.bucket())) {
+        versions.deleteOldVersions(name);
+      }
+    }
   }
 
   @Override
@@ -249,26 +274,48 @@ final class S3BlobStore implements BlobStore {
                 .formatted(error.key(), request.bucket(), error.code()));
       }
     }
+    if (results.deleted().stream().anyMatch(key -> Boolean.TRUE.equals(key.deleteMarker()))) {
+      versionedBuckets.add(request.bucket());
+    }
+    deleteHiddenVersions(names);
   }
 
   @Override
   public void abortUploads(String directory) throws IOException {
     S3ObjectName name = S3ObjectName.parse(toPrefix(directory));
+    // MinIO treats a prefix as a whole key, but lists all uploads without one.
+    if (abortListedUploads(name, name.key()).startsWith("MinIO")) {
+      var _ = abortListedUploads(name, "");
+    }
+  }
+
+  /** Aborts the uploads below {@code name} in one listing, and returns its header Server. */
+  private String abortListedUploads(S3ObjectName name, String listedPrefix) throws IOException {
     ListMultipartUploadsRequest.Builder request =
-        ListMultipartUploadsRequest.builder().bucket(name.bucket()).prefix(name.key());
+        ListMultipartUploadsRequest.builder().bucket(name.bucket()).prefix(listedPrefix);
     ListMultipartUploadsResponse page;
     do {
-      page = requests.sendRead(directory, client -> client.listMultipartUploads(request.build()));
+      page =
+          requests.sendRead(
+              name.toString(), client -> client.listMultipartUploads(request.build()));
       for (MultipartUpload upload : page.uploads()) {
-        S3Upload.abortUpload(
-            requests, new S3ObjectName(name.bucket(), upload.key()), upload.uploadId());
+        if (upload.key().startsWith(name.key())) {
+          S3Upload.abortUpload(
+              requests, new S3ObjectName(name.bucket(), upload.key()), upload.uploadId());
+        }
       }
       request.keyMarker(page.nextKeyMarker()).uploadIdMarker(page.nextUploadIdMarker());
     } while (Boolean.TRUE.equals(page.isTruncated()));
+    return page.sdkHttpResponse().firstMatchingHeader("Server").orElse("");
   }
 
   private static String toPrefix(String directory) {
     return directory.endsWith("/") ? directory : directory + "/";
+  }
+
+  @Override
+  public void setWorkerCount(int workerCount) {
+    requests.setWorkerCount(workerCount);
   }
 
   @Override

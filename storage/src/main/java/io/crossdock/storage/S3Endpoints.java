@@ -43,6 +43,12 @@ final class S3Endpoints implements AutoCloseable {
   /** Latency beyond {@link #SLOW_LATENCY} counts as one running request per this time. */
   private static final Duration LATENCY_PER_REQUEST = Duration.ofMillis(50);
 
+  /** For a checkpoint's request, all latency counts, as one running request per this time. */
+  private static final Duration URGENT_LATENCY_PER_REQUEST = Duration.ofMillis(200);
+
+  /** Long, because each new trial of a slow server delays a whole checkpoint. */
+  private static final Duration URGENT_LATENCY_DECAY_TIME = Duration.ofMinutes(10);
+
   private static final double LATENCY_SMOOTHING_FACTOR = 0.5;
 
   /** One server. The mutable fields are guarded by the enclosing object. */
@@ -62,14 +68,18 @@ final class S3Endpoints implements AutoCloseable {
       this.reader = reader;
     }
 
-    private double getLatencyNanos(long nowNanos) {
+    private double getLatencyNanos(long nowNanos, Duration decayTime) {
       return meanLatencyNanos
-          * Math.exp((double) (lastReplyNanos - nowNanos) / LATENCY_DECAY_TIME.toNanos());
+          * Math.exp((double) (lastReplyNanos - nowNanos) / decayTime.toNanos());
     }
 
-    private double getLoad(long nowNanos) {
+    private double getLoad(long nowNanos, boolean isUrgent) {
       return requestCount
-          + Math.max(0, getLatencyNanos(nowNanos) - SLOW_LATENCY.toNanos())
+          + (isUrgent
+              ? getLatencyNanos(nowNanos, URGENT_LATENCY_DECAY_TIME)
+                  / URGENT_LATENCY_PER_REQUEST.toNanos()
+              : 0)
+          + Math.max(0, getLatencyNanos(nowNanos, LATENCY_DECAY_TIME) - SLOW_LATENCY.toNanos())
               / LATENCY_PER_REQUEST.toNanos();
     }
   }
@@ -85,8 +95,13 @@ final class S3Endpoints implements AutoCloseable {
     }
   }
 
-  /** If every server has failed recently, returns the first to fail of those that answer. */
-  synchronized Endpoint acquireEndpoint() {
+  /**
+   * If every server has failed recently, returns the first to fail of those that answer.
+   *
+   * @param isUrgent whether latency matters more than equal loads, as for a checkpoint, which waits
+   *     for the slowest of its requests
+   */
+  synchronized Endpoint acquireEndpoint(boolean isUrgent) {
     long nowNanos = System.nanoTime();
     Collections.rotate(endpoints, 1);
     Endpoint endpoint =
@@ -94,7 +109,7 @@ final class S3Endpoints implements AutoCloseable {
             endpoints,
             Comparator.comparing((Endpoint candidate) -> candidate.prober != null)
                 .thenComparingLong(candidate -> Math.max(0, candidate.avoidedUntilNanos - nowNanos))
-                .thenComparingDouble(candidate -> candidate.getLoad(nowNanos)));
+                .thenComparingDouble(candidate -> candidate.getLoad(nowNanos, isUrgent)));
     endpoint.requestCount++;
     return endpoint;
   }
@@ -103,7 +118,7 @@ final class S3Endpoints implements AutoCloseable {
     long nowNanos = System.nanoTime();
     endpoint.requestCount--;
     endpoint.avoidedUntilNanos = nowNanos + (hasFailed ? FAILURE_BACKOFF.toNanos() : 0);
-    double previousNanos = endpoint.getLatencyNanos(nowNanos);
+    double previousNanos = endpoint.getLatencyNanos(nowNanos, LATENCY_DECAY_TIME);
     endpoint.meanLatencyNanos =
         previousNanos + LATENCY_SMOOTHING_FACTOR * (nowNanos - startNanos - previousNanos);
     endpoint.lastReplyNanos = nowNanos;

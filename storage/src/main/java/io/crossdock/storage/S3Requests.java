@@ -46,17 +46,32 @@ final class S3Requests implements AutoCloseable {
   private static final Set<String> TRANSIENT_ERROR_CODES =
       Set.of("RequestTimeout", "InternalError", "ServiceUnavailable");
 
+  /** Three Garage nodes are saturated by 30 to 40 MB; see journal/store-congestion.md. */
+  private static final long UPLOAD_BYTES_PER_SERVER = 12 << 20;
+
+  /** Fewer endpoints are those of a load balancer. */
+  private static final int MIN_SERVER_COUNT = 3;
+
   private static final Counter RETRY_COUNT = Counter.forName("store_retry_count");
 
   private final RequestAdmission reads = new RequestAdmission("read", Duration.ofMillis(100));
   private final RequestAdmission writes = new RequestAdmission("write", Duration.ofMillis(400));
   private final S3Endpoints endpoints;
+  private final int serverCount;
   private final Duration throttlingTimeout;
   private volatile long lastReplyNanos = System.nanoTime();
 
   S3Requests(S3Config config, Duration throttlingTimeout) {
     this.throttlingTimeout = throttlingTimeout;
     endpoints = new S3Endpoints(config);
+    serverCount = Math.max(MIN_SERVER_COUNT, config.endpoints().size());
+  }
+
+  /** See {@link BlobStore#setWorkerCount}. */
+  void setWorkerCount(int workerCount) {
+    if (FeatureFlag.STORE_CONGESTION_CONTROL.isEnabled()) {
+      writes.setExpectedBatchShare(serverCount * UPLOAD_BYTES_PER_SERVER / workerCount);
+    }
   }
 
   /** Passes a range to {@code consumer}, or returns false if the object ends within it. */
@@ -156,7 +171,8 @@ final class S3Requests implements AutoCloseable {
   }
 
   private <T> T sendOnce(Attempt<T> request) throws IOException {
-    Endpoint endpoint = endpoints.acquireEndpoint();
+    Endpoint endpoint =
+        endpoints.acquireEndpoint(RemoteOperation.getCurrent().ioClass() == IoClass.CHECKPOINT);
     long startNanos = System.nanoTime();
     boolean hasFailed = false;
     try {

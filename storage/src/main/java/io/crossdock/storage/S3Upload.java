@@ -28,12 +28,18 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /**
- * Writes one S3 object. Above {@link #MIN_PART_BYTES} it is a multipart upload, with as many
+ * Writes one S3 object. Above the size of one part it is a multipart upload, with as many
  * concurrent parts as the congestion window admits. Not thread-safe.
  */
 final class S3Upload extends BlobWriter {
   /** S3 requires at least 5 MiB in each part but the last, and allows 10,000 parts. */
   private static final int MIN_PART_BYTES = 5 << 20;
+
+  /**
+   * A multipart upload takes three round trips, so a checkpoint starts one only above this size.
+   */
+  private static final int FIRST_CHECKPOINT_PART_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (128 << 20), MIN_PART_BYTES >> 20, 12) << 20;
 
   private static final int MAX_PART_BYTES = 1 << 30;
 
@@ -54,7 +60,8 @@ final class S3Upload extends BlobWriter {
   private final List<CompletedPart> completedParts = new ArrayList<>();
   private final Queue<RunningPart> runningParts = new ArrayDeque<>();
   private UploadBuffer buffer = new UploadBuffer();
-  private int partBytes = MIN_PART_BYTES;
+  private int partBytes =
+      RemoteOperation.isWorkerCheckpoint() ? FIRST_CHECKPOINT_PART_BYTES : MIN_PART_BYTES;
   private long position;
   private @Nullable String uploadId;
   private Consumer<String> uploadListener = _ -> {};

@@ -23,6 +23,19 @@ class CongestionWindowTest {
         .isBetween(TARGET_NANOS / 4, 2 * TARGET_NANOS + BASE_NANOS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"38, 3", "200, 16", "1000, 80"})
+  void delayDoesNotGrowWithTheNodesPerServer(int nodeCount, int serverCount) {
+    List<CongestionWindow> windows = createWindows(nodeCount, RequestPriority.BATCH);
+    for (CongestionWindow window : windows) {
+      assertThat(window.restartAfterIdleness(PART_BYTES)).isZero();
+      window.setExpectedShare(serverCount * (12L << 20) / nodeCount);
+      assertThat(window.restartAfterIdleness(PART_BYTES)).isGreaterThan(3 * TARGET_NANOS);
+    }
+    assertThat(runRounds(windows, serverCount * 23e6) - BASE_NANOS)
+        .isBetween(TARGET_NANOS / 4, TARGET_NANOS * 4 / 3);
+  }
+
   @Test
   void lateNodeGetsAnEqualShare() {
     List<CongestionWindow> windows = createWindows(2, RequestPriority.BATCH);

@@ -23,6 +23,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
@@ -65,6 +67,13 @@ final class FakeS3Server implements AutoCloseable {
   private final Map<String, String> objectTokens = new HashMap<>();
   final Queue<ErrorReply> errorRepliesToCompletions = new ConcurrentLinkedQueue<>();
   final AtomicInteger failingCompletionCount = new AtomicInteger();
+
+  /** Null unless the bucket is versioned. Has "KEY data" and "KEY marker" for each deletion. */
+  volatile @Nullable Set<String> oldVersions;
+
+  volatile boolean deniesVersionDeletion;
+  volatile boolean isMinio;
+
   final AtomicInteger batchDeletionCount = new AtomicInteger();
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -115,16 +124,23 @@ final class FakeS3Server implements AutoCloseable {
       sendXml(exchange, 400, "<Error><Code>InvalidRequest</Code></Error>");
     } else if (unavailableReplyCount.getAndUpdate(count -> Math.max(0, count - 1)) > 0) {
       sendXml(exchange, 503, "<Error><Code>ServiceUnavailable</Code></Error>");
+    } else if (query.containsKey("versions") || query.containsKey("versionId")) {
+      accessVersions(exchange, key, query);
     } else if (query.containsKey("list-type")) {
       listObjects(exchange, query);
     } else if (query.containsKey("delete")) {
       deleteObjects(exchange, new String(body, StandardCharsets.UTF_8));
     } else if (query.containsKey("uploads") && key.isEmpty()) {
+      String prefix = query.getOrDefault("prefix", "");
+      exchange.getResponseHeaders().set("Server", isMinio ? "MinIO" : "AmazonS3");
       sendXml(
           exchange,
           200,
           uploads.keySet().stream()
-              .filter(uploadKey -> uploadKey.startsWith(query.get("prefix")))
+              .filter(uploadKey ->
+                  (isMinio && !prefix.isEmpty())
+                      ? uploadKey.equals(prefix)
+                      : uploadKey.startsWith(prefix))
               .map("<Upload><Key>%s</Key><UploadId>1</UploadId></Upload>"::formatted)
               .collect(
                   Collectors.joining(
@@ -144,6 +160,40 @@ final class FakeS3Server implements AutoCloseable {
       accessObject(exchange, key, body);
     }
     exchange.close();
+  }
+
+  private void accessVersions(HttpExchange exchange, String key, Map<String, String> query)
+      throws IOException {
+    if (oldVersions == null) {
+      sendXml(exchange, 501, "<Error><Code>NotImplemented</Code></Error>");
+    } else if (query.containsKey("versions")) {
+      String entries =
+          Stream.concat(
+                  oldVersions.stream(), objects.keySet().stream().map(name -> name + " latest"))
+              .filter(version -> version.startsWith(query.get("prefix")))
+              .map(version -> version.split(" ", 2))
+              .map(parts ->
+                  "<%1$s><Key>%2$s</Key><VersionId>%3$s</VersionId><IsLatest>%4$b</IsLatest></%1$s>"
+                      .formatted(
+                          parts[1].equals("marker") ? "DeleteMarker" : "Version",
+                          parts[0],
+                          parts[1],
+                          !parts[1].equals("data")))
+              .collect(Collectors.joining());
+      sendXml(
+          exchange,
+          200,
+          "<ListVersionsResult><IsTruncated>false</IsTruncated>"
+              + entries
+              + "</ListVersionsResult>");
+    } else if (deniesVersionDeletion && query.get("versionId").equals("data")) {
+      sendXml(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
+    } else {
+      if (!oldVersions.remove(key + " " + query.get("versionId"))) {
+        objects.remove(key);
+      }
+      exchange.sendResponseHeaders(204, -1);
+    }
   }
 
   private void copyObject(HttpExchange exchange, String key) throws IOException {
@@ -200,6 +250,9 @@ final class FakeS3Server implements AutoCloseable {
       return;
     }
     batchDeletionCount.incrementAndGet();
+    if (oldVersions != null) {
+      keys.forEach(key -> oldVersions.addAll(List.of(key + " data", key + " marker")));
+    }
     keys.stream().filter(key -> !key.equals("protected")).forEach(objects::remove);
     String errors =
         keys.contains("protected")
@@ -208,7 +261,9 @@ final class FakeS3Server implements AutoCloseable {
     String deletions =
         keys.stream()
             .filter(key -> !key.equals("protected"))
-            .map("<Deleted><Key>%s</Key></Deleted>"::formatted)
+            .map(key ->
+                "<Deleted><Key>%s</Key><DeleteMarker>%b</DeleteMarker></Deleted>"
+                    .formatted(key, oldVersions != null))
             .collect(Collectors.joining());
     sendXml(exchange, 200, "<DeleteResult>" + deletions + errors + "</DeleteResult>");
   }

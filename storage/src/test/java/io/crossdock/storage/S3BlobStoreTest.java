@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +94,49 @@ class S3BlobStoreTest {
       assertThat(reader.getSizeBytes()).isEqualTo(bytes.length);
       assertThatThrownBy(() -> reader.readFully(bytes.length - 10, range, 0, 11))
           .isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void deletesVersionsOfOnlyTheDeletedKeysUntilTheBucketRefuses() throws IOException {
+    server.oldVersions = ConcurrentHashMap.newKeySet();
+    server.oldVersions.add("ab data");
+    store.writeAll("s3://bucket/ab", new byte[1]);
+    store.deleteAll(List.of("s3://bucket/a"));
+    assertThat(server.oldVersions).containsExactly("ab data");
+    store.deleteOldVersions("s3://bucket/ab");
+    assertThat(server.oldVersions).isEmpty();
+    assertThat(server.objects).containsOnlyKeys("ab");
+
+    server.deniesVersionDeletion = true;
+    store.deleteAll(List.of("s3://bucket/ab"));
+    assertThat(server.oldVersions).containsExactlyInAnyOrder("ab data", "ab marker");
+  }
+
+  @Test
+  void asksAStoreWithoutVersionsOnlyOnce() throws IOException {
+    store.deleteOldVersions("s3://bucket/a");
+    store.deleteOldVersions("s3://bucket/a");
+    assertThat(server.sessionTokens).hasSize(1);
+  }
+
+  @Test
+  void abortsUploadsOfOnlyOneDirectoryOnMinio() throws IOException {
+    server.isMinio = true;
+    server.uploads.put("d/a", new TreeMap<>());
+    server.uploads.put("d2/a", new TreeMap<>());
+    store.abortUploads("s3://bucket/d");
+    assertThat(server.uploads).containsOnlyKeys("d2/a");
+  }
+
+  @Test
+  void onlyACheckpointWritesSixMegabytesInOneRequest() {
+    try (IoScheduler scheduler = new IoScheduler(1)) {
+      IoScheduler.IoAction write = () -> store.writeAll("s3://bucket/a", new byte[6_000_000]);
+      scheduler.runForLocation("s3://bucket/a", IoClass.CHECKPOINT, "", write).join();
+      assertThat(server.sessionTokens).hasSize(1);
+      scheduler.runForLocation("s3://bucket/a", IoClass.QUERY, "", write).join();
+      assertThat(server.sessionTokens).hasSize(1 + 4);
     }
   }
 

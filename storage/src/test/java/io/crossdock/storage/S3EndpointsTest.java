@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,8 +29,8 @@ class S3EndpointsTest {
                     "us-east-1",
                     "key",
                     "secret"))) {
-      Endpoint silent = endpoints.acquireEndpoint();
-      Endpoint answering = endpoints.acquireEndpoint();
+      Endpoint silent = endpoints.acquireEndpoint(false);
+      Endpoint answering = endpoints.acquireEndpoint(false);
       assertThat(answering.client.serviceClientConfiguration().endpointOverride())
           .contains(URI.create(server.getEndpoint()));
       endpoints.releaseEndpoint(silent, System.nanoTime(), true);
@@ -39,7 +40,27 @@ class S3EndpointsTest {
         assertThat(Instant.now()).as("the time of the selection").isBefore(deadline);
         endpoints.releaseEndpoint(answering, System.nanoTime(), true);
         Thread.sleep(100);
-      } while (endpoints.acquireEndpoint().equals(silent));
+      } while (endpoints.acquireEndpoint(false).equals(silent));
+    }
+  }
+
+  @Test
+  void checkpointsStopUsingTheSlowerServers() throws IOException {
+    try (FakeS3Server server = new FakeS3Server();
+        S3Endpoints endpoints =
+            new S3Endpoints(
+                new S3Config(
+                    Collections.nCopies(16, server.getEndpoint()), "us-east-1", "key", "secret"))) {
+      List<Endpoint> all =
+          Stream.generate(() -> endpoints.acquireEndpoint(true)).limit(16).toList();
+      List<Endpoint> slow = all.subList(0, 2);
+      for (Endpoint endpoint : all) {
+        long latencyNanos = slow.contains(endpoint) ? 1_900_000_000 : 300_000_000;
+        endpoints.releaseEndpoint(endpoint, System.nanoTime() - latencyNanos, false);
+      }
+      assertThat(Stream.generate(() -> endpoints.acquireEndpoint(true)).limit(16))
+          .doesNotContainAnyElementsOf(slow);
+      assertThat(endpoints.acquireEndpoint(false)).isIn(slow);
     }
   }
 
@@ -55,10 +76,13 @@ class S3EndpointsTest {
                     "us-east-1",
                     "key",
                     "secret"))) {
-      Endpoint first = endpoints.acquireEndpoint();
+      Endpoint first = endpoints.acquireEndpoint(false);
       endpoints.releaseEndpoint(
           first, System.nanoTime() - Duration.ofSeconds(latencySeconds).toNanos(), hasFailed);
-      assertThat(Stream.generate(endpoints::acquireEndpoint).limit(4).filter(first::equals))
+      assertThat(
+              Stream.generate(() -> endpoints.acquireEndpoint(false))
+                  .limit(4)
+                  .filter(first::equals))
           .hasSize(expectedRequestCount);
     }
   }

@@ -62,10 +62,11 @@ public final class OverloadController implements AutoCloseable {
 
   private void updateLimits() {
     ThrottleLevel level = lagMonitor.getLevel();
+    ClusterBudget budget = ClusterBudget.ofWorkers(workers.listStatuses());
+    admission.setCoreCount(budget.coreCount());
     admission.setPeerGroupLoads(masters.listPeerGroupLoads());
     admission.updateClusterState(masters.listPeerJobLoads(), level);
-    demandQueue.updateClusterState(
-        ClusterBudget.ofWorkers(workers.listStatuses()), masters.listPeerJobDemands());
+    demandQueue.updateClusterState(budget, masters.listPeerJobDemands());
     scheduler.setBatchThrottled(level != ThrottleLevel.NONE);
   }
 

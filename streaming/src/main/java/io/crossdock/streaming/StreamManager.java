@@ -84,7 +84,9 @@ public final class StreamManager implements StreamService {
     adminClients = new AdminClients(new SecretCipher(context.config().nodeSecret()));
     topics = new TopicInspector(adminClients, KAFKA_ATTEMPT_COUNT);
     TopicInspector periodicInspector = new TopicInspector(adminClients, 1);
-    systemTables = new StreamSystemTables(context.log(), periodicInspector, this::getOwnedJobs);
+    systemTables =
+        new StreamSystemTables(
+            context.log(), context.tableStore(), periodicInspector, this::getOwnedJobs);
     publisher = new GroupOffsetPublisher(periodicInspector);
     tables =
         new IcebergStreamTables(

@@ -1,13 +1,16 @@
 package io.crossdock.streaming;
 
 import com.google.common.collect.Maps;
+import io.crossdock.catalog.TableStore;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.job.JobState;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
+import io.crossdock.metastore.stream.RelationIndex;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
@@ -30,6 +33,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows that stream jobs contribute to system tables. */
 final class StreamSystemTables {
   private static final Duration END_OFFSET_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration ERROR_COUNT_TIMEOUT = Duration.ofMillis(250);
 
   /** One row of {@code system.checkpoints}. */
   public record CheckpointRow(
@@ -74,16 +81,22 @@ final class StreamSystemTables {
       String userName,
       @Nullable String error,
       long checkpointIntervalMs,
-      @Nullable Integer unpublishedCheckpoints) {}
+      @Nullable Integer unpublishedCheckpoints,
+      @Nullable Long errorRowCount) {}
 
   private final MetadataLog log;
+  private final TableStore tableStore;
   private final TopicInspector topics;
   private final BacklogAges backlogAges = new BacklogAges();
   private final Supplier<Map<String, JobHistory>> ownedJobs;
 
   StreamSystemTables(
-      MetadataLog log, TopicInspector topics, Supplier<Map<String, JobHistory>> ownedJobs) {
+      MetadataLog log,
+      TableStore tableStore,
+      TopicInspector topics,
+      Supplier<Map<String, JobHistory>> ownedJobs) {
     this.log = log;
+    this.tableStore = tableStore;
     this.topics = topics;
     this.ownedJobs = ownedJobs;
   }
@@ -168,6 +181,7 @@ final class StreamSystemTables {
 
   private List<StreamRow> listStreams() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
+    Map<String, Long> errorCounts = countErrorRows(snapshot);
     List<StreamRow> rows = new ArrayList<>();
     Map<String, Duration> intervals = new HashMap<>();
     for (StreamOutput output : snapshot.list(StreamCatalog.OUTPUTS).values()) {
@@ -183,9 +197,32 @@ final class StreamSystemTables {
               getInterval(snapshot, output, intervals).toMillis(),
               output.spec().topic() == null
                   ? null
-                  : Outbox.listBatches(snapshot, output.getId()).size()));
+                  : Outbox.listBatches(snapshot, output.getId()).size(),
+              errorCounts.get(output.getId())));
     }
     return rows;
+  }
+
+  /**
+   * Returns the sizes of the error tables by output id, as far as the blob store answers in time.
+   */
+  private Map<String, Long> countErrorRows(MetadataSnapshot snapshot) {
+    RelationIndex relations = new RelationIndex(snapshot);
+    Map<String, Long> counts = new ConcurrentHashMap<>();
+    Runnable reader =
+        () ->
+            snapshot
+                .list(StreamCatalog.OUTPUTS)
+                .forEach((outputId, output) ->
+                    relations
+                        .findById(output.errorTableId())
+                        .map(Relation::metadataLocation)
+                        .ifPresent(location ->
+                            counts.put(outputId, tableStore.loadTable(location).countRows())));
+    return CompletableFuture.runAsync(reader, Thread::startVirtualThread)
+        .orTimeout(ERROR_COUNT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .handle((_, _) -> counts)
+        .join();
   }
 
   private static Duration getInterval(

@@ -45,6 +45,7 @@ public final class NestedQueryGenerator {
           "SELECT * FROM $ a {UNION ALL|UNION ALL|UNION|EXCEPT|INTERSECT|EXCEPT ALL} SELECT * FROM $ b",
           "SELECT coalesce(a.ts, b.ts) AS ts, {a|b}.k, b.s, a.v, {a|b}.d FROM $ a {|LEFT|RIGHT|FULL} JOIN $ b ON "
               + JOIN_CONDITION,
+          "SELECT ts, k, ({v|nullif(v, 1)|3} {|NOT} IN (SELECT {v|nullif(v, 2)} FROM $ b {|WHERE b.k = a.k|WHERE a.s = b.s}))::text AS s, v, d FROM $ a",
           "SELECT * FROM $ a WHERE {|NOT} EXISTS (SELECT FROM $ b WHERE " + JOIN_CONDITION + ")",
           "SELECT * FROM $ a WHERE {v IN (SELECT v + 1|v > (SELECT avg(v)|v = (SELECT max(v)} FROM $ b {|WHERE b.k = a.k})");
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -59,11 +60,22 @@ public final class PostgresServer implements AutoCloseable {
         "--log=" + directory.resolve("log"),
         "--options=-p %d -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c fsync=off -c jit=off"
             .formatted(port));
+    // With Crossdock's database name, a statement can qualify a table alike on both.
+    try (Connection connection = openConnection("postgres");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE DATABASE crossdock");
+    } catch (SQLException exception) {
+      throw new IOException(exception);
+    }
   }
 
   public Connection openConnection() throws SQLException {
+    return openConnection("crossdock");
+  }
+
+  private Connection openConnection(String databaseName) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:" + port + "/postgres", "postgres", password);
+        "jdbc:postgresql://127.0.0.1:" + port + "/" + databaseName, "postgres", password);
   }
 
   @Override

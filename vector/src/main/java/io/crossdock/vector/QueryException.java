@@ -11,7 +11,8 @@ public class QueryException extends RuntimeException {
   }
 
   public QueryException(SqlState sqlState, String message, @Nullable Throwable cause) {
-    super(message, cause);
+    // A data error can occur for every row, as in try_cast, and its stack trace tells nothing.
+    super(message, cause, true, !sqlState.isDataError());
     this.sqlState = sqlState;
   }
 

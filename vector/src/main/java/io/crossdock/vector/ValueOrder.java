@@ -135,8 +135,21 @@ public final class ValueOrder {
         : computeDoublePrefix(Decimals.toDouble(vector, row));
   }
 
+  /** Returns a word whose signed order is that of the first eight bytes of a non-NULL row. */
+  public static long computeBytesPrefix(BytesVector vector, int row) {
+    long word = 0;
+    if (vector.lengths[row] >= Long.BYTES) {
+      word = Utf8.readWord(vector.getData(), vector.starts[row]);
+    } else {
+      for (int i = 0; i < vector.lengths[row]; i++) {
+        word |= (vector.getData()[vector.starts[row] + i] & 0xFFL) << (i * Byte.SIZE);
+      }
+    }
+    return Long.reverseBytes(word) ^ Long.MIN_VALUE;
+  }
+
   /** Returns a word whose signed order is that of {@code value}. */
-  static long computeDoublePrefix(double value) {
+  public static long computeDoublePrefix(double value) {
     long bits = Double.doubleToLongBits(value + 0.0);
     return bits ^ ((bits >> 63) >>> 1);
   }

@@ -9,6 +9,7 @@ import io.crossdock.protocol.MasterMessage.WorkerListChange;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.BlobStore;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,12 +28,15 @@ final class PeerDirectory {
   private final WorkerInfo localWorker;
   private final SegmentStore store;
   private final ClusterCache cache;
+  private final BlobStore blobStore;
   private final Map<Connection, WorkerList> lists = new HashMap<>();
 
   /** Workers that have left a list and have not joined one since. */
   private final Set<NodeAddress> lostWorkers = new HashSet<>();
 
-  PeerDirectory(WorkerInfo localWorker, SegmentStore store, ClusterCache cache) {
+  PeerDirectory(
+      WorkerInfo localWorker, SegmentStore store, ClusterCache cache, BlobStore blobStore) {
+    this.blobStore = blobStore;
     this.localWorker = localWorker;
     this.store = store;
     this.cache = cache;
@@ -80,6 +84,7 @@ final class PeerDirectory {
     peers.removeIf(
         peer -> peer.name().equals(localWorker.name()) || lostWorkers.contains(peer.address()));
     updateCacheMembers(peers);
+    blobStore.setWorkerCount(peers.size() + 1);
     if (peers.stream()
         .anyMatch(peer -> !peer.failureDomain().equals(localWorker.failureDomain()))) {
       peers.removeIf(peer -> peer.failureDomain().equals(localWorker.failureDomain()));

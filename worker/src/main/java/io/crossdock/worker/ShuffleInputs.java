@@ -145,11 +145,12 @@ final class ShuffleInputs implements AutoCloseable {
   private ReadOptions createOptions(ExchangeRead read, PartitionRange partitions, int maxBytes) {
     ReadOptions options =
         new ReadOptions(
-            read.isReplicated() ? 0 : partitions.first(),
-            read.isReplicated() ? Integer.MAX_VALUE : partitions.end(),
-            context.getIoClass(),
-            false,
-            maxBytes);
+                read.isReplicated() ? 0 : partitions.first(),
+                read.isReplicated() ? Integer.MAX_VALUE : partitions.end(),
+                context.getIoClass(),
+                false,
+                maxBytes)
+            .withRoute(assignment.relayRoutes().get(read.stageId()));
     return commits.getDeployment().hasSmallInputs() ? options.withLane(Lane.SHORT_QUERY) : options;
   }
 

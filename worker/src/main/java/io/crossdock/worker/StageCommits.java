@@ -199,6 +199,15 @@ final class StageCommits {
     }
 
     @Override
+    public boolean isSuperseded(SegmentRef segment) {
+      synchronized (StageCommits.this) {
+        SegmentRef current = input.getOutput(requireNonNull(input.taskIndexes.get(segment.id())));
+        return !segment.holders().isEmpty()
+            && (current == null || current.holders().indexOf(segment.holders().getFirst()) != 0);
+      }
+    }
+
+    @Override
     public CompletableFuture<?> getChangeFuture() {
       synchronized (StageCommits.this) {
         return changeFuture;

@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.exchange.RelayRoute;
 import io.crossdock.execution.operator.DriverGroup;
 import io.crossdock.execution.operator.MorselQueue;
 import io.crossdock.execution.operator.MorselSource;
@@ -57,7 +58,7 @@ final class TaskMorsels {
         }
       }
     }
-    holderCount = countHolders(message);
+    holderCount = countHolders(message, assignment);
     // A morsel must fit one core's memory, also if fewer drivers run than were assigned.
     partitions =
         dividePartitions(message, assignment, Math.max(maxDriverCount, assignment.driverCount()));
@@ -74,10 +75,15 @@ final class TaskMorsels {
     partitionRoot = partitions.size() == 1 ? null : findPartitionRoot(root);
   }
 
-  private static int countHolders(StartStage message) {
+  private static int countHolders(StartStage message, TaskAssignment assignment) {
     Set<NodeAddress> holders = new HashSet<>();
-    for (CommitList input : message.inputs().values()) {
-      for (TaskCommit commit : input.commits()) {
+    for (Map.Entry<Integer, CommitList> input : message.inputs().entrySet()) {
+      RelayRoute route = assignment.relayRoutes().get(input.getKey());
+      if (route != null) {
+        holders.addAll(route.relays());
+        continue;
+      }
+      for (TaskCommit commit : input.getValue().commits()) {
         if (commit.output() != null) {
           holders.addAll(commit.output().holders());
         }
@@ -86,7 +92,9 @@ final class TaskMorsels {
     return holders.size();
   }
 
-  /** Returns the number of workers that held an input, or its replica, at the deployment. */
+  /**
+   * Returns the number of workers that relay an input, or held it or its replica at the deployment.
+   */
   int getHolderCount() {
     return holderCount;
   }

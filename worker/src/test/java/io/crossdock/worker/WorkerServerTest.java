@@ -247,7 +247,8 @@ class WorkerServerTest {
             false,
             1,
             inputMegabytes << 20,
-            List.of());
+            List.of(),
+            Map.of());
     consumer.send(Lane.CONTROL, new StartTasks(List.of(task)));
 
     assertThat(master.takeReport(TaskFinished.class).metrics().outputRowCount()).isEqualTo(10_000);

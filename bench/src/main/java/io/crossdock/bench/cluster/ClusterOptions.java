@@ -150,7 +150,8 @@ public final class ClusterOptions {
                 "--workers=" + workerCount,
                 "--worker-cores=" + workerCores,
                 "--worker-memory=" + workerMemory,
-                "--brokers=" + (needsBrokers ? brokerCount : 0),
+                // A later run on the same tables cannot add brokers.
+                "--brokers=" + (needsBrokers || tableDirectory != null ? brokerCount : 0),
                 "--blob-store=" + blobStore,
                 "--column-cache=" + isColumnCacheEnabled,
                 "--cpus=" + CpuAssignment.formatCpus(cpus.engineCpus()),
@@ -161,7 +162,8 @@ public final class ClusterOptions {
     if (basePort != null) {
       options.add("--base-port=" + basePort);
     }
-    if (!disabledFeatures.isEmpty()) {
+    // A cluster directory keeps the JVM options of its last start unless they are replaced.
+    if (!disabledFeatures.isEmpty() || tableDirectory != null) {
       options.add(
           "--jvm-option=-Dcrossdock.disabledFeatures=" + String.join(",", disabledFeatures));
     }

@@ -3,11 +3,13 @@ package io.crossdock.bench.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.sun.management.OperatingSystemMXBean;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.query.QueryResult;
 import io.crossdock.bench.query.SqlClient;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -37,6 +39,10 @@ public final class DuckDb implements AutoCloseable {
         "threads",
         Integer.toString(
             threadCount > 0 ? threadCount : Runtime.getRuntime().availableProcessors()));
+    // The default is 80% of the machine for each instance, although a cluster runs beside them.
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    settings.setProperty("memory_limit", machineBytes / 4 + "B");
     settings.setProperty("preserve_insertion_order", "false");
     settings.setProperty("temp_directory", spillDirectory.toString());
     this.database = openDatabase(settings);

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -39,6 +41,17 @@ abstract class FreightScenario extends BenchmarkCommand {
   abstract List<Execution> runScenario(
       TargetCluster cluster, FreightWorkload workload, Path outputDirectory, ScenarioReport report)
       throws IOException, SQLException, InterruptedException;
+
+  /** Creates a user who may read the freight tables, and returns the factory of its clients. */
+  static Supplier<SqlClient> createUser(TargetCluster cluster, String userName)
+      throws SQLException {
+    String password = UUID.randomUUID().toString();
+    try (SqlClient client = cluster.createClient()) {
+      client.executeSql("CREATE USER %s PASSWORD '%s'".formatted(userName, password));
+      client.executeSql("GRANT SELECT ON ALL TABLES IN SCHEMA public TO " + userName);
+    }
+    return () -> cluster.createClient(userName, password);
+  }
 
   @Override
   protected final Report runBenchmark(Path outputDirectory)

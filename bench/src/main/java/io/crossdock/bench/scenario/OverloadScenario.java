@@ -27,7 +27,6 @@ import io.crossdock.bench.stream.StreamWorkload;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -205,13 +204,7 @@ final class OverloadScenario extends FreightScenario {
 
   private static OpenLoopDriver createUserDriver(
       TargetCluster cluster, String userName, int connectionCount) throws SQLException {
-    String password = UUID.randomUUID().toString();
-    try (SqlClient client = cluster.createClient()) {
-      client.executeSql("CREATE USER %s PASSWORD '%s'".formatted(userName, password));
-      client.executeSql("GRANT SELECT ON ALL TABLES IN SCHEMA public TO " + userName);
-    }
-    return new OpenLoopDriver(
-        () -> cluster.createClient(userName, password), connectionCount, Integer.MAX_VALUE);
+    return new OpenLoopDriver(createUser(cluster, userName), connectionCount, Integer.MAX_VALUE);
   }
 
   private Future<List<Execution>> startArrivals(

@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
       OverloadScenario.class,
       RunawayQueryScenario.class,
       SkewedJoinScenario.class,
+      TeamFloodScenario.class,
       WorkerLossScenario.class,
       SpillingJoinScenario.class,
     })

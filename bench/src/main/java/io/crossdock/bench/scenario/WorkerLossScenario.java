@@ -67,6 +67,8 @@ final class WorkerLossScenario extends FreightScenario {
     double endSeconds = interval.getEndSeconds();
     try (SqlClient client = cluster.createClient();
         SqlClient batchClient = cluster.createClient()) {
+      // With bucketed copies, the join has no shuffle that the kill could affect.
+      batchClient.executeSql("SET disabled_rewrites = 'bucketed_copies'");
       Progress.printStep("Running %d connections for %.0f s", connectionCount, endSeconds);
       RunClock clock = new RunClock();
       Future<List<Execution>> batch =
@@ -106,7 +108,7 @@ final class WorkerLossScenario extends FreightScenario {
               row -> row.getString(1))) {
         List<Boolean> isStageStarting =
             client.mapRows(
-                "SELECT state = 'running' AND finished_task_count = 0 FROM system.stages WHERE job_id = '%s'"
+                "SELECT state = 'running' AND finished_task_count <= task_count / 4 FROM system.stages WHERE job_id = '%s'"
                     .formatted(jobId),
                 row -> row.getBoolean(1));
         if (!isStageStarting.isEmpty() && isStageStarting.getLast()) {

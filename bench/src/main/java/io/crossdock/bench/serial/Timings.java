@@ -21,8 +21,9 @@ import java.util.stream.Stream;
  * @param total the times of whole rounds
  */
 public record Timings(String workload, List<Row> statements, Row total) {
-  /** The times of the measured rounds. */
-  public record Range(double medianSeconds, double minSeconds, double maxSeconds) {}
+  /** The times of the measured rounds, and of the first round, which can be a warm-up. */
+  public record Range(
+      double medianSeconds, double minSeconds, double maxSeconds, double firstSeconds) {}
 
   /** The times of one statement. Every row has those of DuckDB. */
   public record Row(String name, Map<Engine.Kind, Range> engines) {
@@ -30,11 +31,16 @@ public record Timings(String workload, List<Row> statements, Row total) {
       return requireNonNull(engines.get(kind)).medianSeconds()
           / requireNonNull(engines.get(Engine.Kind.DUCKDB)).medianSeconds();
     }
+
+    double getFirstRatio(Engine.Kind kind) {
+      Range range = requireNonNull(engines.get(kind));
+      return range.firstSeconds() / range.medianSeconds();
+    }
   }
 
   /** Requires that every round of every engine has the same statements in the same order. */
   public static Timings summarizeRounds(
-      String workload, Map<Engine.Kind, List<List<Execution>>> rounds) {
+      String workload, Map<Engine.Kind, List<List<Execution>>> rounds, int warmupRoundCount) {
     List<Execution> firstRound = requireNonNull(rounds.get(Engine.Kind.DUCKDB)).getFirst();
     return new Timings(
         workload,
@@ -43,23 +49,28 @@ public record Timings(String workload, List<Row> statements, Row total) {
                 createRow(
                     firstRound.get(index).query().name(),
                     rounds,
+                    warmupRoundCount,
                     round -> round.get(index).getLatencySeconds()))
             .toList(),
         createRow(
             "total",
             rounds,
+            warmupRoundCount,
             round -> round.stream().mapToDouble(Execution::getLatencySeconds).sum()));
   }
 
   private static Row createRow(
       String name,
       Map<Engine.Kind, List<List<Execution>>> rounds,
+      int warmupRoundCount,
       ToDoubleFunction<List<Execution>> getSeconds) {
     Map<Engine.Kind, Range> ranges = new EnumMap<>(Engine.Kind.class);
     rounds.forEach((kind, engineRounds) -> {
-      Distribution times = Distribution.of(engineRounds.stream().mapToDouble(getSeconds));
-      double minSeconds = engineRounds.stream().mapToDouble(getSeconds).min().orElseThrow();
-      ranges.put(kind, new Range(times.p50(), minSeconds, times.max()));
+      List<List<Execution>> measured = engineRounds.subList(warmupRoundCount, engineRounds.size());
+      Distribution times = Distribution.of(measured.stream().mapToDouble(getSeconds));
+      double minSeconds = measured.stream().mapToDouble(getSeconds).min().orElseThrow();
+      double firstSeconds = getSeconds.applyAsDouble(engineRounds.getFirst());
+      ranges.put(kind, new Range(times.p50(), minSeconds, times.max(), firstSeconds));
     });
     return new Row(name, ranges);
   }
@@ -86,15 +97,14 @@ public record Timings(String workload, List<Row> statements, Row total) {
     }
     for (Engine.Kind kind : kinds) {
       if (kind != Engine.Kind.DUCKDB) {
-        double meanLogarithm =
-            statements.stream()
-                .mapToDouble(row -> Math.log(row.getRatio(kind)))
-                .average()
-                .orElse(Double.NaN);
-        text.addValue(
-            "geometric mean, " + formatKind(kind), "%.2f".formatted(Math.exp(meanLogarithm)));
+        text.addValue("geometric mean, " + formatKind(kind), formatMean(row -> row.getRatio(kind)));
       }
     }
+    text.addValue(
+        "first round / median",
+        kinds.stream()
+            .map(kind -> formatKind(kind) + " " + formatMean(row -> row.getFirstRatio(kind)))
+            .collect(Collectors.joining(", ")));
     text.addValue(
         "largest ratios, " + formatKind(kinds.getFirst()),
         statements.stream()
@@ -103,6 +113,12 @@ public record Timings(String workload, List<Row> statements, Row total) {
             .limit(3)
             .map(row -> "%s %.2f".formatted(row.name(), row.getRatio(kinds.getFirst())))
             .collect(Collectors.joining(", ")));
+  }
+
+  private String formatMean(ToDoubleFunction<Row> getRatio) {
+    double meanLogarithm =
+        statements.stream().mapToDouble(getRatio).map(Math::log).average().orElse(Double.NaN);
+    return "%.2f".formatted(Math.exp(meanLogarithm));
   }
 
   private static String formatCell(String times, String ratio) {

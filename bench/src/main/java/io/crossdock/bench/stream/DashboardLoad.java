@@ -140,14 +140,21 @@ public final class DashboardLoad {
 
   /** Adds an event of the sink's table to the state that the observations are compared with. */
   void addEvent(ShipmentEvent event) {
-    streamTotals.forEach((tile, totalsByKey) -> {
+    streamTotals.forEach((tile, totalsByLabel) -> {
       if (tile.condition().test(event)) {
-        totalsByKey.merge(
-            tile.eventKey().apply(event),
+        totalsByLabel.merge(
+            findLabel(tile, tile.eventKey().apply(event)),
             new Totals(1, tile.eventValue().applyAsLong(event)),
             Totals::addTotals);
       }
     });
+  }
+
+  /** Returns {@code key} itself if the tile has no dimension. */
+  private Object findLabel(DashboardTile tile, Object key) {
+    return tile.dimension() == null
+        ? key
+        : requireNonNull(labelsByKey.get(tile)).getOrDefault(key.toString(), key.toString());
   }
 
   /** Returns nothing unless {@code execution} is an answered query of this load. */
@@ -174,12 +181,9 @@ public final class DashboardLoad {
         totalsByLabel.merge(group.label(), group.totals(), Totals::addTotals);
       }
     }
-    Map<String, String> labels = labelsByKey.getOrDefault(refresh.range().tile(), Map.of());
     requireNonNull(streamTotals.get(refresh.range().tile()))
-        .forEach((key, totals) -> {
-          String keyText = DashboardTile.formatKey(key);
-          totalsByLabel.merge(labels.getOrDefault(keyText, keyText), totals, Totals::addTotals);
-        });
+        .forEach((label, totals) ->
+            totalsByLabel.merge(DashboardTile.formatKey(label), totals, Totals::addTotals));
     return QueryResult.of(
         totalsByLabel.entrySet().stream()
             .sorted(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.crossdock.cli.command.ByteSizeConverter;
 import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.worker.WorkerServer;
 import io.crossdock.worker.context.WorkerConfig;
 import java.io.IOException;
@@ -29,7 +30,8 @@ public final class WorkerCommand implements Callable<Integer> {
   private static final double HEAP_BYTES_PER_POOL_BYTE = 1.4;
   private static final double DEFAULT_DISK_FRACTION = 0.9;
 
-  private static final int DISK_CACHE_DIVISOR = 4;
+  private static final double MIN_DISK_CACHE_FRACTION = 0.25;
+  private static final double MAX_DISK_CACHE_FRACTION = 0.8;
 
   /** The cache's index is in the heap, with an entry for each 256 KiB to 8 MiB. */
   private static final int MAX_DISK_CACHE_BYTES_PER_POOL_BYTE = 64;
@@ -76,7 +78,7 @@ public final class WorkerCommand implements Callable<Integer> {
       paramLabel = "SIZE",
       converter = ByteSizeConverter.class,
       description =
-          "Limit of the local copies of S3 table files, and half the limit of derived data (default: a quarter of the free space, at most 64 times the pool).")
+          "Limit of the local copies of S3 table files, and half the limit of derived data (default: a quarter of the free space, which the copies exceed up to 80%% while it is unused; at most 64 times the pool).")
   private @Nullable Long diskCacheBytes;
 
   @Option(
@@ -119,6 +121,9 @@ public final class WorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     long freeBytes = WorkerServer.reclaimDiskSpace(node.createDataDirectory());
+    if (FeatureFlag.INLINING_DIRECTIVES.isEnabled()) {
+      InliningDirectives.installDirectives(node.dataDirectory);
+    }
     WorkerServer worker =
         WorkerServer.start(
             new WorkerConfig(
@@ -133,11 +138,9 @@ public final class WorkerCommand implements Callable<Integer> {
                 requireNonNullElse(failureDomain, host),
                 node.readS3Config(),
                 isColumnCacheEnabled,
-                requireNonNullElse(
-                    diskCacheBytes,
-                    Math.min(
-                        freeBytes / DISK_CACHE_DIVISOR,
-                        poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE)),
+                computeDiskCacheBytes(freeBytes, MIN_DISK_CACHE_FRACTION),
+                computeDiskCacheBytes(freeBytes, MAX_DISK_CACHE_FRACTION)
+                    - computeDiskCacheBytes(freeBytes, MIN_DISK_CACHE_FRACTION),
                 node.tls.createContext(),
                 batchShare),
             Duration.ofSeconds(warmUpSeconds));
@@ -154,6 +157,13 @@ public final class WorkerCommand implements Callable<Integer> {
             }));
     worker.getDisplacementFuture().join();
     return 1;
+  }
+
+  private long computeDiskCacheBytes(long freeBytes, double fraction) {
+    return requireNonNullElse(
+        diskCacheBytes,
+        Math.min(
+            (long) (freeBytes * fraction), poolMemoryBytes * MAX_DISK_CACHE_BYTES_PER_POOL_BYTE));
   }
 
   private static long computePoolBytes(long heapBytes) {

@@ -31,9 +31,11 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
   /**
    * The resources of the worker.
    *
-   * @param capacityBytes the limit of {@code directory}; 0 admits nothing
+   * @param minCapacityBytes what {@code directory} may hold even if its file system is nearly full
+   * @param maxCapacityBytes its limit while there is free space; 0 admits nothing
    */
-  public record Config(Path directory, long capacityBytes, int coreCount) {}
+  public record Config(
+      Path directory, long minCapacityBytes, long maxCapacityBytes, int coreCount) {}
 
   /** A file up to this size is fetched whole with its footer, in one request. */
   private static final int SMALL_FILE_BYTES = 512 << 10;
@@ -67,8 +69,10 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
       Transport transport) {
     this.transport = transport;
     members = new CacheMembers(localMember, List.of());
-    disk = new DiskCache(config.directory(), config.capacityBytes(), ioScheduler);
-    history = new ScanHistory(config.capacityBytes() / CAPACITY_BYTES_PER_REMEMBERED_SECTION);
+    disk =
+        new DiskCache(
+            config.directory(), config.minCapacityBytes(), config.maxCapacityBytes(), ioScheduler);
+    history = new ScanHistory(config.maxCapacityBytes() / CAPACITY_BYTES_PER_REMEMBERED_SECTION);
     fetcher = new PageFetcher(disk, blobStore, ioScheduler, transport, () -> members);
     server = new PageServer(disk, fetcher, ioScheduler);
     LongSupplier copyRate =
@@ -86,6 +90,21 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
   /** Removes the files at or below {@code locations} from the local disk. Never blocks. */
   public void evictFiles(List<String> locations) {
     locations.forEach(disk::evictLocation);
+  }
+
+  /** Returns the bytes that an earlier process has cached in {@code directory}. Blocks. */
+  public static long measureDirectory(Path directory) {
+    return DiskCache.measureDirectory(directory);
+  }
+
+  /** Sizes the local cache for a file system with {@code freeBytes}. Never blocks. */
+  public void adaptCapacity(long freeBytes) {
+    disk.adaptCapacity(freeBytes);
+  }
+
+  /** Returns the bytes that the local cache yields if other files need them. */
+  public long getReclaimableBytes() {
+    return disk.getReclaimableBytes();
   }
 
   /** Makes queries skip the cache of {@code peer} for a few seconds. */

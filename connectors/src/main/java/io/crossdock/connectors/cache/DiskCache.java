@@ -8,6 +8,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.crossdock.connectors.cache.ExtentFile.ExtentKey;
+import io.crossdock.storage.BlobLocations;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
@@ -22,13 +23,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -44,6 +45,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Eviction is a segmented LRU over extents. An extent is probationary until {@link
  * #protectPages} is called, so data that is written or read once never evicts data that is reused.
+ * The capacity follows the free space of the file system; see {@link #adaptCapacity}.
  */
 final class DiskCache {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
@@ -58,6 +60,9 @@ final class DiskCache {
 
   /** The kernel writes back smaller amounts, which saves a journal commit for each small file. */
   private static final long MIN_SYNC_BYTES = 512 << 10;
+
+  /** The share of the largest capacity that stays free for the writes between two adaptations. */
+  private static final double FREE_SPACE_SHARE = 0.15;
 
   private static final int READ_BUFFER_BYTES = 8 * Pages.PAGE_BYTES;
   private static final Duration WRITE_RETRY_DELAY = Duration.ofSeconds(30);
@@ -76,7 +81,13 @@ final class DiskCache {
 
     final ExtentFile file;
     final RoaringBitmap pages;
+
+    /** The pages that their owners have copied from this worker. */
+    final RoaringBitmap copiedPages = new RoaringBitmap();
+
     long unsyncedBytes;
+
+    /** The time of the last write or reuse. */
     long lastUseNanos = System.nanoTime() - ACTIVE_PERIOD.toNanos();
 
     Extent(String location, ExtentFile file, RoaringBitmap pages) {
@@ -112,6 +123,12 @@ final class DiskCache {
       return isRemoved;
     }
 
+    boolean isOldestActive() {
+      return !extents.isEmpty()
+          && System.nanoTime() - extents.firstEntry().getValue().lastUseNanos
+              < ACTIVE_PERIOD.toNanos();
+    }
+
     Extent removeOldest() {
       Extent extent = extents.firstEntry().getValue();
       removeExtent(extent);
@@ -120,7 +137,9 @@ final class DiskCache {
   }
 
   private final Path directory;
-  private final long capacityBytes;
+  private final long minCapacityBytes;
+  private final long maxCapacityBytes;
+  private volatile long capacityBytes;
   private final IoScheduler ioScheduler;
   private final Segment probationary = new Segment();
   private final Segment protectedSegment = new Segment();
@@ -131,18 +150,42 @@ final class DiskCache {
 
   private final Queue<ByteBuffer> freeBuffers = new ConcurrentLinkedQueue<>();
   private final AtomicLong syncingBytes = new AtomicLong();
+
+  /** The size of the evicted extents whose files still exist. */
+  private final AtomicLong evictingBytes = new AtomicLong();
+
   private volatile long writeRetryNanos = System.nanoTime();
   private volatile boolean hasLoggedFailure;
 
   /** Loads the extents in {@code directory}, and deletes its other files. Blocks. */
-  DiskCache(Path directory, long capacityBytes, IoScheduler ioScheduler) {
+  DiskCache(Path directory, long minCapacityBytes, long maxCapacityBytes, IoScheduler ioScheduler) {
     this.directory = directory;
-    this.capacityBytes = capacityBytes;
+    this.minCapacityBytes = minCapacityBytes;
+    this.maxCapacityBytes = maxCapacityBytes;
+    capacityBytes = maxCapacityBytes;
     this.ioScheduler = ioScheduler;
     try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
       paths.toList().parallelStream().forEach(this::loadExtent);
     } catch (IOException | UncheckedIOException failure) {
       recordFailure(failure);
+    }
+  }
+
+  /** Returns the bytes of the pages in {@code directory}, whose files are sparse. Blocks. */
+  static long measureDirectory(Path directory) {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.toList().parallelStream().mapToLong(DiskCache::measureExtent).sum();
+    } catch (IOException | UncheckedIOException _) {
+      return 0;
+    }
+  }
+
+  private static long measureExtent(Path path) {
+    ExtentFile file = ExtentFile.parsePath(path);
+    try {
+      return file == null ? 0 : Pages.countBytes(file.readHeader().pages());
+    } catch (IOException _) {
+      return 0;
     }
   }
 
@@ -174,12 +217,48 @@ final class DiskCache {
         && System.nanoTime() - writeRetryNanos >= 0;
   }
 
+  /** Grows the cache into the {@code freeBytes} of its file system, or yields space to others. */
+  synchronized void adaptCapacity(long freeBytes) {
+    long spareBytes =
+        freeBytes + evictingBytes.get() - (long) (maxCapacityBytes * FREE_SPACE_SHARE);
+    capacityBytes = Math.clamp(getSizeBytes() + spareBytes, minCapacityBytes, maxCapacityBytes);
+    evictExtents();
+  }
+
+  private synchronized long getSizeBytes() {
+    return probationary.sizeBytes + protectedSegment.sizeBytes;
+  }
+
+  /** Returns the bytes that {@link #adaptCapacity} would free on a full file system. */
+  long getReclaimableBytes() {
+    return Math.max(0, getSizeBytes() - minCapacityBytes);
+  }
+
   /** Returns whether a further protected extent would displace one that was used recently. */
   synchronized boolean isFullOfActiveData() {
-    Map.Entry<ExtentKey, Extent> oldest = protectedSegment.extents.firstEntry();
-    return oldest != null
-        && protectedSegment.sizeBytes + EXTENT_BYTES > capacityBytes * MAX_PROTECTED_SHARE
-        && System.nanoTime() - oldest.getValue().lastUseNanos < ACTIVE_PERIOD.toNanos();
+    return protectedSegment.sizeBytes + EXTENT_BYTES > capacityBytes * MAX_PROTECTED_SHARE
+        ? protectedSegment.isOldestActive()
+        : getSizeBytes() + EXTENT_BYTES > capacityBytes && probationary.isOldestActive();
+  }
+
+  /**
+   * Records that the owner of {@code pages} has copied them. A probationary extent that has only
+   * such pages becomes the first to be evicted. Never blocks.
+   */
+  void recordCopy(Blob blob, RoaringBitmap pages) {
+    listKeys(blob, pages).forEach(key -> recordCopy(key, pages));
+  }
+
+  private synchronized void recordCopy(ExtentKey key, RoaringBitmap pages) {
+    Extent extent = probationary.extents.get(key);
+    if (extent != null) {
+      extent.copiedPages.or(pages);
+      extent.copiedPages.runOptimize();
+      if (extent.copiedPages.contains(extent.pages)) {
+        extent.lastUseNanos = System.nanoTime() - ACTIVE_PERIOD.toNanos();
+        probationary.extents.putFirst(key, extent);
+      }
+    }
   }
 
   /** Returns a new set with those of {@code pages} that are not cached. Never blocks. */
@@ -322,6 +401,7 @@ final class DiskCache {
     extent.pages.add(
         position / Pages.PAGE_BYTES, Math.ceilDiv(position + length, Pages.PAGE_BYTES));
     extent.pages.runOptimize();
+    extent.lastUseNanos = System.nanoTime();
     segment.addExtent(extent);
     evictExtents();
     extent.unsyncedBytes += length;
@@ -355,8 +435,11 @@ final class DiskCache {
     while (protectedSegment.sizeBytes > capacityBytes * MAX_PROTECTED_SHARE) {
       probationary.addExtent(protectedSegment.removeOldest());
     }
-    while (probationary.sizeBytes + protectedSegment.sizeBytes > capacityBytes) {
-      deleteFile(probationary.removeOldest().file.path());
+    while (getSizeBytes() > capacityBytes) {
+      Extent extent = probationary.removeOldest();
+      long byteCount = Pages.countBytes(extent.pages);
+      evictingBytes.addAndGet(byteCount);
+      deleteFile(extent.file.path()).whenComplete((_, _) -> evictingBytes.addAndGet(-byteCount));
     }
   }
 
@@ -377,12 +460,8 @@ final class DiskCache {
   }
 
   private boolean isRecentlyDeleted(String location) {
-    for (int end = location.length(); end > 0; end = location.lastIndexOf('/', end - 1)) {
-      if (deletedLocations.getIfPresent(location.substring(0, end)) != null) {
-        return true;
-      }
-    }
-    return false;
+    return BlobLocations.streamPrefixes(location)
+        .anyMatch(prefix -> deletedLocations.getIfPresent(prefix) != null);
   }
 
   synchronized Set<String> listLocations() {
@@ -405,8 +484,8 @@ final class DiskCache {
     return probationary.removeExtent(extent) ? probationary : null;
   }
 
-  private void deleteFile(Path path) {
-    ioScheduler.run(IoClass.BATCH, () -> LocalFiles.deleteRecursively(path));
+  private CompletableFuture<?> deleteFile(Path path) {
+    return ioScheduler.run(IoClass.BATCH, () -> LocalFiles.deleteRecursively(path));
   }
 
   private static List<ExtentKey> listKeys(Blob blob, RoaringBitmap pages) {

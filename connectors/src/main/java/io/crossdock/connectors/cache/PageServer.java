@@ -4,6 +4,7 @@ import io.crossdock.connectors.cache.CacheMessage.PagesReply;
 import io.crossdock.connectors.cache.CacheMessage.ReadPages;
 import io.crossdock.parquet.pruning.ByteRange;
 import io.crossdock.rpc.MessageContext;
+import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -67,7 +68,14 @@ final class PageServer {
     if (cachedPages.isEmpty()) {
       origin.reply(new PagesReply(new int[0], false));
     } else {
-      ioScheduler.run(request.ioClass(), () -> sendPages(blob, cachedPages, origin));
+      ioScheduler.run(
+          request.ioClass(),
+          () -> {
+            sendPages(blob, cachedPages, origin);
+            if (request.ioClass() == IoClass.REPLICATION) {
+              disk.recordCopy(blob, cachedPages);
+            }
+          });
     }
   }
 

@@ -23,6 +23,12 @@ public final class FieldNames {
     return exactIndexes.getOrDefault(name, -1);
   }
 
+  /** Returns the index of the field with exactly this name, or else in another case, or -1. */
+  public int findField(String name) {
+    int index = findExact(name);
+    return index >= 0 ? index : findIgnoringCase(name);
+  }
+
   /** Returns the index of the first field whose name differs at most in case, or -1. */
   public int findIgnoringCase(String name) {
     return lowerCaseIndexes.getOrDefault(name.toLowerCase(Locale.ROOT), -1);

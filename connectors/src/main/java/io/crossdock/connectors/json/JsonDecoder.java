@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Records of one producer nearly always have the same layout. For each member position, the
  * decoder remembers the bytes from the previous value to the start of this value, and skips them
- * with word comparisons. It parses a field name only where those bytes differ.
+ * with word comparisons. It parses a field name only where those bytes differ. {@link
+ * LayoutDecoder} takes the records in which none differ.
  */
 public final class JsonDecoder {
   /** Why the record at {@code recordIndex} has no row. */
@@ -40,6 +41,7 @@ public final class JsonDecoder {
   private final List<FlatVector> outputs;
   private final @Nullable FieldDecoder requiredField;
   private final FieldNames names;
+  private final LayoutDecoder layoutDecoder;
   private final MemberPrefix[] prefixes = new MemberPrefix[MAX_PREDICTED_MEMBERS];
   private final JsonScanner scanner = new JsonScanner();
   private final TextBuffer name = new TextBuffer();
@@ -51,6 +53,7 @@ public final class JsonDecoder {
   private boolean hasDeclaredMember;
   private boolean hasSkippedMember;
   private long recordNumber;
+  private int slot;
 
   /**
    * Creates a decoder that returns the columns at {@code outputColumnIndexes}.
@@ -75,6 +78,7 @@ public final class JsonDecoder {
             .toList();
     requiredField = requiredColumnIndex < 0 ? null : fields[requiredColumnIndex];
     names = new FieldNames(columns);
+    layoutDecoder = new LayoutDecoder(fields);
     Arrays.setAll(prefixes, _ -> new MemberPrefix());
   }
 
@@ -109,22 +113,52 @@ public final class JsonDecoder {
       recordIndexes = new int[Math.max(payloads.getSize(), RowBatch.MAX_ROW_COUNT)];
     }
     int rowCount = 0;
-    for (int i = 0; i < payloads.getSize(); i++) {
+    for (int first = 0; first < payloads.getSize(); first += FieldDecoder.SLOT_COUNT) {
+      long validMask =
+          decodeBlock(
+              payloads, first, Math.min(FieldDecoder.SLOT_COUNT, payloads.getSize() - first));
+      for (int column = 0; column < outputFields.length; column++) {
+        outputFields[column].appendValues(validMask, payloads.getData(), outputs.get(column));
+      }
+      for (; validMask != 0; validMask &= validMask - 1) {
+        recordIndexes[rowCount++] = first + Long.numberOfTrailingZeros(validMask);
+      }
+    }
+    return new RowBatch(outputs, rowCount);
+  }
+
+  /**
+   * Leaves the values of {@code count} records in the fields, and returns the mask of the valid
+   * ones.
+   */
+  private long decodeBlock(BytesVector payloads, int firstRecord, int count) {
+    for (FieldDecoder field : fields) {
+      field.startBlock();
+    }
+    long validMask = layoutDecoder.decodeBlock(payloads, firstRecord, count);
+    validMask &= requiredField == null ? -1 : requiredField.getNonNullMask();
+    for (FieldDecoder field : notNullFields) {
+      validMask &= field.getNonNullMask();
+    }
+    for (FieldDecoder field : fields) {
+      field.clearSlots(~validMask);
+    }
+    for (long remaining = ~validMask & (-1L >>> -count);
+        remaining != 0;
+        remaining &= remaining - 1) {
+      int i = firstRecord + Long.numberOfTrailingZeros(remaining);
       RecordError error =
           payloads.isNull(i)
               ? createError(i, "the record has no value")
               : decodeRecord(
                   i, payloads.getData(), payloads.getStarts()[i], payloads.getLengths()[i]);
-      if (error != null) {
+      if (error == null) {
+        validMask |= Long.lowestOneBit(remaining);
+      } else {
         errors.add(error);
-        continue;
       }
-      for (int column = 0; column < outputFields.length; column++) {
-        outputFields[column].appendValue(recordNumber, payloads.getData(), outputs.get(column));
-      }
-      recordIndexes[rowCount++] = i;
     }
-    return new RowBatch(outputs, rowCount);
+    return validMask;
   }
 
   /** Returns, for each row of the last batch, the index of its record. */
@@ -137,6 +171,10 @@ public final class JsonDecoder {
     return errors;
   }
 
+  private boolean hasValue(FieldDecoder field) {
+    return (field.getNonNullMask() & (1L << slot)) != 0;
+  }
+
   private static RecordError createError(int recordIndex, String reason) {
     return new RecordError(recordIndex, SqlState.INVALID_TEXT_REPRESENTATION, reason);
   }
@@ -144,10 +182,14 @@ public final class JsonDecoder {
   /** Leaves the record's values in the fields, or returns the reason why it is invalid. */
   private @Nullable RecordError decodeRecord(int recordIndex, byte[] data, int start, int length) {
     recordNumber++;
+    slot = recordIndex % FieldDecoder.SLOT_COUNT;
     hasDeclaredMember = false;
     hasSkippedMember = false;
     try {
-      decodeMembers(data, start, start + length, null);
+      int memberCount = decodeMembers(data, start, start + length, null);
+      if (layoutDecoder.needsLayout() && memberCount < MAX_PREDICTED_MEMBERS) {
+        layoutDecoder.offerLayout(Arrays.asList(prefixes).subList(0, memberCount));
+      }
     } catch (QueryException e) {
       QueryException error = decodeEffectiveMembers(data, start, start + length, e);
       if (error != null) {
@@ -158,13 +200,13 @@ public final class JsonDecoder {
       return createError(recordIndex, "no field of the event is a column of the source");
     }
     for (FieldDecoder field : notNullFields) {
-      if (!field.hasValue(recordNumber)) {
+      if (!hasValue(field)) {
         return createError(
             recordIndex,
             "the NOT NULL column \"%s\" is missing or null".formatted(field.getName()));
       }
     }
-    return requiredField == null || requiredField.hasValue(recordNumber)
+    return requiredField == null || hasValue(requiredField)
         ? null
         : createError(
             recordIndex,
@@ -185,36 +227,38 @@ public final class JsonDecoder {
       return firstError;
     }
     try {
-      valueStarts.forEach(
-          (field, valueStart) -> field.decodeValue(recordNumber, scanner, valueStart, end));
+      valueStarts.forEach((field, valueStart) -> field.decodeValue(slot, scanner, valueStart, end));
       return null;
     } catch (QueryException e) {
       return e;
     }
   }
 
-  /** With {@code valueStarts}, only collects the position of each field's value in it. */
-  private void decodeMembers(
+  /**
+   * Returns the member count. With {@code valueStarts}, only collects the position of each field's
+   * value in it.
+   */
+  private int decodeMembers(
       byte[] data, int start, int end, @Nullable Map<FieldDecoder, Integer> valueStarts) {
     scanner.reset(data, start, end - start);
     int position = start;
     for (int member = 0; ; member++) {
       if (member > 0 && position == end - 1 && data[position] == '}') {
-        return;
+        return member;
       }
       MemberPrefix prefix = prefixes[Math.min(member, MAX_PREDICTED_MEMBERS - 1)];
       int valueStart = prefix.matchBytes(data, position, end);
       if (valueStart < 0) {
         valueStart = parseMemberPrefix(prefix, member == 0, position, end);
         if (valueStart < 0) {
-          return;
+          return member;
         }
       }
       int fieldIndex = prefix.getFieldIndex();
       if (fieldIndex >= 0 && fields[fieldIndex].acceptName(recordNumber, prefix.isExactName())) {
         hasDeclaredMember = true;
         if (valueStarts == null) {
-          position = fields[fieldIndex].decodeValue(recordNumber, scanner, valueStart, end);
+          position = fields[fieldIndex].decodeValue(slot, scanner, valueStart, end);
           continue;
         }
         valueStarts.put(fields[fieldIndex], valueStart);

@@ -21,10 +21,7 @@ final class MemberPrefix {
     if (length == 0
         || length >= end - position
         || position > data.length - Long.BYTES
-        || (((Utf8.readWord(data, position) ^ firstWord)
-                    | (Utf8.readWord(data, position + lastWordOffset) ^ lastWord))
-                & firstWordMask)
-            != 0) {
+        || !hasOuterWords(data, position)) {
       return -1;
     }
     for (int offset = Long.BYTES; offset < lastWordOffset; offset += Long.BYTES) {
@@ -33,6 +30,49 @@ final class MemberPrefix {
       }
     }
     return position + length;
+  }
+
+  /**
+   * Advances those of the first {@code count} of {@code positions} at which {@code data} has the
+   * remembered bytes, and returns the mask of the others.
+   */
+  long skipInRecords(byte[] data, int[] positions, int count) {
+    if (length == 0) {
+      return -1;
+    }
+    int maxPosition = data.length - lastWordOffset - Long.BYTES;
+    long mismatchMask = 0;
+    for (int offset = Long.BYTES; offset < lastWordOffset; offset += Long.BYTES) {
+      long word = Utf8.readWord(bytes, offset);
+      for (int slot = 0; slot < count; slot++) {
+        if (positions[slot] > maxPosition
+            || Utf8.readWord(data, positions[slot] + offset) != word) {
+          mismatchMask |= 1L << slot;
+        }
+      }
+    }
+    for (int slot = 0; slot < count; slot++) {
+      int position = positions[slot];
+      if (position <= maxPosition && hasOuterWords(data, position)) {
+        positions[slot] = position + length;
+      } else {
+        mismatchMask |= 1L << slot;
+      }
+    }
+    return mismatchMask;
+  }
+
+  private boolean hasOuterWords(byte[] data, int position) {
+    return (((Utf8.readWord(data, position) ^ firstWord)
+                | (Utf8.readWord(data, position + lastWordOffset) ^ lastWord))
+            & firstWordMask)
+        == 0;
+  }
+
+  MemberPrefix copyPrefix() {
+    MemberPrefix copy = new MemberPrefix();
+    copy.rememberBytes(bytes, 0, length, fieldIndex, isExactName);
+    return copy;
   }
 
   void rememberBytes(byte[] data, int start, int end, int newFieldIndex, boolean isExact) {

@@ -64,8 +64,12 @@ final class FetchTuner {
     long startNanos = nanoClock.getAsLong();
     ConsumerRecords<K, V> records = consumer.poll(timeout);
     pollNanos += nanoClock.getAsLong() - startNanos;
-    stalledPartitions.removeAll(records.partitions());
     return records;
+  }
+
+  /** Reports that a poll has advanced the position of {@code partition}. */
+  void recordProgress(TopicPartition partition) {
+    stalledPartitions.remove(partition);
   }
 
   /**

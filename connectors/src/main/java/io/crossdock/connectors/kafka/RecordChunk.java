@@ -1,6 +1,7 @@
 package io.crossdock.connectors.kafka;
 
 import io.crossdock.connectors.schema.SchemaRegistry;
+import io.crossdock.kafka.RecordCursor;
 import io.crossdock.plan.RecordField;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.SourceEncoding;
@@ -8,14 +9,11 @@ import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.text.Utf8;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Up to 4,096 consecutive committed records of one partition. It may have none. */
@@ -139,43 +137,59 @@ public final class RecordChunk {
     payloads.clear();
   }
 
-  boolean hasRoomFor(ConsumerRecord<?, ByteBuffer> record) {
-    int length = record.value() == null ? 0 : record.value().remaining();
+  /**
+   * Appends the next of {@code records}, and sets the position. Returns true if the cursor's
+   * current record did not fit.
+   */
+  boolean appendRecords(FetchedRecords records, RecordCursor cursor) {
+    while (records.readRecord(cursor)) {
+      if (!hasRoomFor(Math.max(0, cursor.getValueLength()))) {
+        int lastIndex = getRecordCount() - 1;
+        nextPosition = new LogPosition(offsets[lastIndex] + 1, leaderEpochs[lastIndex]);
+        return true;
+      }
+      appendRecord(cursor);
+    }
+    nextPosition = records.nextPosition();
+    return false;
+  }
+
+  private boolean hasRoomFor(int length) {
     return payloads.getSize() == 0
         || (payloads.getSize() < layout.maxRecordCount()
             && length + metadataBytes <= MAX_BYTES - payloads.getDataSize());
   }
 
-  void appendRecord(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-    offsets[payloads.getSize()] = record.offset();
-    leaderEpochs[payloads.getSize()] = record.leaderEpoch().orElse(-1);
-    timestamps[payloads.getSize()] = record.timestamp();
+  void appendRecord(RecordCursor record) {
+    offsets[payloads.getSize()] = record.getOffset();
+    leaderEpochs[payloads.getSize()] = record.getLeaderEpoch();
+    timestamps[payloads.getSize()] = record.getTimestampMillis();
     if (layout.hasKeys()) {
-      metadataBytes += record.key() == null ? 0 : record.key().remaining();
-      keys.add(Utils.toNullableArray(record.key()));
+      byte[] key = record.copyKey();
+      metadataBytes += key == null ? 0 : key.length;
+      keys.add(key);
     }
     if (layout.hasHeaders()) {
-      headers.add(new LinkedHashMap<>());
-      for (Header header : record.headers()) {
-        metadataBytes +=
-            HEADER_OVERHEAD_BYTES
-                + header.key().length()
-                + (header.value() == null ? 0 : header.value().length);
-        headers.getLast().put(Utf8.replaceNul(header.key()), header.value());
-      }
+      appendHeaders(record);
     }
-    ByteBuffer value = record.value();
-    if (value == null) {
+    int length = record.getValueLength();
+    if (length < 0) {
       payloads.appendNull();
       return;
     }
-    int length = value.remaining();
     int start = payloads.allocateData(length);
-    value.get(payloads.getData(), start, length);
+    record.copyValue(payloads.getData(), start);
     payloads.appendView(start, length);
   }
 
-  void setNextPosition(LogPosition position) {
-    nextPosition = position;
+  private void appendHeaders(RecordCursor record) {
+    headers.add(new LinkedHashMap<>());
+    for (Header header : record.copyHeaders()) {
+      metadataBytes +=
+          HEADER_OVERHEAD_BYTES
+              + header.key().length()
+              + (header.value() == null ? 0 : header.value().length);
+      headers.getLast().put(Utf8.replaceNul(header.key()), header.value());
+    }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.connectors.schema.ConnectJson;
 import io.crossdock.connectors.schema.MessageJson;
+import io.crossdock.connectors.schema.PlainChanges;
 import io.crossdock.connectors.schema.SchemaRegistry;
 import io.crossdock.connectors.schema.UnsupportedChangeException;
 import io.crossdock.plan.SourceDefinition;
@@ -32,6 +33,7 @@ final class RecordMessages {
   private final ConnectJson keyJson = new ConnectJson();
   private final BitSet tombstones = new BitSet();
   private final NavigableMap<Integer, String> unsupportedChanges = new TreeMap<>();
+  private final PlainChanges plainChanges;
   private final MessageJson formatter;
   private final MessageJson base64Formatter = new MessageJson(true, true);
 
@@ -50,6 +52,7 @@ final class RecordMessages {
             source,
             columns,
             name -> columnNames.contains(name) || source.primaryKey().contains(name));
+    plainChanges = new PlainChanges(columns);
     keys = new MessageColumns(source, keyColumns, _ -> true);
     oldKeys = new MessageColumns(source, keyColumns, _ -> true);
   }
@@ -129,6 +132,17 @@ final class RecordMessages {
         newRows.setJson(recordIndex, message);
         return;
       }
+      PlainChanges.Change change =
+          registry == null && envelope == Envelope.DEBEZIUM
+              ? plainChanges.findChange(message)
+              : null;
+      if (change != null) {
+        newRows.setJson(recordIndex, change.newRow());
+        if (change.oldRow() != null) {
+          oldKeys.setJson(recordIndex, change.oldRow());
+        }
+        return;
+      }
       value = registry == null ? valueJson.decodeMessage(message) : registry.decodeMessage(message);
     }
 
@@ -190,7 +204,9 @@ final class RecordMessages {
     Object value;
     if (hasPrefix && registry != null) {
       value = registry.decodeMessage(key);
-    } else if (isObject && envelope == Envelope.UPSERT && !keyJson.isWrapped(key)) {
+    } else if (isObject
+        && !keyJson.isWrapped(key)
+        && (envelope == Envelope.UPSERT || plainChanges.isPlainRow(key))) {
       keys.setJson(recordIndex, key);
       return;
     } else if (hasPrefix || isObject || firstByte == '"') {

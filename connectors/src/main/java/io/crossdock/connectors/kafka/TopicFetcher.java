@@ -3,7 +3,9 @@ package io.crossdock.connectors.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.connectors.schema.SchemaRegistry;
+import io.crossdock.kafka.BatchCollector;
 import io.crossdock.kafka.KafkaClients;
+import io.crossdock.kafka.RecordCursor;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.QueryException;
@@ -21,7 +23,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -31,6 +32,9 @@ import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.jspecify.annotations.Nullable;
 
 /** The blocking side of a {@link TopicReader}: moves records from a consumer to the queue. */
 final class TopicFetcher implements AutoCloseable {
@@ -38,7 +42,7 @@ final class TopicFetcher implements AutoCloseable {
   private static final long PROGRESS_REPORT_NANOS = Duration.ofMillis(500).toNanos();
 
   /** The consumer reports its metadata updates only to plug-ins, such as a deserializer. */
-  private static final class MetadataObserver extends BoundedDeserializer
+  private static final class MetadataObserver extends ByteBufferDeserializer
       implements ClusterResourceListener {
     final AtomicBoolean isUpdated = new AtomicBoolean();
 
@@ -50,17 +54,18 @@ final class TopicFetcher implements AutoCloseable {
 
   private final String topic;
   private final TopicReader.Assignment assignment;
-  private final ChunkQueue queue;
+  private final FetchQueue queue;
   private final SourceDefinition source;
-  private final RecordChunk.Layout layout;
-  // The position after the last published chunk of each partition.
+  private final @Nullable SchemaRegistry registry;
+  // The position after the published records of each partition.
   private final Map<TopicPartition, LogPosition> positions = new HashMap<>();
   private final Map<Integer, Long> stopOffsets;
   private final MetadataObserver metadataObserver = new MetadataObserver();
-  private final BoundedDeserializer valueDeserializer = new BoundedDeserializer();
+
   private final TopicWatcher watcher;
   private final FetchTuner tuner;
   private KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+  private BatchCollector collector;
   private int knownPartitionCount;
   private long nextReportNanos = System.nanoTime();
 
@@ -68,28 +73,31 @@ final class TopicFetcher implements AutoCloseable {
       SourceDefinition source,
       TopicReader.Assignment assignment,
       TopicWatcher watcher,
-      ChunkQueue queue) {
+      FetchQueue queue,
+      @Nullable SchemaRegistry registry) {
     this.watcher = watcher;
     topic = KafkaSettings.getTopic(source);
     this.assignment = assignment;
     stopOffsets = new HashMap<>(assignment.stopOffsets());
     this.queue = queue;
     this.source = source;
-    layout = RecordChunk.Layout.ofSource(source);
+    this.registry = registry;
     tuner = new FetchTuner(topic, System::nanoTime);
     consumer = createConsumer();
+    collector = BatchCollector.installCollector(consumer);
   }
 
   private KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
     Map<String, Object> properties = KafkaSettings.createConsumerProperties(source);
     properties.putAll(tuner.getProperties());
-    return KafkaClients.createConsumer(properties, metadataObserver, valueDeserializer);
+    return KafkaClients.createConsumer(properties, metadataObserver, new ByteBufferDeserializer());
   }
 
   /** A consumer's settings are fixed, so a new one continues after the published records. */
   private void replaceConsumer() {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
     consumer = createConsumer();
+    collector = BatchCollector.installCollector(consumer);
     knownPartitionCount = 0;
   }
 
@@ -104,23 +112,21 @@ final class TopicFetcher implements AutoCloseable {
       return;
     }
     try {
-      metadataObserver.startPoll();
-      valueDeserializer.startPoll();
+
       ConsumerRecords<ByteBuffer, ByteBuffer> records = tuner.pollRecords(consumer, POLL_TIMEOUT);
+      queue.setPolledBytes(collector.getSizeBytes());
       // The consumer fetches by topic id, and changes to another id only with a metadata update.
       if (!records.nextOffsets().isEmpty() && metadataObserver.isUpdated.getAndSet(false)) {
         watcher.verifyTopicId();
       }
-      if (layout.registry() != null) {
-        loadSchemas(layout.registry(), records);
-      }
+
       for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : records.nextOffsets().entrySet()) {
         OffsetAndMetadata next = entry.getValue();
         // A partition whose reply has no batch is listed too, without a leader epoch.
         LogPosition previous = requireNonNull(positions.get(entry.getKey()));
         publishRecords(
             entry.getKey(),
-            records.records(entry.getKey()),
+            collector.takeBatches(entry.getKey()),
             next.offset() == previous.nextOffset()
                 ? previous
                 : new LogPosition(next.offset(), next.leaderEpoch().orElse(-1)));
@@ -135,17 +141,20 @@ final class TopicFetcher implements AutoCloseable {
   }
 
   /** This thread can wait for the registry, which the decoder's thread cannot. */
-  private void loadSchemas(SchemaRegistry registry, ConsumerRecords<ByteBuffer, ByteBuffer> records)
+  private void loadSchemas(SchemaRegistry registry, FetchedRecords records)
       throws InterruptedException {
     boolean decodesKeys = !source.metadataColumns().keySet().containsAll(source.primaryKey());
     Set<Integer> schemaIds = new HashSet<>();
     long newestMillis = 0;
-    for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
-      schemaIds.add(SchemaRegistry.findSchemaId(record.value()));
-      if (decodesKeys) {
-        schemaIds.add(SchemaRegistry.findSchemaId(record.key()));
+    try (RecordCursor cursor = new RecordCursor()) {
+      cursor.setBatches(records.batches());
+      while (records.readRecord(cursor)) {
+        schemaIds.add(SchemaRegistry.findSchemaId(cursor.getValue()));
+        if (decodesKeys) {
+          schemaIds.add(SchemaRegistry.findSchemaId(cursor.getKey()));
+        }
+        newestMillis = Math.max(newestMillis, cursor.getTimestampMillis());
       }
-      newestMillis = Math.max(newestMillis, record.timestamp());
     }
     registry.loadSchemas(schemaIds, Duration.ofMillis(System.currentTimeMillis() - newestMillis));
   }
@@ -158,6 +167,7 @@ final class TopicFetcher implements AutoCloseable {
   public void close() {
     // The interrupt that ended the reader would make the consumer skip part of its cleanup.
     Thread.interrupted();
+
     consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
   }
 
@@ -199,35 +209,32 @@ final class TopicFetcher implements AutoCloseable {
     }
   }
 
-  /** Publishes at least one chunk, whose position is {@code next} or the stop offset. */
-  private void publishRecords(
-      TopicPartition partition,
-      List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
-      LogPosition next)
+  /** Publishes the records up to {@code next} or the stop offset. */
+  private void publishRecords(TopicPartition partition, List<RecordBatch> batches, LogPosition next)
       throws InterruptedException {
     long stopOffset = stopOffsets.getOrDefault(partition.partition(), Long.MAX_VALUE);
     OptionalLong lag = consumer.currentLag(partition);
     long endOffset = lag.isPresent() ? next.nextOffset() + Math.max(0, lag.getAsLong()) : -1;
-    RecordChunk chunk = queue.acquireChunk();
-    chunk.reset(layout, partition.partition(), endOffset);
-    for (int i = 0; i < records.size() && records.get(i).offset() < stopOffset; i++) {
-      if (!chunk.hasRoomFor(records.get(i))) {
-        ConsumerRecord<ByteBuffer, ByteBuffer> last = records.get(i - 1);
-        chunk.setNextPosition(new LogPosition(last.offset() + 1, last.leaderEpoch().orElse(-1)));
-        queue.publishChunk(chunk);
-        chunk = queue.acquireChunk();
-        chunk.reset(layout, partition.partition(), endOffset);
-      }
-      chunk.appendRecord(records.get(i));
+    LogPosition previous = requireNonNull(positions.get(partition));
+    LogPosition position = next;
+    if (next.nextOffset() > stopOffset) {
+      int lastEpoch =
+          batches.stream()
+              .filter(batch -> batch.baseOffset() < stopOffset)
+              .mapToInt(RecordBatch::partitionLeaderEpoch)
+              .reduce(previous.leaderEpoch(), (_, epoch) -> epoch);
+      position = new LogPosition(stopOffset, lastEpoch);
     }
-    int lastEpoch =
-        chunk.getRecordCount() == 0
-            ? requireNonNull(positions.get(partition)).leaderEpoch()
-            : chunk.getLeaderEpoch(chunk.getRecordCount() - 1);
-    LogPosition position =
-        next.nextOffset() <= stopOffset ? next : new LogPosition(stopOffset, lastEpoch);
-    chunk.setNextPosition(position);
-    queue.publishChunk(chunk);
+    FetchedRecords records =
+        new FetchedRecords(
+            partition.partition(), batches, previous.nextOffset(), position, endOffset);
+    if (next.nextOffset() > previous.nextOffset()) {
+      tuner.recordProgress(partition);
+    }
+    if (registry != null && !batches.isEmpty()) {
+      loadSchemas(registry, records);
+    }
+    queue.publishRecords(records);
     positions.put(partition, position);
     if (next.nextOffset() >= stopOffset) {
       consumer.pause(List.of(partition));
@@ -235,9 +242,10 @@ final class TopicFetcher implements AutoCloseable {
   }
 
   /**
-   * Publishes an empty chunk per partition, so that idle ones have a position and an end offset.
+   * Publishes an empty range per partition, so that idle ones have a position and an end offset.
    */
   private void reportProgress() throws InterruptedException {
+
     for (TopicPartition partition : consumer.assignment()) {
       publishRecords(partition, List.of(), requireNonNull(positions.get(partition)));
     }

@@ -29,7 +29,10 @@ public final class TopicReader implements AutoCloseable {
       Map<Integer, Long> stopOffsets,
       boolean stopsAtLogEnd) {}
 
-  private final ChunkQueue queue = new ChunkQueue();
+  private final FetchQueue queue = new FetchQueue();
+  private final SourceDefinition source;
+  private final RecordChunk.Layout layout;
+  private final ChunkAssembler chunks;
   private final Thread thread;
   private volatile @Nullable String topicId;
   private volatile @Nullable Boolean isReachable;
@@ -53,11 +56,14 @@ public final class TopicReader implements AutoCloseable {
   }
 
   TopicReader(SourceDefinition source, @Nullable String expectedTopicId, Assignment assignment) {
+    this.source = source;
+    layout = RecordChunk.Layout.ofSource(source);
+    chunks = new ChunkAssembler(queue, layout);
     thread =
         Thread.ofPlatform()
             .daemon()
             .name("kafka-reader-" + source.name())
-            .start(() -> fetchUntilInterrupted(source, expectedTopicId, assignment));
+            .start(() -> fetchUntilInterrupted(expectedTopicId, assignment));
   }
 
   /**
@@ -69,12 +75,21 @@ public final class TopicReader implements AutoCloseable {
    *     53200 if a record does not fit in memory; and with 58030 for any other error of the client
    */
   public @Nullable RecordChunk pollChunk() {
-    return queue.pollChunk();
+    try {
+      return chunks.pollChunk();
+    } catch (RuntimeException | OutOfMemoryError | LinkageError e) {
+      throw describeFailure(e);
+    }
+  }
+
+  /** Returns the memory of the fetched batches, without that of the chunk. */
+  public long estimateFetchedBytes() {
+    return queue.estimateRetainedBytes();
   }
 
   /** Returns whether a reader that stops at the log's end has returned its last chunk. */
   public boolean isFinished() {
-    return queue.isFinished();
+    return !chunks.hasUnfinishedRecords() && queue.isFinished();
   }
 
   /** Returns the topic's id, which is known once a chunk has been returned. */
@@ -84,7 +99,7 @@ public final class TopicReader implements AutoCloseable {
 
   /** Returns null if a chunk or a failure is ready, and otherwise a future that completes then. */
   public @Nullable CompletableFuture<?> getBlockingFuture() {
-    return queue.getBlockingFuture();
+    return chunks.hasUnfinishedRecords() ? null : queue.getBlockingFuture();
   }
 
   /**
@@ -98,13 +113,14 @@ public final class TopicReader implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+    chunks.close();
   }
 
-  private void fetchUntilInterrupted(
-      SourceDefinition source, @Nullable String expectedTopicId, Assignment assignment) {
+  private void fetchUntilInterrupted(@Nullable String expectedTopicId, Assignment assignment) {
     try (TopicWatcher watcher =
             new TopicWatcher(source, expectedTopicId, hasReply -> isReachable = hasReply);
-        TopicFetcher fetcher = new TopicFetcher(source, assignment, watcher, queue)) {
+        TopicFetcher fetcher =
+            new TopicFetcher(source, assignment, watcher, queue, layout.registry())) {
       while (!Thread.interrupted()) {
         int partitionCount = watcher.refreshPartitionCount();
         topicId = watcher.getTopicId();
@@ -114,23 +130,29 @@ public final class TopicReader implements AutoCloseable {
           return;
         }
       }
-    } catch (QueryException e) {
-      queue.publishFailure(e);
-    } catch (OutOfMemoryError e) {
-      // The consumer is closed, so its memory is free. With the error as its cause, the failure
-      // would end this worker, and then each one that reads the same record.
-      queue.publishFailure(
-          new QueryException(
-              SqlState.OUT_OF_MEMORY,
-              "out of memory: a record of source \"%s\" does not fit in the worker's heap: %s"
-                  .formatted(source.name(), e.getMessage())));
     } catch (InterruptedException | RuntimeException | Error e) {
-      String cause = e.getCause() == null ? e.toString() : e + ": " + e.getCause();
-      queue.publishFailure(
-          new QueryException(
-              SqlState.IO_ERROR,
-              "cannot read source \"%s\": %s".formatted(source.name(), cause),
-              e));
+      queue.publishFailure(describeFailure(e));
     }
+  }
+
+  private QueryException describeFailure(Throwable failure) {
+    if (failure instanceof QueryException queryFailure) {
+      return queryFailure;
+    }
+    if (failure instanceof OutOfMemoryError) {
+      // With the error as its cause, the failure would end this worker, and then each one that
+      // reads
+      // the same record.
+      return new QueryException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: a record of source \"%s\" does not fit in the worker's heap: %s"
+              .formatted(source.name(), failure.getMessage()));
+    }
+    String cause =
+        failure.getCause() == null ? failure.toString() : failure + ": " + failure.getCause();
+    return new QueryException(
+        SqlState.IO_ERROR,
+        "cannot read source \"%s\": %s".formatted(source.name(), cause),
+        failure);
   }
 }

@@ -163,18 +163,28 @@ final class AggregateReuseSource extends SequentialSource {
     }
     States states = cachedStates.poll();
     if (states != null) {
-      return new BatchSource(
-          Iterators.transform(states.blocks().iterator(), block -> decoder.decode(block, 0)));
+      return openStates(states);
     }
     MissingStates missing = missingStates.poll();
     if (missing == null) {
       return null;
+    }
+    // A concurrent job may have stored the states since the morsel was taken.
+    states = cache.findStates(missing.variant(), missing.morsel());
+    if (states != null) {
+      reusedCount++;
+      return openStates(states);
     }
     Queue<ScanMorsel> input = new ArrayDeque<>(List.of(missing.morsel()));
     return new Pipeline(
         new SlicingSource(
             factory.createSource(fragment.scan().scanId(), (_, _) -> input.poll()), types),
         new StateRecorder(missing));
+  }
+
+  private SourceOperator openStates(States states) {
+    return new BatchSource(
+        Iterators.transform(states.blocks().iterator(), block -> decoder.decode(block, 0)));
   }
 
   @Override

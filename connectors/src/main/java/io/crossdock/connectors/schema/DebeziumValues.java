@@ -27,20 +27,22 @@ final class DebeziumValues {
 
   private DebeziumValues() {}
 
-  /** Rejects the placeholder for a TOAST value that an update has not changed. */
+  /** Returns true for the placeholder of a TOAST value that an update has not changed. */
+  static boolean isUnavailable(@Nullable Object value) {
+    return switch (value) {
+      case String text -> UNAVAILABLE_STRINGS.contains(text);
+      case MessageJson.JsonText(String text) -> UNAVAILABLE_STRINGS.contains(text);
+      case byte[] bytes -> Arrays.equals(bytes, UNAVAILABLE_BYTES);
+      case List<?> elements ->
+          elements.size() == UNAVAILABLE_BYTES.length
+              && IntStream.range(0, elements.size())
+                  .allMatch(i -> equalsInteger(elements.get(i), UNAVAILABLE_BYTES[i]));
+      case null, default -> false;
+    };
+  }
+
   static void checkAvailable(@Nullable Object value) {
-    boolean isUnavailable =
-        switch (value) {
-          case String text -> UNAVAILABLE_STRINGS.contains(text);
-          case MessageJson.JsonText(String text) -> UNAVAILABLE_STRINGS.contains(text);
-          case byte[] bytes -> Arrays.equals(bytes, UNAVAILABLE_BYTES);
-          case List<?> elements ->
-              elements.size() == UNAVAILABLE_BYTES.length
-                  && IntStream.range(0, elements.size())
-                      .allMatch(i -> equalsInteger(elements.get(i), UNAVAILABLE_BYTES[i]));
-          case null, default -> false;
-        };
-    if (isUnavailable) {
+    if (isUnavailable(value)) {
       throw new UnsupportedChangeException(
           "the change lacks an unchanged large value (%s); set REPLICA IDENTITY FULL on the table"
               .formatted(UNAVAILABLE_TEXT));

@@ -17,6 +17,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -27,7 +29,13 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class MessageJson {
   static final JsonMapper MAPPER =
-      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                  .rootValueSeparator("")
+                  .build())
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
 
   /** A string that contains a JSON document. */
   record JsonText(String text) {}
@@ -39,6 +47,9 @@ public final class MessageJson {
   private final boolean hasBase64Decimals;
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private final IdentityHashMap<DataType, FieldNames> namesByRowType = new IdentityHashMap<>();
+
+  /** Null after a failure, which leaves a generator inside a value. */
+  private @Nullable JsonGenerator idleGenerator;
 
   /**
    * With {@code isDebezium}, a value without a logical type has the encoding that Debezium uses for
@@ -70,8 +81,12 @@ public final class MessageJson {
   /** Returns the JSON that is read as {@code value} by a column of {@code type}. */
   public byte[] formatValue(@Nullable Object value, DataType type) {
     buffer.reset();
-    try (JsonGenerator json = MAPPER.createGenerator(buffer)) {
+    JsonGenerator json = idleGenerator == null ? MAPPER.createGenerator(buffer) : idleGenerator;
+    idleGenerator = null;
+    try {
       writeValue(json, value, type);
+      json.flush();
+      idleGenerator = json;
     } catch (JacksonException e) {
       throw new QueryException(SqlState.INVALID_TEXT_REPRESENTATION, e.getOriginalMessage(), e);
     }
@@ -147,8 +162,7 @@ public final class MessageJson {
                 : DataType.UNKNOWN);
         return;
       }
-      int exactIndex = names.findExact(name);
-      int index = exactIndex >= 0 ? exactIndex : names.findIgnoringCase(name);
+      int index = names.findField(name);
       if (index < 0) {
         json.writeNull();
       } else {

@@ -33,12 +33,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scans parts of CSV, COPY text or JSON files. The parsers block on their input, so each batch is
- * read on a virtual thread while the task waits.
+ * Scans parts of CSV, COPY text or JSON files. The task's thread parses the records that a reader
+ * has buffered. File reads, and the parsers that can block, run on a virtual thread while the task
+ * waits.
  */
 public final class TextScanOperator implements SourceOperator {
   private final ScanSource.TextFiles source;
@@ -54,7 +56,8 @@ public final class TextScanOperator implements SourceOperator {
   private @Nullable CompletableFuture<Optional<RowBatch>> pendingBatch;
   private boolean isFinished;
 
-  // Only the thread of pendingBatch uses these.
+  // While there is a pendingBatch, only its thread uses these.
+  private boolean hasReadAllFiles;
   private @Nullable TextInput input;
   private @Nullable BatchReader reader;
   private Map<String, ScalarValue> partitionValues = Map.of();
@@ -85,36 +88,51 @@ public final class TextScanOperator implements SourceOperator {
 
   @Override
   public @Nullable RowBatch pollOutput() {
-    if (pendingBatch == null && !isFinished) {
-      pendingBatch =
-          hasRemoteFiles
-              ? ioScheduler.submitRemote(context.getIoClass(), context.getJobId(), this::readBatch)
-              : ioScheduler.submitUnqueued(
-                  context.getIoClass(), context.getJobId(), this::readBatch);
+    RowBatch batch = pendingBatch == null && !isFinished ? runStep(this::startRead) : null;
+    if (pendingBatch != null && isReady()) {
+      batch = pendingBatch.join().orElse(null);
+      pendingBatch = null;
+      isFinished = hasReadAllFiles;
     }
-    if (pendingBatch == null || !isReady()) {
-      return null;
-    }
-    RowBatch batch = pendingBatch.join().orElse(null);
-    pendingBatch = null;
     if (batch == null) {
-      isFinished = true;
       return null;
     }
     filter.addInput(batch);
     return filter.pollOutput();
   }
 
-  private Optional<RowBatch> readBatch() {
+  /** Returns buffered rows, or null after setting {@code pendingBatch}. */
+  private @Nullable RowBatch startRead() throws IOException {
+    RowBatch batch = reader == null ? null : reader.readBufferedBatch();
+    if (batch == null) {
+      Callable<Optional<RowBatch>> read = () -> Optional.ofNullable(runStep(this::readBlocking));
+      pendingBatch =
+          hasRemoteFiles
+              ? ioScheduler.submitRemote(context.getIoClass(), context.getJobId(), read)
+              : ioScheduler.submitUnqueued(context.getIoClass(), context.getJobId(), read);
+    }
+    return batch;
+  }
+
+  private @Nullable RowBatch readBlocking() throws IOException {
+    if (input != null && !input.hasBufferedBytes() && reader instanceof DelimitedReader) {
+      input.prefetchBytes();
+      return null;
+    }
+    RowBatch batch = reader == null ? null : reader.readBatch();
+    if (batch == null && files.hasNext()) {
+      closeInput();
+      openFile(files.next());
+    } else {
+      hasReadAllFiles = batch == null;
+    }
+    return batch;
+  }
+
+  private @Nullable RowBatch runStep(BatchReader step) {
     try {
-      while (true) {
-        RowBatch batch = reader == null ? null : reader.readBatch();
-        if (batch != null || !files.hasNext()) {
-          return Optional.ofNullable(batch).map(this::projectColumns);
-        }
-        closeInput();
-        openFile(files.next());
-      }
+      RowBatch batch = step.readBatch();
+      return batch == null ? null : projectColumns(batch);
     } catch (IOException | UncheckedIOException failure) {
       throw new QueryException(
           SqlState.IO_ERROR,

@@ -47,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 /** Caches with real transports and disks, over a blob store whose objects all have one content. */
 @Timeout(300)
@@ -118,7 +119,7 @@ class ClusterCacheTest {
                             .filter(info -> !deletedLocations.contains(info.location()))
                         : new StoreReader());
     ClusterCache.Config config =
-        new ClusterCache.Config(directory.resolve(name), CAPACITY_BYTES, 64);
+        new ClusterCache.Config(directory.resolve(name), CAPACITY_BYTES / 2, CAPACITY_BYTES, 64);
     Node node =
         new Node(
             member,
@@ -500,6 +501,52 @@ class ClusterCacheTest {
     }
     assertThat(queryOnAllNodes()).isZero();
     assertThat(storeRequestCount).hasValue(0);
+  }
+
+  @Test
+  void yieldsSpaceOnAFullDiskAndGrowsAgain() throws IOException {
+    ClusterCache cache = startNode("worker").cache();
+    List<Blob> files = List.of(createBlob("b"), createBlob("c"), blob);
+    files.forEach(file -> scanFile(nodes, file, IoClass.QUERY));
+    assertThat(ClusterCache.measureDirectory(directory.resolve("worker")))
+        .isBetween(3L * FILE_BYTES, 3L * (FILE_BYTES + Pages.PAGE_BYTES));
+
+    while (cache.getReclaimableBytes() > 0) {
+      cache.adaptCapacity(0);
+    }
+    assertThat(isCached(cache, files.getFirst())).isFalse();
+    assertThat(isCached(cache, blob)).isTrue();
+
+    cache.adaptCapacity(CAPACITY_BYTES);
+    files.forEach(file -> scanFile(nodes, file, IoClass.QUERY));
+    assertThat(files).allMatch(file -> isCached(cache, file));
+  }
+
+  private static boolean isCached(ClusterCache cache, Blob file) {
+    return cache.hasRanges(file, List.of(new ByteRange(0, (int) file.sizeBytes(), 0)));
+  }
+
+  @Test
+  void keepsTheOnlyCopyOfRecentDataRatherThanASecondCopy() {
+    try (IoScheduler ioScheduler = new IoScheduler(2)) {
+      long capacityBytes = 3L * ExtentFile.EXTENT_BYTES;
+      DiskCache disk = new DiskCache(directory, capacityBytes, capacityBytes, ioScheduler);
+      List<Blob> files = Stream.of("a", "b", "c", "d").map(ClusterCacheTest::createBlob).toList();
+      RoaringBitmap pages = Pages.coverRange(blob, 0, ExtentFile.EXTENT_BYTES);
+      for (Blob file : files.subList(0, 3)) {
+        assertThat(disk.isFullOfActiveData()).isFalse();
+        disk.writePages(file, 0, contents, 0, ExtentFile.EXTENT_BYTES);
+      }
+      disk.recordCopy(files.get(2), pages.limit(1));
+      assertThat(disk.isFullOfActiveData()).isTrue();
+
+      disk.recordCopy(files.get(2), pages);
+      assertThat(disk.isFullOfActiveData()).isFalse();
+      disk.writePages(files.getLast(), 0, contents, 0, ExtentFile.EXTENT_BYTES);
+      assertThat(files)
+          .filteredOn(file -> disk.findCachedPages(file, pages).isEmpty())
+          .containsExactly(files.get(2));
+    }
   }
 
   @Test

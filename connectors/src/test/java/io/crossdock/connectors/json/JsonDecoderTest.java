@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 class JsonDecoderTest {
@@ -244,16 +245,17 @@ class JsonDecoderTest {
    * Mutated records must decode as the general converter decodes them alone, and every accepted
    * record must be valid for Jackson. {@code -Dfuzz.rounds} sets the number of batches.
    */
-  @Test
-  void agreesWithTheGeneralConverterOnMutatedRecords() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void agreesWithTheGeneralConverterOnMutatedRecords(int recordsPerMutation) {
     JsonDecoder decoder = new JsonDecoder(COLUMNS, ALL_COLUMNS, -1, DEFAULT_OPTIONS);
     int validCount = 0;
     for (int seed = 0; seed < Integer.getInteger("fuzz.rounds", 200); seed++) {
       Random random = new Random(seed);
       BytesVector payloads = new BytesVector(DataType.BYTEA);
       for (int i = 0; i < 500; i++) {
-        payloads.appendBytes(
-            mutateBytes(createRecord(random).getBytes(StandardCharsets.UTF_8), random));
+        byte[] record = createRecord(random, recordsPerMutation).getBytes(StandardCharsets.UTF_8);
+        payloads.appendBytes(i % recordsPerMutation == 0 ? mutateBytes(record, random) : record);
       }
       RowBatch batch = decoder.decodeRecords(payloads);
       assertThat(batch.rowCount() + decoder.getErrors().size()).isEqualTo(payloads.getSize());
@@ -291,7 +293,7 @@ class JsonDecoderTest {
     }
   }
 
-  private static String createRecord(Random random) {
+  private static String createRecord(Random random, int uniformity) {
     List<String> members =
         new ArrayList<>(
             List.of(
@@ -315,11 +317,11 @@ class JsonDecoderTest {
                     + "ab c".repeat(random.nextInt(6))
                     + List.of("", "", "é", "\\n").get(random.nextInt(4))
                     + '"'));
-    if (random.nextInt(4) == 0) {
+    if (random.nextInt(4 * uniformity) == 0) {
       Collections.shuffle(members, random);
       members.removeLast();
     }
-    return "{" + String.join(random.nextInt(8) == 0 ? " , " : ",", members) + "}";
+    return "{" + String.join(random.nextInt(8 * uniformity) == 0 ? " , " : ",", members) + "}";
   }
 
   private static byte[] mutateBytes(byte[] bytes, Random random) {

@@ -62,6 +62,7 @@ class FetchTunerTest {
   void waitsLongerOnlyForAPartitionWithALagAndNoRecords() {
     for (int offset = 0; offset < 3; offset++) {
       consumer.addRecord(new ConsumerRecord<>(PARTITION.topic(), 0, offset, "", ""));
+      tuner.recordProgress(PARTITION);
       assertThat(pollForOneInterval()).isFalse();
     }
     assertThat(pollForOneInterval()).isTrue();

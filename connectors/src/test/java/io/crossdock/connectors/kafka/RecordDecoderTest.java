@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import io.crossdock.kafka.RecordCursor;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.text.ValueText;
@@ -11,7 +13,9 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class RecordDecoderTest {
@@ -52,12 +56,42 @@ class RecordDecoderTest {
                 .contains("REPLICA IDENTITY FULL"));
   }
 
+  /** A message with a wrapper is always converted. */
+  @Test
+  void plainChangeEqualsConvertedChange() {
+    List<DataType> types =
+        List.of(
+            DataType.INTEGER,
+            DataType.DOUBLE,
+            DataType.ofNumeric(10, 2),
+            DataType.BOOLEAN,
+            DataType.TEXT,
+            DataType.BYTEA,
+            DataType.DATE,
+            DataType.TIMESTAMP,
+            DataType.JSONB,
+            DataType.ofArray(DataType.DATE));
+    String values =
+        "null true 0 -0 -0.0 0.00 -0.50 19000 1.50 1e2 1E-2 0.0000001 123456789012345678901234567890 '' 'AQID' '1234' '[1]' '2026-03-15' 'é\\n\\u0041' [19000] {'a':1.0e1} 1,'V':'AQID' 'x','v':7";
+    for (DataType type : types) {
+      for (String json : Splitter.on(' ').split(values)) {
+        assertThat(decodeValue(type, json))
+            .as("%s as %s", json, type)
+            .isEqualTo(decodeValue(type, json, "{'schema': null, 'payload': %s}"));
+      }
+    }
+  }
+
   private static String formatPlaceholderBytes(String elementFormat) {
     return PLACEHOLDER.chars().mapToObj(elementFormat::formatted).collect(joining(",", "[", "]"));
   }
 
   /** Returns the value or the error of a Debezium update. {@code json} has single quotes. */
   private static String decodeValue(DataType type, String json) {
+    return decodeValue(type, json, "%s");
+  }
+
+  private static String decodeValue(DataType type, String json, String wrapper) {
     SourceDefinition source =
         new SourceDefinition(
             "s",
@@ -72,9 +106,20 @@ class RecordDecoderTest {
         "{'op': 'u', 'after': {'v': %s, 'undeclared': '%s'}}".formatted(json, PLACEHOLDER);
     RecordChunk chunk = new RecordChunk();
     chunk.reset(RecordChunk.Layout.ofSource(source), 0, 1);
-    chunk.appendRecord(
-        new ConsumerRecord<>(
-            "t", 0, 0, UTF_8.encode("1"), UTF_8.encode(change.replace('\'', '"'))));
+    SimpleRecord record =
+        new SimpleRecord(
+            "1".getBytes(UTF_8), wrapper.formatted(change).replace('\'', '"').getBytes(UTF_8));
+    try (RecordCursor cursor = new RecordCursor()) {
+      FetchedRecords records =
+          new FetchedRecords(
+              0,
+              List.of(MemoryRecords.withRecords(Compression.NONE, record).firstBatch()),
+              0,
+              new LogPosition(1, -1),
+              1);
+      cursor.setBatches(records.batches());
+      chunk.appendRecords(records, cursor);
+    }
     RecordDecoder decoder = new RecordDecoder(source, List.of("v"));
     RecordDecoder.DecodedChunk decoded = decoder.decodeChunk(chunk);
     return decoded.errors().isEmpty()

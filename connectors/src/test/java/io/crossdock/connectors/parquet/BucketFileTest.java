@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -172,7 +173,8 @@ final class BucketFileTest implements BucketStore {
       List<RowBatch> batches,
       long maxMemoryBytes) {
     CopyPart part =
-        new CopyPart("part", 0, columns.subList(0, 1), columns, runColumn, 1, List.of(), 0);
+        new CopyPart(
+            "part", 0, columns.subList(0, 1), columns, runColumn, 1, List.of(), Set.of(), 0);
     assertThat(
             readRows(
                 new Pipeline(

@@ -3,6 +3,7 @@ package io.crossdock.execution.aggregate;
 import io.crossdock.execution.aggregate.accumulator.Accumulator;
 import io.crossdock.execution.aggregate.accumulator.BitwiseAccumulator;
 import io.crossdock.execution.aggregate.accumulator.CountAccumulator;
+import io.crossdock.execution.aggregate.accumulator.KeyedExtremeAccumulator;
 import io.crossdock.execution.aggregate.accumulator.PrimitiveExtremeAccumulator;
 import io.crossdock.execution.aggregate.accumulator.SingleValueAccumulator;
 import io.crossdock.execution.aggregate.accumulator.StateWords;
@@ -99,6 +100,8 @@ public final class AggregateRegistry {
               DataType.TEXT,
               (_, type) -> resolveExtreme(name, getExtremeType(type), !name.equals("max"))));
     }
+    resolvers.put("min_by", (name, types) -> resolveKeyedExtreme(name, types, true));
+    resolvers.put("max_by", (name, types) -> resolveKeyedExtreme(name, types, false));
     for (String name : List.of("bool_and", "every", "bool_or")) {
       resolvers.put(
           name,
@@ -473,6 +476,22 @@ public final class AggregateRegistry {
 
   private static Binding resolveExtreme(String name, DataType type, boolean isMinimum) {
     return bind(name, List.of(type), type, List.of(type), _ -> createExtreme(type, isMinimum));
+  }
+
+  private static @Nullable Binding resolveKeyedExtreme(
+      String name, List<DataType> types, boolean isMinimum) {
+    if (types.size() != 2) {
+      return null;
+    }
+    DataType valueType = replaceUnknown(types.getFirst(), DataType.TEXT);
+    DataType keyType = replaceUnknown(types.getLast(), DataType.TEXT);
+    DataType stateType = KeyedExtremeAccumulator.createStateType(valueType, keyType);
+    return bind(
+        name,
+        List.of(valueType, keyType),
+        valueType,
+        List.of(stateType),
+        _ -> new KeyedExtremeAccumulator(stateType, isMinimum));
   }
 
   private static Accumulator createExtreme(DataType type, boolean isMinimum) {

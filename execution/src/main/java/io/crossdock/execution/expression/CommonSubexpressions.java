@@ -74,7 +74,8 @@ record CommonSubexpressions(List<PlanNode.Assignment> shared, List<Expression> o
       case Expression.Call call
           when call.name().equals(ExpressionCompiler.REDACT_ERRORS)
               || call.name().equals(FunctionRegistry.TRY_CAST)
-              || call.name().equals(ExpressionCompiler.IS_TRUE_OR_ERROR) ->
+              || call.name().equals(ExpressionCompiler.IS_TRUE_OR_ERROR)
+              || call.name().equals(ExpressionCompiler.CATCH_DATA_ERROR) ->
           List.of();
       default -> expression.getChildren();
     };

@@ -38,7 +38,13 @@ public final class ExpressionCompiler {
   /** The function that returns its argument, and replaces the message of its data errors. */
   public static final String REDACT_ERRORS = "redact_errors";
 
-  /** The function that returns whether a condition is true or has a data error. */
+  /** The function that returns the message of its argument's data error, or NULL. */
+  public static final String CATCH_DATA_ERROR = "catch_data_error";
+
+  /**
+   * The function that returns whether a condition is true or has a data error. Only stored plans of
+   * 20858241 call it.
+   */
   public static final String IS_TRUE_OR_ERROR = "is_true_or_error";
 
   private final Map<Integer, Integer> indexesByColumnId;
@@ -110,13 +116,12 @@ public final class ExpressionCompiler {
           redactErrors(createEvaluator(call.arguments().getFirst()));
       case Expression.Call call when call.name().equals(IS_TRUE_OR_ERROR) ->
           new TrueOrErrorEvaluator(() -> compileFilter(call.arguments().getFirst()));
+      case Expression.Call call when call.name().equals(CATCH_DATA_ERROR) ->
+          new ErrorMessageEvaluator(() ->
+              new ExpressionCompiler(indexesByColumnId, context, false, null)
+                  .createEvaluator(call.arguments().getFirst()));
       case Expression.Call call when call.name().equals(FunctionRegistry.TRY_CAST) ->
-          new TryCastEvaluator(
-              () ->
-                  new ExpressionCompiler(indexesByColumnId, context, false, null)
-                      .createEvaluator(call.arguments().getFirst()),
-              createEvaluator(call.arguments().getLast()),
-              call.type());
+          createTryCastEvaluator(call.arguments().getFirst(), call.arguments().getLast());
       case Expression.Call call -> createCallEvaluator(call);
       case Expression.Cast(Expression operand, DataType type) when operand.type().equals(type) ->
           createEvaluator(operand);
@@ -382,5 +387,20 @@ public final class ExpressionCompiler {
     } else {
       System.arraycopy(nulls, 0, output, 0, rowCount);
     }
+  }
+
+  private Evaluator createTryCastEvaluator(Expression cast, Expression operand) {
+    BoundKernel kernel =
+        cast.equals(new Expression.Cast(operand, cast.type()))
+            ? Casts.bindLenientKernel(operand.type(), cast.type(), context)
+            : null;
+    return kernel != null
+        ? createKernelEvaluator(cast, kernel)
+        : new TryCastEvaluator(
+            () ->
+                new ExpressionCompiler(indexesByColumnId, context, false, null)
+                    .createEvaluator(cast),
+            createEvaluator(operand),
+            cast.type());
   }
 }

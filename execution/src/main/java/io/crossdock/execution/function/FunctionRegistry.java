@@ -94,6 +94,7 @@ public final class FunctionRegistry {
               case Expression.Call call ->
                   !call.name().equals(TRY_CAST)
                       && !DecimalArithmetic.alwaysFits(call)
+                      && !LikePattern.hasValidPattern(call)
                       && !resolveOverload(call.name(), call.arguments())
                           .overload()
                           .traits()

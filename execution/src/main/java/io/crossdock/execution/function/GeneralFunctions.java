@@ -12,10 +12,13 @@ import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.CallSite;
 import io.crossdock.execution.function.kernel.Kernel;
+import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.table.PartitionTransforms;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.vector.BooleanVector;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
@@ -56,6 +59,19 @@ final class GeneralFunctions {
             "boolean -> boolean",
             _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount),
             ACCEPTS_NULL);
+    table
+        .define("catch_data_error", "Internal: the argument's error message.")
+        .add(
+            "anyelement -> text",
+            _ ->
+                (_, _, _) -> {
+                  throw new IllegalStateException(
+                      "ExpressionCompiler must evaluate catch_data_error");
+                },
+            ACCEPTS_NULL);
+    table
+        .define("raise_data_error", "Internal: true for NULL, otherwise 22000.")
+        .add("text -> boolean", _ -> GeneralFunctions::raiseDataError, ACCEPTS_NULL);
     table
         .define(
             "check_row_count",
@@ -99,6 +115,9 @@ final class GeneralFunctions {
             "hash_bucket",
             "A hash of the other arguments, from 0 to below the first. Values that `GROUP BY` finds equal, NULL included, have the same bucket.")
         .add("integer, any... -> integer", _ -> createBucketKernel(), ACCEPTS_NULL);
+    table
+        .define("order_bucket", "A non-decreasing function with 256 results per power of two.")
+        .add("double -> integer", _ -> GeneralFunctions::computeOrderBuckets);
     table
         .define(
             "iceberg_transform",
@@ -209,6 +228,16 @@ final class GeneralFunctions {
     return true;
   }
 
+  private static void raiseDataError(FlatVector[] arguments, int rowCount, FlatVector result) {
+    for (int i = 0; i < rowCount; i++) {
+      if (!arguments[0].isNull(i)) {
+        throw new QueryException(
+            SqlState.DATA_EXCEPTION, ((BytesVector) arguments[0]).getString(i));
+      }
+      ((BooleanVector) result).appendBoolean(true);
+    }
+  }
+
   private static void checkSingleRow(FlatVector[] arguments, int rowCount, FlatVector result) {
     for (int i = 0; i < rowCount; i++) {
       if (!arguments[1].isNull(i) && arguments[1].getLong(i) > 1) {
@@ -253,6 +282,16 @@ final class GeneralFunctions {
       if (ValueOrder.compareRows(arguments[0], i, arguments[1], i) == 0) {
         result.setNull(i);
       }
+    }
+  }
+
+  private static void computeOrderBuckets(FlatVector[] arguments, int rowCount, FlatVector result) {
+    double[] values = Kernels.getDoubles(arguments[0]);
+    int[] buckets = Kernels.resetInts(result, rowCount);
+    for (int i = 0; i < rowCount; i++) {
+      // The sign, the exponent and 8 bits of the significand.
+      long bits = Double.doubleToLongBits(values[i]);
+      buckets[i] = (int) ((bits ^ ((bits >> 63) >>> 1)) >> 44);
     }
   }
 

@@ -5,7 +5,6 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
-import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.PhysicalType;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ public final class ColumnStore {
   private final DataType type;
   private FlatVector values;
   private @Nullable ValueInterner interner;
-  private IntVector valueIds = new IntVector(DataType.INTEGER);
+  private NarrowIds valueIds = new NarrowIds();
 
   /**
    * Replaces {@link #values} while 128-bit values are not NULL and fit 64 bits, as most sums do.
@@ -58,19 +57,26 @@ public final class ColumnStore {
       values.appendRange(source, 0, rowCount);
       return;
     }
-    valueIds.appendRange(interner.internValues(source, rowCount, true), 0, rowCount);
-    if (values.getSize() > MAX_DISTINCT_COUNT) {
+    int[] ids = interner.internValues(source, rowCount, true).getValues();
+    if (values.getSize() <= MAX_DISTINCT_COUNT) {
+      valueIds.appendIds(ids, rowCount, values.getSize());
+    } else {
       FlatVector flat = FlatVector.create(type);
-      flat.appendRows(values, valueIds.getValues(), 0, valueIds.getSize());
+      flat.appendRows(values, valueIds.copyRange(0, valueIds.getSize()), 0, valueIds.getSize());
+      flat.appendRows(values, ids, 0, rowCount);
       values = flat;
       interner = null;
-      valueIds = new IntVector(DataType.INTEGER);
+      valueIds = new NarrowIds();
     }
   }
 
   /** Makes room for {@code rowCount} rows in all that resemble those so far. */
   public void ensureCapacity(int rowCount) {
-    (lows != null ? lows : interner != null ? valueIds : values).ensureCapacity(rowCount);
+    if (interner != null) {
+      valueIds.ensureCapacity(rowCount);
+    } else {
+      (lows != null ? lows : values).ensureCapacity(rowCount);
+    }
   }
 
   /** Replaces the contents of {@code output} with a range of rows, and returns it. */
@@ -83,7 +89,7 @@ public final class ColumnStore {
     } else if (interner == null) {
       output.appendRange(values, offset, count);
     } else {
-      output.appendRows(values, valueIds.getValues(), offset, count);
+      output.appendRows(values, valueIds.copyRange(offset, count), 0, count);
     }
     return output;
   }
@@ -109,10 +115,7 @@ public final class ColumnStore {
     if (interner == null) {
       System.arraycopy(rows, 0, indexes, 0, count);
     } else {
-      int[] ids = valueIds.getValues();
-      for (int i = 0; i < count; i++) {
-        indexes[i] = ids[rows[i]];
-      }
+      valueIds.gatherIds(rows, count, indexes);
     }
     return dictionary;
   }
@@ -124,7 +127,8 @@ public final class ColumnStore {
     }
     return interner == null
         ? values
-        : FlatVector.create(type).selectRows(values, valueIds.getValues(), valueIds.getSize());
+        : FlatVector.create(type)
+            .selectRows(values, valueIds.copyRange(0, valueIds.getSize()), valueIds.getSize());
   }
 
   public long getBytesWithFlatView() {

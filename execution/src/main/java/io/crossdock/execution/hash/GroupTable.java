@@ -183,6 +183,11 @@ public final class GroupTable {
     }
   }
 
+  /** Prepares the index for many lookups. The table must not change afterwards. */
+  public void sealIndex() {
+    array.findRuns();
+  }
+
   /** Sets {@code groupIds[i]} to the id of the key in row {@code i}, or to -1 if it is absent. */
   public void findRows(List<? extends ColumnVector> keyColumns, int rowCount, int[] groupIds) {
     findRows(lookup, keyColumns, rowCount, groupIds);

@@ -248,6 +248,9 @@ final class JoinIndexer {
     if (partialKeys != null) {
       partialKeys.linkEntries();
     }
+    if (join.isBroadcast()) {
+      keys.sealIndex();
+    }
     return new JoinTable(
         keys,
         keptColumns,

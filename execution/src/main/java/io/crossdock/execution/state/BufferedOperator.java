@@ -83,7 +83,7 @@ abstract class BufferedOperator extends SteppedOperator {
   }
 
   @Override
-  public final void addInput(int inputIndex, RowBatch changes) {
+  public void addInput(int inputIndex, RowBatch changes) {
     WeightedRows buffer = buffers.get(inputIndex);
     RowLayout layout = stores.get(inputIndex).layout;
     if (changes.getColumnCount() > layout.types().size()) {

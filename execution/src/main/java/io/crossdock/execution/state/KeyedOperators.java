@@ -40,15 +40,12 @@ public final class KeyedOperators {
           new KeyedAggregation(context, operatorContext, manifests, checkpointId, nowMicros);
       case KeyedFunction.Materialization function ->
           new KeyedMaterialization(context, function, manifests, checkpointId, nowMicros);
+      case KeyedFunction.Recomputation function
+          when LastChangeStore.storesLastChanges(context, function) ->
+          new KeyedUpsert(context, function, manifests, checkpointId, nowMicros, firstUnreadMicros);
       case KeyedFunction.Recomputation function ->
           new KeyedRecomputation(
-              context,
-              function,
-              operatorContext,
-              manifests,
-              checkpointId,
-              nowMicros,
-              firstUnreadMicros);
+              context, function, operatorContext, manifests, checkpointId, nowMicros);
       case KeyedFunction.Join function ->
           new KeyedJoin(context, function, operatorContext, manifests, checkpointId, nowMicros);
       case KeyedFunction.TimeFilter function ->

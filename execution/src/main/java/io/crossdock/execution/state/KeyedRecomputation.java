@@ -35,6 +35,10 @@ final class KeyedRecomputation extends BufferedOperator {
 
   private final List<Column> inputColumns;
   private final RowStore store;
+
+  /** The indexes of {@link #inputColumns} and any weight among the columns that arrive. */
+  private final int[] inputIndexes;
+
   private final RecomputedPlan plan;
   private final @Nullable FirstRowScanner firstRows;
 
@@ -56,19 +60,23 @@ final class KeyedRecomputation extends BufferedOperator {
       OperatorContext operatorContext,
       List<StateFileManifest> manifests,
       long checkpointId,
-      long nowMicros,
-      long firstUnreadMicros) {
+      long nowMicros) {
     super(context, checkpointId, nowMicros);
     this.function = function;
 
     inputColumns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
+    List<Column> sentColumns =
+        context.spec().plan().getColumns(context.stage().getInputs().getFirst());
+    inputIndexes =
+        sentColumns.size() <= inputColumns.size() + 1
+            ? IntStream.range(0, sentColumns.size()).toArray()
+            : IntStream.concat(
+                    inputColumns.stream().mapToInt(sentColumns::indexOf),
+                    IntStream.of(sentColumns.size() - 1))
+                .toArray();
     KeyedFunction.Locality locality = function.locality();
     RowLayout layout = createLayout(inputColumns, -1, locality == null ? null : locality.order());
-    store =
-        addStore(
-            LastChangeStore.storesLastChanges(context, inputColumns)
-                ? new LastChangeStore(shared, layout, manifests, inputColumns, firstUnreadMicros)
-                : new RowStore(shared, layout, manifests));
+    store = addStore(new RowStore(shared, layout, manifests));
     // With the sort, and the results before and after, a key takes about 6 times its size.
     store.limitLoads(operatorContext.getDirectTableBytes());
     plan = new RecomputedPlan(function.plan(), operatorContext, store);
@@ -81,6 +89,11 @@ final class KeyedRecomputation extends BufferedOperator {
     if (manifests.isEmpty() && store.layout.keyIndexes().isEmpty()) {
       addInitialResultSteps();
     }
+  }
+
+  @Override
+  public void addInput(int inputIndex, RowBatch changes) {
+    super.addInput(inputIndex, changes.selectColumns(inputIndexes));
   }
 
   @Override

@@ -1,29 +1,35 @@
 package io.crossdock.execution.state;
 
+import com.google.common.primitives.Ints;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.KeyedInput;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
 import io.crossdock.vector.ValueOrder;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * The last change of each primary key in each partition of a source. Deletions, and the changes in
  * a key's earlier partitions, are stored because another partition can deliver an older change. An
- * erasure removes those for which that is no longer possible. Not thread-safe.
+ * erasure removes those that all partitions have passed, and records them in {@link ErasedChanges}.
+ * Not thread-safe.
  */
 final class LastChangeStore extends RowStore {
   private final int partitionIndex;
   private final int timestampIndex;
   private final int isDeletedIndex;
   private final long firstUnreadMicros;
+  private final ErasedChanges erasedChanges;
+  private final int[] keyIndexes;
 
   /** The rows of a key hash that can continue in the next chunk of the merge. */
   private final WeightedRows incompleteKey;
@@ -36,8 +42,11 @@ final class LastChangeStore extends RowStore {
       RowLayout layout,
       List<StateFileManifest> manifests,
       List<Column> columns,
-      long firstUnreadMicros) {
+      long firstUnreadMicros,
+      ErasedChanges erasedChanges) {
     super(shared, layout, manifests);
+    this.erasedChanges = erasedChanges;
+    keyIndexes = Ints.toArray(layout.keyIndexes());
     this.firstUnreadMicros = firstUnreadMicros;
     List<String> names = columns.stream().map(Column::name).toList();
     partitionIndex = names.indexOf(SourceDefinition.PARTITION.name());
@@ -54,7 +63,8 @@ final class LastChangeStore extends RowStore {
    * Returns true if the stage of {@code context} selects a source's last changes, of all
    * partitions.
    */
-  static boolean storesLastChanges(StateContext context, List<Column> columns) {
+  static boolean storesLastChanges(StateContext context, KeyedFunction.Recomputation function) {
+    List<Column> columns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
     KeyedInput input = context.stage().getInputs().getFirst();
     StreamStage sender = context.spec().plan().getStage(input.stageIds().getFirst());
     return sender.head() instanceof StageHead.SourceEvents
@@ -88,7 +98,13 @@ final class LastChangeStore extends RowStore {
       if (end == rows.length && hasUnmergedRows(keyHash)) {
         incompleteKey.addRows(chunk, keyRows);
       } else {
-        Arrays.stream(keyRows).filter(row -> isRetained(chunk, row, keyRows)).forEach(retainedRows);
+        for (int row : keyRows) {
+          if (isRetained(chunk, row, keyRows)) {
+            retainedRows.add(row);
+          } else {
+            erasedChanges.addChange(keyHash, getPartitionId(chunk, row), getTimestamp(chunk, row));
+          }
+        }
       }
       start = end;
     }
@@ -106,23 +122,36 @@ final class LastChangeStore extends RowStore {
         Arrays.stream(keyRows)
             .filter(other -> hasSameKey(chunk, row, other))
             .boxed()
-            .max(
-                Comparator.<Integer>comparingLong(other -> getTimestamp(chunk, other))
-                    .thenComparingInt(chunk.getColumn(partitionIndex)::getInt))
+            .max((left, right) -> compareChanges(chunk, left, right))
             .orElseThrow();
     return getTimestamp(chunk, lastRow) >= firstUnreadMicros
         || (row == lastRow && !chunk.getColumn(isDeletedIndex).getBoolean(row));
   }
 
-  private boolean hasSameKey(WeightedRows chunk, int row, int otherRow) {
-    return row == otherRow
-        || layout.keyIndexes().stream()
-            .map(chunk::getColumn)
-            .allMatch(key -> ValueOrder.compareRows(key, row, key, otherRow) == 0);
+  boolean hasSameKey(WeightedRows chunk, int row, int otherRow) {
+    for (int index : keyIndexes) {
+      FlatVector key = chunk.getColumn(index);
+      if (row != otherRow && ValueOrder.compareRows(key, row, key, otherRow) != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  private long getTimestamp(WeightedRows chunk, int row) {
-    FlatVector timestamps = chunk.getColumn(timestampIndex);
+  /** Orders the last changes of partitions. The greatest determines the key's row. */
+  int compareChanges(WeightedRows chunk, int row, int otherRow) {
+    int order = Long.compare(getTimestamp(chunk, row), getTimestamp(chunk, otherRow));
+    return order != 0
+        ? order
+        : Integer.compare(getPartitionId(chunk, row), getPartitionId(chunk, otherRow));
+  }
+
+  int getPartitionId(WeightedRows chunk, int row) {
+    return ((IntVector) chunk.getColumn(partitionIndex)).getValues()[row];
+  }
+
+  long getTimestamp(WeightedRows chunk, int row) {
+    LongVector timestamps = (LongVector) chunk.getColumn(timestampIndex);
     return timestamps.isNull(row) ? Long.MIN_VALUE : timestamps.getLong(row);
   }
 }

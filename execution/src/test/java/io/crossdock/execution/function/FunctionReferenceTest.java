@@ -1,17 +1,20 @@
 package io.crossdock.execution.function;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.io.Resources;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.window.WindowFunctions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,34 +37,43 @@ class FunctionReferenceTest {
         .isEqualTo(expected);
   }
 
-  private static String formatReference() {
+  /** The names that PostgreSQL 15 has too are only listed, because its manual describes them. */
+  private static String formatReference() throws IOException {
+    Set<String> postgresqlNames =
+        Set.of(
+            Resources.toString(Resources.getResource("postgresql-function-names.txt"), UTF_8)
+                .strip()
+                .split("\\s+", -1));
+    SetMultimap<String, String> namesByCategory = LinkedHashMultimap.create();
     // Definitions with equal names and descriptions share a table row.
-    Map<String, Map<List<String>, List<String>>> categories = new LinkedHashMap<>();
+    SetMultimap<List<String>, String> extensionSignatures = LinkedHashMultimap.create();
     for (FunctionTable.Definition definition : FunctionRegistry.getDefinitions()) {
-      categories
-          .computeIfAbsent(definition.category, _ -> new LinkedHashMap<>())
-          .computeIfAbsent(
-              List.of(formatCode(definition.names.stream(), ", "), definition.description),
-              _ -> new ArrayList<>())
-          .addAll(
-              definition.overloads.stream()
-                  .map(overload -> overload.signature().toString())
-                  .toList());
+      if (postgresqlNames.containsAll(definition.names)) {
+        namesByCategory.putAll(definition.category, definition.names);
+      } else if (!definition.description.startsWith("Internal")) {
+        definition.overloads.forEach(overload ->
+            extensionSignatures.put(
+                List.of(formatCode(definition.names.stream(), ", "), definition.description),
+                overload.signature().toString()));
+      }
     }
-    StringBuilder text = new StringBuilder();
-    categories.forEach((category, rows) -> {
-      text.append("\n## ")
-          .append(category)
-          .append("\n\n| Name | Signatures | Description |\n| --- | --- | --- |\n");
-      rows.forEach((key, signatures) ->
-          text.append(formatRow(key.get(0), formatCode(signatures.stream(), "<br>"), key.get(1))));
-    });
-    text.append("\n## Window functions\n\n| Name | Description |\n| --- | --- |\n");
-    WindowFunctions.getDescriptions()
-        .forEach((name, description) -> text.append(formatRow("`" + name + "`", description)));
-    text.append("\n## Aggregate functions\n\n")
-        .append(formatCode(AggregateRegistry.getNames().stream().sorted(), ",\n"))
-        .append(".\n");
+    namesByCategory.putAll("Windows", WindowFunctions.getDescriptions().keySet());
+    namesByCategory.putAll(
+        "Aggregates, including [extensions](sql.md#extensions-and-user-functions)",
+        new TreeSet<>(AggregateRegistry.getNames()));
+    StringBuilder text =
+        new StringBuilder("\n## PostgreSQL's functions\n\n| Category | Names |\n| --- | --- |\n");
+    namesByCategory
+        .asMap()
+        .forEach((category, names) ->
+            text.append(formatRow(category, formatCode(names.stream(), ", "))));
+    text.append(
+        "\n## Other functions\n\n| Name | Signatures | Description |\n| --- | --- | --- |\n");
+    extensionSignatures
+        .asMap()
+        .forEach((key, signatures) ->
+            text.append(
+                formatRow(key.get(0), formatCode(signatures.stream(), "<br>"), key.get(1))));
     return text.toString();
   }
 

@@ -55,6 +55,38 @@ class GroupTableTest {
   }
 
   @Test
+  void sealedIndexFindsKeysInRunsAndInTheirGaps() {
+    // Two runs in descending order, with one missing key.
+    int[] codes =
+        IntStream.concat(IntStream.range(70_001, 200_000), IntStream.range(0, 69_000))
+            .filter(code -> code != 1234)
+            .toArray();
+    CodeArray array = new CodeArray();
+    array.reset(200_000);
+    array.addCodes(codes, codes.length, new int[codes.length], new int[codes.length], 0);
+    int[] probes = IntStream.range(-1, 200_000).toArray();
+    int[] expectedIds = new int[probes.length];
+    array.findCodes(probes, probes.length, expectedIds);
+    long previousBytes = array.getRetainedBytes();
+
+    array.findRuns();
+    int[] ids = new int[probes.length];
+    array.findCodes(probes, probes.length, ids);
+
+    assertThat(array.getRetainedBytes()).isGreaterThan(previousBytes);
+    assertThat(ids).isEqualTo(expectedIds);
+  }
+
+  @Test
+  void narrowIdsWidenForALargerId() {
+    NarrowIds ids = new NarrowIds();
+    ids.appendIds(new int[] {0, 255, 128}, 3, 256);
+    ids.ensureCapacity(100);
+    ids.appendIds(new int[] {256, 4095, 7}, 3, 4096);
+    assertThat(ids.copyRange(1, 5)).containsExactly(255, 128, 256, 4095, 7);
+  }
+
+  @Test
   void retainedBytesIncludeTheCopiesOfInternedStrings() {
     String filePath = "x".repeat(200);
     List<DataType> types = List.of(DataType.TEXT, DataType.BIGINT);

@@ -61,7 +61,20 @@ enum StreamOutput {
       """
       SELECT partition_index, hub_id, count(*), sum(sequence_number), count(DISTINCT sequence_number)
       FROM $rewritten WHERE partition_index >= 0 GROUP BY 1, 2\
-      """);
+      """),
+
+  /**
+   * Joins the changes of another view with themselves. Invalid events are in that view's error
+   * table.
+   */
+  JOINED_TOTALS(
+      """
+      CREATE MATERIALIZED VIEW $joined_totals WITH (parallelism = 2) AS
+      SELECT partition_index, b.hub_id, count(*) AS event_count, sum(sequence_number) AS sequence_sum
+      FROM $event_counts a JOIN $event_counts b USING (partition_index, sequence_number)
+      WHERE a.copy_count = 1 GROUP BY 1, 2\
+      """,
+      "SELECT partition_index, hub_id, event_count, sequence_sum, event_count FROM $joined_totals");
 
   private static final long ERROR_GROUP_ID = -1;
 
@@ -91,7 +104,11 @@ enum StreamOutput {
         "CREATE TABLE $rewritten (partition_index BIGINT, sequence_number BIGINT, hub_id BIGINT, write_id BIGINT)",
         "CREATE SOURCE $first_source " + sourceDefinition,
         "CREATE SOURCE $second_source " + sourceDefinition,
-        "CREATE SOURCE $third_source " + sourceDefinition);
+        "CREATE SOURCE $third_source " + sourceDefinition,
+        """
+        CREATE MATERIALIZED VIEW $event_counts WITH (parallelism = 1) AS
+        SELECT partition_index, sequence_number, hub_id, count(*) AS copy_count FROM $first_source GROUP BY 1, 2, 3\
+        """);
   }
 
   String getCreateSql() {
@@ -108,7 +125,8 @@ enum StreamOutput {
     %s UNION ALL
     SELECT "partition", %d, count(*), sum("offset"), count(DISTINCT "offset") FROM %s_errors GROUP BY 1\
     """
-        .formatted(selectSql, ERROR_GROUP_ID, getSqlName());
+        .formatted(
+            selectSql, ERROR_GROUP_ID, this == JOINED_TOTALS ? "$event_counts" : getSqlName());
   }
 
   String formatOffsetQuery() {
@@ -123,7 +141,7 @@ enum StreamOutput {
     return switch (this) {
       case WINDOW_TOTALS -> event.computeWindowIndex() * Event.HUB_COUNT + event.computeHubId();
       case PARCEL_TOTALS -> event.computeHubId() / 2;
-      case INGEST, APPEND_ONLY_INGEST, REWRITTEN_INGEST -> event.computeHubId();
+      case INGEST, APPEND_ONLY_INGEST, REWRITTEN_INGEST, JOINED_TOTALS -> event.computeHubId();
     };
   }
 
@@ -134,7 +152,7 @@ enum StreamOutput {
     return switch (this) {
       case WINDOW_TOTALS -> event.sequence() % 1000;
       case PARCEL_TOTALS -> event.computeParcelId();
-      case INGEST, APPEND_ONLY_INGEST, REWRITTEN_INGEST -> event.sequence();
+      case INGEST, APPEND_ONLY_INGEST, REWRITTEN_INGEST, JOINED_TOTALS -> event.sequence();
     };
   }
 

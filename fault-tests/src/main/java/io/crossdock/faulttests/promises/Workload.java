@@ -106,6 +106,7 @@ final class Workload implements AutoCloseable {
   private final String passwordSuffix = UUID.randomUUID().toString();
   private final AtomicLong lastObjectId = new AtomicLong();
   private final EventTopic topic;
+  private final EventTopic sinkTopic;
   private final EventSender sender;
   private final List<ClientLoop> loops = new ArrayList<>();
   private final AtomicLong lastWriteId = new AtomicLong();
@@ -125,6 +126,9 @@ final class Workload implements AutoCloseable {
             namePrefix + "events",
             Event.PARTITION_COUNT,
             Map.of("flush.messages", "1"));
+    sinkTopic =
+        EventTopic.create(
+            bootstrapServers, namePrefix + "published", 1, Map.of("flush.messages", "1"));
     sender = new EventSender(bootstrapServers, topic.getName(), history);
   }
 
@@ -136,6 +140,7 @@ final class Workload implements AutoCloseable {
               IsolationStatements.SETUP_STATEMENTS.stream(),
               Stream.of("CREATE USER $reader PASSWORD '" + passwordSuffix + "'"),
               StreamOutput.listSetupStatements(bootstrapServers, topic.getName()).stream(),
+              Stream.of(SinkConsumer.formatCreateSql(bootstrapServers, sinkTopic.getName())),
               Stream.of(StreamOutput.values()).map(StreamOutput::getCreateSql))
           .flatMap(statements -> statements)
           .forEach(sql -> requireSuccess(client.executeSql(Kind.SETUP, "", sql)));
@@ -254,6 +259,11 @@ final class Workload implements AutoCloseable {
     sender.recordFinalCount();
     try (RecordingClient client = createClient()) {
       waitForEvents(client, sender.getAcknowledgedCount());
+      try (SinkConsumer consumer = new SinkConsumer(bootstrapServers, sinkTopic.getName())) {
+        waitUntilEmpty(
+            "partitions with unpublished events",
+            () -> consumer.listLaggingPartitions(sender.getAcknowledgedCount()));
+      }
       waitUntilEmpty(
           "unread jobs",
           () -> {
@@ -273,8 +283,11 @@ final class Workload implements AutoCloseable {
       for (StreamOutput output : StreamOutput.values()) {
         client.executeSql(Kind.SETUP, "", output.formatDropSql());
       }
+      client.executeSql(Kind.SETUP, "", "DROP MATERIALIZED VIEW $event_counts");
+      client.executeSql(Kind.SETUP, "", "DROP SINK $publish");
     }
     topic.close();
+    sinkTopic.close();
   }
 
   /** Drops the roles, including those that a failed {@link CatalogStep} has left. */

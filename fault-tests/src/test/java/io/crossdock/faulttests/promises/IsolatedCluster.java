@@ -251,6 +251,8 @@ final class IsolatedCluster {
           log.dirs=%s
           default.replication.factor=%d
           min.insync.replicas=%d
+          transaction.state.log.replication.factor=%7$d
+          transaction.state.log.min.isr=%8$d
           broker.heartbeat.interval.ms=500
           broker.session.timeout.ms=6000
           log.cleaner.dedupe.buffer.size=16777216

@@ -160,6 +160,38 @@ class ExistingDataTest {
     }
   }
 
+  /** Of two buckets, 1 and 4 are in the first and 3 is in the second, so the bounds are right. */
+  @Test
+  void refusesAFileWithFieldIdsThatContradictsItsBucket() throws Exception {
+    Table table = createForeignTable(2);
+    table.updateSpec().addField("id_bucket", Expressions.bucket("id", 2)).commit();
+    Path file = directory.resolve("mixed.parquet");
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+      executeSql(
+          duckDb,
+          "COPY (SELECT unnest([1, 3, 4])::bigint AS id) TO '%s' (FORMAT parquet, FIELD_IDS {id: 1})"
+              .formatted(file));
+    }
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(file.toString())
+                .withPartitionPath("id_bucket=0")
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(3)
+                .build())
+        .commit();
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      assertThatThrownBy(() ->
+              executeSql(
+                  connection,
+                  "CALL system.register_table('public', 'mixed', '%s')".formatted(directory)))
+          .hasMessageContainingAll("mixed.parquet", "partition")
+          .hasFieldOrPropertyWithValue("SQLState", "XX001");
+    }
+  }
+
   private void appendToPartition(Table table, String fileName, String partitionPath)
       throws Exception {
     Path file =

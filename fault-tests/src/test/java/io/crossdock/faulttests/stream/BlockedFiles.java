@@ -9,19 +9,19 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 
 /** Replaces files by links to a named pipe, so that opening one blocks until {@link #close}. */
-final class BlockedFiles implements AutoCloseable {
+public final class BlockedFiles implements AutoCloseable {
   private final Path backupDirectory;
   private final Path pipe;
   private int fileCount;
 
   /** {@code backupDirectory} keeps the content of the files, also after {@link #close}. */
-  BlockedFiles(Path backupDirectory) throws IOException, InterruptedException {
+  public BlockedFiles(Path backupDirectory) throws IOException, InterruptedException {
     this.backupDirectory = backupDirectory;
     pipe = backupDirectory.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
   }
 
-  void blockFile(Path file) throws IOException {
+  public void blockFile(Path file) throws IOException {
     Files.move(file, backupDirectory.resolve(fileCount + ".content"));
     Files.createSymbolicLink(
         file, Files.createSymbolicLink(backupDirectory.resolve(fileCount + ".target"), pipe));

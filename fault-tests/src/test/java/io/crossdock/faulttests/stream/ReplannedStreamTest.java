@@ -3,7 +3,6 @@ package io.crossdock.faulttests.stream;
 import static io.crossdock.faulttests.stream.ReleaseArchives.checkArchive;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -16,6 +15,7 @@ class ReplannedStreamTest {
     checkArchive(
         "3-text",
         fixture -> {
+          fixture.executeSql("RESUME JOB by_label", "RESUME JOB settings");
           sendEvent(fixture);
 
           fixture.assertRows("SELECT label, amount FROM labels WHERE id = 3", "ab  .|0.00");
@@ -29,16 +29,26 @@ class ReplannedStreamTest {
   }
 
   @Test
-  @ExpectedFailure("the keys of the stored groups")
-  void givesGroupKeysTheCurrentText() throws Throwable {
+  void stopsViewsWithEarlierTextUntilTheyAreReplaced() throws Throwable {
     checkArchive(
         "3-text",
         fixture -> {
+          assertThat(fixture.queryRows("SELECT name FROM system.streams WHERE state = 'failed'"))
+              .containsExactlyInAnyOrder("by_label", "settings");
+          assertThat(fixture.waitForFailure("by_label")).contains("padding", "SWAP", "RESUME JOB");
+
+          fixture.executeSql(
+              """
+              CREATE MATERIALIZED VIEW rebuilt AS
+              SELECT concat(least(short_code::char(4), long_code::char(6)), '.') AS label, count(*) AS scan_count FROM scans GROUP BY 1\
+              """,
+              "RESUME JOB settings");
+          fixture.sendEvents("scans", 0, "{'id': 2, 'short_code': 'ab', 'long_code': 'cd'}");
+          fixture.waitUntilCommitted("rebuilt");
+          fixture.executeSql("ALTER MATERIALIZED VIEW by_label SWAP WITH rebuilt");
           sendEvent(fixture);
 
-          assertThat(fixture.queryRows("SELECT * FROM by_label"))
-              .as("the keys of the stored groups")
-              .containsExactly("ab  .|2");
+          fixture.assertRows("SELECT * FROM by_label", "ab  .|3");
         });
   }
 

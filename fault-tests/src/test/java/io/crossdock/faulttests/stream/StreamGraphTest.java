@@ -72,6 +72,28 @@ class StreamGraphTest {
   }
 
   @Test
+  void maintainsSeveralExtremesAndATemporalJoin() throws Exception {
+    fixture.createSource("trades", 1, "v INTEGER");
+    fixture.createSource("rates", 1, "v INTEGER");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW priced AS SELECT t.v, r.v AS rate FROM trades t LEFT JOIN LATERAL (SELECT v FROM rates WHERE rates.v <= t.v ORDER BY v DESC LIMIT 1) r ON true",
+        "CREATE MATERIALIZED VIEW extremes AS SELECT min(rate), max(rate), max_by(rate, -v), count(rate) FROM priced");
+    fixture.sendValues("trades", 5, 15, 25);
+    fixture.sendValues("rates", 10, 20);
+    fixture.waitUntilCommitted("extremes");
+    fixture.assertRows("SELECT min, max, count FROM extremes", "10|20|2");
+    fixture.executeSql("ALTER MATERIALIZED VIEW extremes SET (parallelism = 3)");
+    fixture.sendValues("rates", 2, 12, 22);
+    fixture.waitUntilCommitted("extremes");
+    fixture.assertRows("SELECT * FROM priced", "5|2", "15|12", "25|22");
+    fixture.assertRows("SELECT * FROM extremes", "2|22|2|3");
+    fixture.assertRefused(
+        "CREATE MATERIALIZED VIEW refused AS SELECT t.v FROM trades t JOIN rates FOR SYSTEM_TIME AS OF t.v AS r ON true",
+        "0A000");
+    fixture.executeSql("DROP SOURCE trades CASCADE", "DROP SOURCE rates");
+  }
+
+  @Test
   void readerStartsFromTheCurrentRowsAndCatchesUpAfterAPause() throws Exception {
     fixture.createSource("votes", 1, "v INTEGER");
     fixture.executeSql(

@@ -328,7 +328,53 @@ class StreamIsolationTest {
   }
 
   @Test
+  void rejectsOnlyTheEventsThatMatchAFailedValueOrGroup() throws Exception {
+    fixture.createSource("priced", 1, "v INTEGER");
+    fixture.sendValues("priced", 1, 2, 3, 4);
+    fixture.executeSql(
+        "CREATE TABLE prices AS SELECT * FROM (VALUES (1, '10'), (1, '20'), (2, '0'), (3, '1'), (3, 'x'), (5, 'y')) t(v, code)",
+        "CREATE TABLE items AS SELECT v AS id FROM generate_series(1, 5) g(v)");
+    List<Map.Entry<String, String>> expectedResults =
+        List.of(
+            Map.entry("SELECT DISTINCT v, code::int AS total FROM prices", "3|30"),
+            Map.entry("SELECT v, sum(code::int) AS total FROM prices GROUP BY v", "2|30"),
+            Map.entry(
+                "SELECT v, count(*) AS total FROM prices GROUP BY v HAVING sum(code::int) > 5",
+                "1|2"),
+            Map.entry(
+                "SELECT v, count(*) AS total FROM prices WHERE code::int > 10 GROUP BY v", "1|1"),
+            Map.entry(
+                "SELECT id AS v, count(code) AS total FROM items LEFT JOIN prices ON id = v AND code::int > 0 GROUP BY id",
+                "3|2"),
+            Map.entry(
+                "SELECT id AS v, count(*) AS total FROM items JOIN prices ON id = v AND code::int + id > 11 GROUP BY id",
+                "1|1"));
+    for (int i = 0; i < expectedResults.size(); i++) {
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW priced_%d AS SELECT count(*), sum(total) FROM priced JOIN (%s) p USING (v)"
+              .formatted(i, expectedResults.get(i).getKey()));
+    }
+    for (int i = 0; i < expectedResults.size(); i++) {
+      fixture.waitUntilCommitted("priced_" + i);
+      fixture.assertRows("TABLE priced_" + i, expectedResults.get(i).getValue());
+      fixture.assertRows(
+          "SELECT \"offset\", reason LIKE '%%\"x\"%%' FROM priced_%d_errors".formatted(i), "2|t");
+    }
+  }
+
+  @Test
   @ExpectedFailure("invalid input syntax")
+  void survivesInvalidRowBelowAJoinedWindowFunction() throws Exception {
+    fixture.createSource("graded", 1, "v INTEGER");
+    fixture.sendValues("graded", 1);
+    fixture.executeSql(
+        "CREATE TABLE grades AS SELECT * FROM (VALUES (1, '1'), (2, 'x')) t(v, code)",
+        "CREATE MATERIALIZED VIEW summed AS SELECT total FROM graded JOIN (SELECT v, sum(code::int) OVER (PARTITION BY v) AS total FROM grades) g USING (v)");
+    fixture.waitUntilCommitted("summed");
+    fixture.assertRows("TABLE summed", "1");
+  }
+
+  @Test
   void survivesInvalidRowBelowAJoinedAggregation() throws Exception {
     fixture.createSource("rated", 1, "v INTEGER");
     fixture.sendValues("rated", 1);

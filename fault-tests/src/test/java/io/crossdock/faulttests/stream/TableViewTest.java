@@ -30,6 +30,34 @@ class TableViewTest {
   }
 
   @Test
+  void refreshWaitsForEarlierCommitsAlsoUnderANewOwner() throws Exception {
+    String refresh = "BEGIN; REFRESH MATERIALIZED VIEW dock_total; COMMIT";
+    fixture.executeSql(
+        "CREATE TABLE docks AS SELECT 1 AS width",
+        "CREATE MATERIALIZED VIEW dock_widths AS SELECT DISTINCT width FROM docks",
+        "CREATE MATERIALIZED VIEW dock_total AS SELECT sum(width) FROM dock_widths JOIN docks USING (width)",
+        refresh);
+    fixture.assertRows("TABLE dock_total", "1");
+    fixture.assertRefused(
+        "INSERT INTO docks VALUES (9); REFRESH MATERIALIZED VIEW dock_total", "25001");
+
+    fixture.executeSql("CREATE ROLE dock_owner");
+    String ownerChange = "ALTER MATERIALIZED VIEW dock_widths OWNER TO dock_owner";
+    fixture.assertRefused(ownerChange, "42501");
+    fixture.executeSql(
+        "GRANT SELECT ON docks TO dock_owner",
+        ownerChange,
+        "INSERT INTO docks VALUES (1), (20)",
+        refresh);
+    fixture.assertRows("TABLE dock_total", "22");
+    fixture.assertRefused("DROP ROLE dock_owner", "2BP01");
+
+    fixture.executeSql("PAUSE JOB dock_widths");
+    fixture.assertRefused("REFRESH MATERIALIZED VIEW dock_total", "55000");
+    fixture.executeSql("DROP MATERIALIZED VIEW dock_widths CASCADE");
+  }
+
+  @Test
   void viewsFollowEveryKindOfTableChange() throws Exception {
     fixture.createSource("live", 2, "v INTEGER");
     fixture.executeSql(

@@ -142,6 +142,18 @@ class ErasureTest {
   }
 
   @Test
+  void erasesAPartitionValueOfAnEarlierLayoutAfterACompaction() throws Exception {
+    fixture.executeSql(
+        "CREATE TABLE members WITH (compression = 'uncompressed', partitioning = 'name') AS SELECT * FROM (VALUES (1, 'Kx7Qw2Zp'), (2, 'kept')) t (id, name)",
+        "ALTER TABLE members SET (partitioning = 'bucket(id, 1)')",
+        "INSERT INTO members VALUES (3, 'Kx7Qw2Zp')",
+        "CALL system.rewrite_data_files('members')",
+        "DELETE FROM members WHERE id <> 2");
+    eraseValue("members", "Kx7Qw2Zp");
+    fixture.assertRows("TABLE members", "2|kept");
+  }
+
+  @Test
   void erasesTheValuesOfDroppedColumnsWithOneRewrite() throws Exception {
     fixture.executeSql(
         "CREATE TABLE \"Customers\" WITH (compression = 'uncompressed') AS SELECT 'first secret' AS ssn, 1 AS \"Id\", ARRAY['second secret'] AS notes",

@@ -260,6 +260,12 @@ final class ModelStatements {
         model -> model.resolveTable(name).table().getColumnId(columnName));
   }
 
+  static Operation partitionTable(String name) {
+    return defineOperation(
+        "ALTER TABLE %s SET (partitioning = 'bucket(id, 2)', sorted_by = 'id')".formatted(name),
+        model -> model.resolveTable(name));
+  }
+
   static Operation grantSelect(String name) {
     return defineOperation(
         "GRANT SELECT ON %s TO public".formatted(name),

@@ -15,6 +15,7 @@ import static io.crossdock.faulttests.transaction.ModelStatements.insertKeysThro
 import static io.crossdock.faulttests.transaction.ModelStatements.insertValue;
 import static io.crossdock.faulttests.transaction.ModelStatements.mergeKeys;
 import static io.crossdock.faulttests.transaction.ModelStatements.overwriteTable;
+import static io.crossdock.faulttests.transaction.ModelStatements.partitionTable;
 import static io.crossdock.faulttests.transaction.ModelStatements.renameColumn;
 import static io.crossdock.faulttests.transaction.ModelStatements.renameTable;
 import static io.crossdock.faulttests.transaction.ModelStatements.replaceKeys;
@@ -48,7 +49,8 @@ final class TransactionGenerator {
     MIGRATE_COLUMN,
     WIDEN_COLUMN,
     MOVE_ROWS_THROUGH_VIEW,
-    ERASE_ROWS
+    ERASE_ROWS,
+    REPARTITION
   }
 
   private final Random random;
@@ -154,6 +156,7 @@ final class TransactionGenerator {
           List.of(
               insertKeysThroughView(otherName, name, "v" + generateValue()),
               generateDiscard(name, otherName));
+      case REPARTITION -> List.of(partitionTable(name), generateTransfer(name, otherName));
       case ERASE_ROWS -> List.of(deleteKeys(name, otherName), expireSnapshots(name));
     };
   }

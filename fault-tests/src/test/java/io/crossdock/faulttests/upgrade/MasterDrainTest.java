@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.testing.TestCluster;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,26 @@ class MasterDrainTest {
           "master-1 has exited", () -> cluster.getCommands().getNode("master-1").pid() == null);
       assertThat(cluster.queryRows("SELECT count(*), sum(id) FROM parcels"))
           .containsExactly("200002|7");
+      checkCrashDuringDrain(cluster);
     }
+  }
+
+  private static void checkCrashDuringDrain(TestCluster cluster) throws Exception {
+    cluster.startNodes("master-1");
+    // By default, pgjdbc would skip master-1 for 10 s after its refusal.
+    String url = cluster.getJdbcUrl() + "&hostRecheckSeconds=0";
+    try (Connection idle = DriverManager.getConnection(url);
+        Connection committed = DriverManager.getConnection(url);
+        Connection interrupted = DriverManager.getConnection(url)) {
+      executeSql(committed, "BEGIN; INSERT INTO parcels VALUES (10)");
+      executeSql(interrupted, "BEGIN; INSERT INTO parcels VALUES (100)");
+      cluster.signalNode("master-1", "TERM");
+      TestCluster.waitUntil("the drain has started", () -> !idle.isValid(10));
+      executeSql(committed, "COMMIT");
+      cluster.killNode("master-1");
+    }
+    cluster.startNodes("master-1");
+    assertThat(cluster.queryRows("SELECT sum(id) FROM parcels")).containsExactly("17");
   }
 
   private static boolean executeSql(Connection connection, String sql) throws SQLException {

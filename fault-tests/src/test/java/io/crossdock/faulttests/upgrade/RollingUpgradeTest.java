@@ -8,6 +8,8 @@ import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -29,13 +31,20 @@ class RollingUpgradeTest {
       assertThat(cluster.queryRows(VERSIONS)).containsExactly("4|4");
 
       replaceNode(cluster, "master-1", 5);
-      replaceNode(cluster, "master-1", 4);
-      replaceNode(cluster, "master-1", 5);
       for (String name : List.of("master-2", "master-3", "worker-1", "worker-2")) {
         assertThatThrownBy(() -> cluster.executeSql(FINALIZE))
             .hasMessageContaining("supports at most version 4");
         replaceNode(cluster, name, 5);
       }
+      try (Connection connection = cluster.openConnection();
+          Statement statement = connection.createStatement()) {
+        statement.execute("BEGIN; " + FINALIZE);
+        cluster.killNode("master-1");
+      }
+      assertThat(startNode(cluster, "master-1", 4, 4).exitCode())
+          .as("a downgrade after a crash during the finalization")
+          .isZero();
+      replaceNode(cluster, "master-1", 5);
       assertThat(cluster.queryRows(VERSIONS)).containsExactly("5|4");
       cluster.executeSql(FINALIZE);
       assertThat(cluster.queryRows(VERSIONS)).containsExactly("5|5");
@@ -62,7 +71,7 @@ class RollingUpgradeTest {
           .hasMessageContaining("master-3 does not answer");
       checkRefusal(cluster, "worker-2", 6, "worker-2", "this node supports version 6");
       assertThat(startNode(cluster, "master-3", 4, 5).exitCode()).isZero();
-      assertThat(cluster.queryRows("SELECT count(*) FROM steps")).containsExactly("7");
+      assertThat(cluster.queryRows("SELECT count(*) FROM steps")).containsExactly("6");
     }
   }
 

@@ -3,27 +3,46 @@ package io.crossdock.frontend.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.sun.net.httpserver.HttpExchange;
 import io.crossdock.master.catalog.ExternalCatalog;
+import io.crossdock.master.session.SessionFactory;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.util.RawValue;
 
 /**
- * The read operations of the Iceberg REST catalog protocol. A namespace is a schema, and has no
- * children. Lists are never paged, which the protocol permits.
+ * The Iceberg REST catalog protocol. A namespace is a schema, and has no children. Lists are never
+ * paged, which the protocol permits.
  */
 final class IcebergRestCatalog {
   static final String PATH_PREFIX = "/iceberg/";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(IcebergRestCatalog.class);
 
   /** A client does not call the endpoints that are absent here, such as those for views. */
   private static final List<String> ENDPOINTS =
       List.of(
           "GET /v1/{prefix}/namespaces",
+          "POST /v1/{prefix}/namespaces",
+          "DELETE /v1/{prefix}/namespaces/{namespace}",
+          "POST /v1/{prefix}/namespaces/{namespace}/tables",
+          "POST /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+          "DELETE /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+          "POST /v1/{prefix}/tables/rename",
           "GET /v1/{prefix}/namespaces/{namespace}",
           "HEAD /v1/{prefix}/namespaces/{namespace}",
           "GET /v1/{prefix}/namespaces/{namespace}/tables",
@@ -32,46 +51,165 @@ final class IcebergRestCatalog {
 
   private static final Reply NO_CONTENT = new Reply(204, "application/json", new byte[0]);
 
-  private final ExternalCatalog catalog;
+  private static final int MAX_BODY_BYTES = 4 << 20;
+  private static final int MAX_FORM_BYTES = 16 << 10;
+  private static final JsonMapper JSON = new JsonMapper();
 
-  IcebergRestCatalog(ExternalCatalog catalog) {
+  /** The classes of SQLSTATE that a repetition of the request would get again. */
+  private static final Set<String> CLIENT_ERROR_CLASSES =
+      Set.of("0A", "22", "23", "2B", "42", "54", "55");
+
+  private final ExternalCatalog catalog;
+  private final CatalogLogin login;
+
+  IcebergRestCatalog(ExternalCatalog catalog, SessionFactory sessionFactory) {
     this.catalog = catalog;
+    login = new CatalogLogin(sessionFactory, catalog.getAccessTokens());
   }
 
-  /** Answers a request of the authenticated user {@code userName}. */
-  Reply createReply(String method, URI uri, String userName) {
-    if (!method.equals("GET") && !method.equals("HEAD")) {
-      return createError(403, "the catalog is read-only; change tables with SQL");
+  Reply createReply(HttpExchange exchange) throws IOException {
+    String address = exchange.getRemoteAddress().getAddress().getHostAddress();
+    String authorization = exchange.getRequestHeaders().getFirst("Authorization");
+    try {
+      if (exchange.getRequestMethod().equals("POST")
+          && exchange.getRequestURI().getPath().equals(PATH_PREFIX + "v1/oauth/tokens")) {
+        return login.issueToken(address, authorization, readBody(exchange, MAX_FORM_BYTES));
+      }
+      Optional<String> userName = login.findUserName(address, authorization);
+      return userName.isPresent()
+          ? routeRequest(exchange, new ExternalCatalog.Client(userName.get(), address))
+          : createError(
+              401,
+              "NotAuthorizedException",
+              "log in with the name and password of a SQL user (HTTP Basic authentication or OAuth 2)");
+    } catch (RuntimeException exception) {
+      QueryException failure = QueryException.from(exception);
+      if (failure.getSqlState() == SqlState.INTERNAL_ERROR) {
+        LOGGER.error("A request to the REST catalog failed", exception);
+      }
+      return createError(failure);
     }
-    // Routes have the form "v1/namespaces/*/tables/*".
+  }
+
+  private Reply routeRequest(HttpExchange exchange, ExternalCatalog.Client client)
+      throws IOException {
+    // Routes have the form "GET /v1/namespaces/*/tables/*".
     List<String> segments =
         Splitter.on('/')
             .omitEmptyStrings()
-            .splitToList(uri.getRawPath().substring(PATH_PREFIX.length()));
-    StringBuilder route = new StringBuilder();
+            .splitToStream(exchange.getRequestURI().getRawPath().substring(PATH_PREFIX.length()))
+            .map(IcebergRestCatalog::decodeName)
+            .toList();
+    boolean isHead = exchange.getRequestMethod().equals("HEAD");
+    StringBuilder route =
+        new StringBuilder(isHead ? "GET" : exchange.getRequestMethod()).append(' ');
     for (int i = 0; i < segments.size(); i++) {
-      route.append('/').append(i > 0 && i % 2 == 0 ? "*" : segments.get(i));
+      route
+          .append('/')
+          .append(
+              i > 0 && i % 2 == 0 && segments.get(1).equals("namespaces")
+                  ? "*"
+                  : URLEncoder.encode(segments.get(i), UTF_8));
     }
-    boolean isHead = method.equals("HEAD");
-    try {
-      return switch (route.toString()) {
-        case "/v1/config" ->
-            Reply.ofJson(
-                200, Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", ENDPOINTS));
-        case "/v1/namespaces" -> listNamespaces(uri);
-        case "/v1/namespaces/*" -> loadNamespace(decodeName(segments.get(2)), isHead);
-        case "/v1/namespaces/*/tables" -> listTables(decodeName(segments.get(2)));
-        case "/v1/namespaces/*/tables/*" ->
-            loadTable(userName, decodeName(segments.get(2)), decodeName(segments.get(4)), isHead);
-        default -> createError(404, "the catalog has no such endpoint");
-      };
-    } catch (QueryException failure) {
-      if (failure.getSqlState() == SqlState.INVALID_SCHEMA_NAME) {
-        return createError(404, "NoSuchNamespaceException", failure.getMessage());
-      } else if (failure.getSqlState() == SqlState.UNDEFINED_TABLE) {
-        return createError(404, "NoSuchTableException", failure.getMessage());
+    String body = readBody(exchange, MAX_BODY_BYTES);
+    return switch (route.toString()) {
+      case "GET /v1/config" ->
+          Reply.ofJson(
+              200, Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", ENDPOINTS));
+      case "GET /v1/namespaces" -> listNamespaces(exchange.getRequestURI());
+      case "GET /v1/namespaces/*" -> loadNamespace(segments.get(2), isHead);
+      case "GET /v1/namespaces/*/tables" -> listTables(segments.get(2));
+      case "GET /v1/namespaces/*/tables/*" ->
+          loadTable(client.userName(), segments.get(2), segments.get(4), isHead);
+      case "POST /v1/namespaces" -> {
+        String schemaName = parseSchemaName(parseJson(body));
+        catalog.createSchema(client, schemaName);
+        yield describeNamespace(schemaName);
       }
-      throw failure;
+      case "DELETE /v1/namespaces/*" -> {
+        catalog.dropSchema(client, segments.get(2));
+        yield NO_CONTENT;
+      }
+      case "POST /v1/namespaces/*/tables" -> createTable(client, segments.get(2), body);
+      case "POST /v1/namespaces/*/tables/*" -> {
+        catalog.updateTable(client, new QualifiedName(segments.get(2), segments.get(4)), body);
+        yield loadCommittedTable(client, segments.get(2), segments.get(4));
+      }
+      case "DELETE /v1/namespaces/*/tables/*" -> {
+        catalog.dropTable(client, new QualifiedName(segments.get(2), segments.get(4)));
+        yield NO_CONTENT;
+      }
+      case "POST /v1/tables/rename" -> {
+        JsonNode request = parseJson(body);
+        catalog.renameTable(
+            client,
+            parseTableName(request.path("source")),
+            parseTableName(request.path("destination")));
+        yield NO_CONTENT;
+      }
+      default -> createError(404, "RESTException", "the catalog has no such endpoint");
+    };
+  }
+
+  private static String readBody(HttpExchange exchange, int maxBytes) throws IOException {
+    byte[] body = exchange.getRequestBody().readNBytes(maxBytes + 1);
+    if (body.length > maxBytes) {
+      throw createInvalidRequest("its body exceeds %d bytes".formatted(maxBytes));
+    }
+    return new String(body, UTF_8);
+  }
+
+  private static QueryException createInvalidRequest(String problem) {
+    return new QueryException(SqlState.INVALID_PARAMETER_VALUE, "invalid request: " + problem);
+  }
+
+  private static JsonNode parseJson(String body) {
+    try {
+      return JSON.readTree(body);
+    } catch (JacksonException failure) {
+      throw createInvalidRequest(failure.getOriginalMessage());
+    }
+  }
+
+  private static String parseName(JsonNode name) {
+    if (!name.isString() || name.asString().isEmpty() || name.asString().indexOf(0) >= 0) {
+      throw createInvalidRequest("a name must be a string that is not empty and has no NUL");
+    }
+    return name.asString();
+  }
+
+  private static String parseSchemaName(JsonNode identifier) {
+    if (identifier.path("namespace").size() > 1) {
+      throw QueryException.createUnsupported("nested namespaces");
+    }
+    return parseName(identifier.path("namespace").path(0));
+  }
+
+  private static QualifiedName parseTableName(JsonNode identifier) {
+    return new QualifiedName(parseSchemaName(identifier), parseName(identifier.path("name")));
+  }
+
+  private Reply createTable(ExternalCatalog.Client client, String schemaName, String body) {
+    JsonNode request = parseJson(body);
+    if (request.path("stage-create").asBoolean(false)) {
+      return Reply.ofJson(
+          200, Map.of("metadata", new RawValue(catalog.prepareTable(client, schemaName, body))));
+    }
+    String tableName = parseName(request.path("name"));
+    catalog.createTable(client, new QualifiedName(schemaName, tableName), body);
+    return loadCommittedTable(client, schemaName, tableName);
+  }
+
+  /** A status below 500 would tell the client that its commit has failed. */
+  private Reply loadCommittedTable(
+      ExternalCatalog.Client client, String schemaName, String tableName) {
+    try {
+      return loadTable(client.userName(), schemaName, tableName, false);
+    } catch (QueryException failure) {
+      return createError(
+          500,
+          "CommitStateUnknownException",
+          "the commit succeeded, but the table could not be loaded: " + failure.getMessage());
     }
   }
 
@@ -85,9 +223,11 @@ final class IcebergRestCatalog {
 
   private Reply loadNamespace(String schemaName, boolean isHead) {
     catalog.checkSchemaExists(schemaName);
-    return isHead
-        ? NO_CONTENT
-        : Reply.ofJson(200, Map.of("namespace", List.of(schemaName), "properties", Map.of()));
+    return isHead ? NO_CONTENT : describeNamespace(schemaName);
+  }
+
+  private static Reply describeNamespace(String schemaName) {
+    return Reply.ofJson(200, Map.of("namespace", List.of(schemaName), "properties", Map.of()));
   }
 
   private Reply listTables(String schemaName) {
@@ -119,16 +259,22 @@ final class IcebergRestCatalog {
     return URLDecoder.decode(encodedName, UTF_8);
   }
 
-  /** Returns an error in the protocol's format. */
-  static Reply createError(int status, String message) {
-    String type =
-        switch (status) {
-          case 401 -> "NotAuthorizedException";
-          case 403 -> "ForbiddenException";
-          case 503 -> "ServiceUnavailableException";
-          default -> "RESTException";
-        };
-    return createError(status, type, message);
+  /** After a status of 500 or more, a client treats the outcome of its commit as unknown. */
+  private static Reply createError(QueryException failure) {
+    String message = failure.getMessage();
+    return switch (failure.getSqlState()) {
+      case INSUFFICIENT_PRIVILEGE -> createError(403, "ForbiddenException", message);
+      case INVALID_SCHEMA_NAME -> createError(404, "NoSuchNamespaceException", message);
+      case UNDEFINED_TABLE -> createError(404, "NoSuchTableException", message);
+      case DUPLICATE_TABLE, DUPLICATE_SCHEMA -> createError(409, "AlreadyExistsException", message);
+      case SERIALIZATION_FAILURE -> createError(409, "CommitFailedException", message);
+      case INTERNAL_ERROR, STATEMENT_COMPLETION_UNKNOWN ->
+          createError(500, "RESTException", message);
+      default ->
+          CLIENT_ERROR_CLASSES.contains(failure.getSqlState().getCode().substring(0, 2))
+              ? createError(400, "BadRequestException", message)
+              : createError(503, "ServiceUnavailableException", message);
+    };
   }
 
   private static Reply createError(int status, String type, String message) {

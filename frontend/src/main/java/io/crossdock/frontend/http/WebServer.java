@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -49,7 +48,7 @@ public final class WebServer implements AutoCloseable {
       SessionFactory sessionFactory,
       ExternalCatalog catalog,
       Supplier<MasterHealth> healthSupplier) {
-    restCatalog = new IcebergRestCatalog(catalog);
+    restCatalog = new IcebergRestCatalog(catalog, sessionFactory);
     this.server = server;
     this.sessionFactory = sessionFactory;
     this.healthSupplier = healthSupplier;
@@ -97,11 +96,10 @@ public final class WebServer implements AutoCloseable {
   private Reply createReply(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     Set<String> allowedMethods = path.equals(CANCEL_PATH) ? Set.of("POST") : Set.of("GET", "HEAD");
-    boolean isCatalogRequest =
-        exchange.getRequestURI().getRawPath().startsWith(IcebergRestCatalog.PATH_PREFIX);
-    BiFunction<Integer, String, Reply> errorFactory =
-        isCatalogRequest ? IcebergRestCatalog::createError : Reply::ofError;
-    if (!isCatalogRequest && !allowedMethods.contains(exchange.getRequestMethod())) {
+    if (exchange.getRequestURI().getRawPath().startsWith(IcebergRestCatalog.PATH_PREFIX)) {
+      return restCatalog.createReply(exchange);
+    }
+    if (!allowedMethods.contains(exchange.getRequestMethod())) {
       exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
       return Reply.ofError(405, "method not allowed");
     }
@@ -115,13 +113,10 @@ public final class WebServer implements AutoCloseable {
                 exchange.getRequestHeaders().getFirst("Authorization"))
             .orElse(null)) {
       if (client == null) {
-        return errorFactory.apply(
+        return Reply.ofError(
             401, "log in with the name and password of a SQL user (HTTP Basic authentication)");
       }
-      return isCatalogRequest
-          ? restCatalog.createReply(
-              exchange.getRequestMethod(), exchange.getRequestURI(), client.getUserName())
-          : routeRequest(path, exchange, client);
+      return routeRequest(path, exchange, client);
     } catch (RuntimeException exception) {
       QueryException error = QueryException.from(exception);
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
@@ -135,7 +130,7 @@ public final class WebServer implements AutoCloseable {
             case INTERNAL_ERROR -> 500;
             default -> 503;
           };
-      return errorFactory.apply(status, error.getMessage());
+      return Reply.ofError(status, error.getMessage());
     }
   }
 

@@ -31,9 +31,10 @@ final class ClientConnection implements ClientHandle {
   private final Socket socket;
   private final @Nullable SSLContext tlsContext;
   private final int connectionId;
-  private final SessionDrain drain = new SessionDrain();
+  private final SessionDrain drain = new SessionDrain(System::nanoTime);
   private final int cancelKey = RANDOM.nextInt();
   private final long loginDeadlineNanos = System.nanoTime() + LOGIN_TIMEOUT.toNanos();
+  private volatile boolean hasStartedLogin;
   private volatile @Nullable Session session;
   private volatile @Nullable QueryProcessor processor;
 
@@ -61,6 +62,7 @@ final class ClientConnection implements ClientHandle {
       try {
         Map<String, String> parameters = readStartupParameters();
         if (parameters != null) {
+          hasStartedLogin = true;
           runSession(server.logIn(parameters, getAddress(), reader, writer));
         }
       } catch (RuntimeException exception) {
@@ -192,8 +194,8 @@ final class ClientConnection implements ClientHandle {
     }
   }
 
-  boolean hasSession() {
-    return session != null;
+  boolean hasStartedLogin() {
+    return hasStartedLogin;
   }
 
   /**

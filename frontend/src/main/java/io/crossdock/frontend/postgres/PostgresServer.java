@@ -213,7 +213,7 @@ public final class PostgresServer implements AutoCloseable {
 
   private void endSessions(boolean isForced, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (connectionsById.values().stream().anyMatch(ClientConnection::hasSession)
+    while (connectionsById.values().stream().anyMatch(ClientConnection::hasStartedLogin)
         && System.nanoTime() - deadlineNanos < 0) {
       connectionsById.values().forEach(connection -> connection.drainSession(isForced));
       LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());

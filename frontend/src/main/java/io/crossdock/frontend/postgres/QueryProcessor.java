@@ -79,14 +79,14 @@ final class QueryProcessor {
     }
   }
 
-  /**
-   * Handles a cancel request, on any thread. One that arrives after ReadyForQuery is ignored, so
-   * that it does not end an open cursor or portal.
-   */
   boolean isIdle() {
     return isIdle;
   }
 
+  /**
+   * Handles a cancel request, on any thread. One that arrives after ReadyForQuery is ignored, so
+   * that it does not end an open cursor or portal.
+   */
   void cancelStatement() {
     if (!isIdle) {
       session.cancel();

@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 class SessionDrainTest {
-  private final SessionDrain drain = new SessionDrain();
+  private long nowNanos;
+  private final SessionDrain drain = new SessionDrain(() -> nowNanos);
 
   @Test
   void endsAnOpenTransactionOnlyAfterTheTimeout() {
@@ -19,17 +20,27 @@ class SessionDrainTest {
   }
 
   @Test
-  void leavesTheErrorToTheThreadOfARunningStatement() {
+  void answersTheNextMessageWithTheErrorInsteadOfAppendingItToAResult() {
     drain.beginRead(false);
     assertThat(drain.endRead()).isTrue();
 
     assertThat(drain.requestEnd(false)).isFalse();
-    assertThatThrownBy(() -> drain.beginRead(false)).hasMessageContaining("shutting down");
+    drain.beginRead(false);
+    assertThat(drain.requestEnd(false)).isFalse();
+    assertThatThrownBy(drain::endRead).hasMessageContaining("shutting down");
+  }
+
+  @Test
+  void endsASessionThatStaysIdle() {
+    drain.beginRead(false);
+    nowNanos += SessionDrain.MIN_IDLE_TIME.toNanos();
+
+    assertThat(drain.requestEnd(false)).isTrue();
   }
 
   @Test
   void reportsNoInterruptionOnlyUntilTheEndIsForced() {
-    SessionDrain sessionDrain = new SessionDrain();
+    SessionDrain sessionDrain = new SessionDrain(() -> nowNanos);
     sessionDrain.requestEnd(false);
     assertThat(sessionDrain.createShutdownError())
         .hasMessageEndingWith("No statement was interrupted");

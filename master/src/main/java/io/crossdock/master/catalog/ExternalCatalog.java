@@ -1,14 +1,19 @@
 package io.crossdock.master.catalog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.ConcurrentCalls;
+import io.crossdock.catalog.ExternalDefinition;
+import io.crossdock.catalog.ExternalUpdate;
 import io.crossdock.catalog.PortableMetadata;
+import io.crossdock.catalog.StagingDirectory;
+import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -16,13 +21,18 @@ import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.garbage.ReaderLeases;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.scheduler.MasterContext;
+import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.storage.FilePack;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -31,19 +41,100 @@ import java.util.Set;
  */
 public final class ExternalCatalog implements AutoCloseable {
   private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration STAGING_CHECK_INTERVAL = Duration.ofHours(1);
 
   /** One version of a table: the location and the content of its metadata file. */
   public record TableVersion(String metadataLocation, String metadataJson) {}
 
+  /** The authenticated user of a request, and its address. */
+  public record Client(String userName, String address) {}
+
+  private final StatementServices services;
   private final MasterContext context;
   private final ReaderLeases leases;
   private final PeriodicTask leaseTask = new PeriodicTask();
+  private final PeriodicTask stagingTask = new PeriodicTask();
 
   /** The files of a loaded version are not deleted for {@code leaseDuration}. */
-  public ExternalCatalog(MasterContext context, Duration leaseDuration) {
-    this.context = context;
+  public ExternalCatalog(StatementServices services, Duration leaseDuration) {
+    this.services = services;
+    context = services.context();
     leases = new ReaderLeases(context.log(), leaseDuration, Ticker.systemTicker());
     leaseTask.start("reader-leases", LEASE_CHECK_INTERVAL, leases::releaseExpiredLeases);
+    stagingTask.start("staging-expiry", STAGING_CHECK_INTERVAL, this::deleteAbandonedFiles);
+  }
+
+  private void deleteAbandonedFiles() {
+    if (context.log().isLeader()) {
+      try {
+        StagingDirectory.listExpiredDirectories(
+                context.blobStore(),
+                context.config().warehouseLocation(),
+                LocalDate.now(ZoneOffset.UTC))
+            .forEach(
+                directory -> context.log().update(entry -> Garbage.addDirectory(entry, directory)));
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+
+  private StagingDirectory getStagingDirectory(String userName) {
+    return new StagingDirectory(context.config().warehouseLocation(), userName);
+  }
+
+  /** Returns the metadata for a CreateTableRequest whose table a later commit creates. */
+  public String prepareTable(Client client, String schemaName, String requestJson) {
+    checkSchemaExists(schemaName);
+    new AccessControl(context.log().getLocalSnapshot(), client.userName())
+        .checkSchema(schemaName, Privilege.CREATE);
+    ExternalDefinition definition = parseCreation(client, requestJson);
+    definition.checkSupported(null);
+    return definition.formatJson();
+  }
+
+  /** Executes a CreateTableRequest. */
+  public void createTable(Client client, QualifiedName name, String requestJson) {
+    new ExternalCommit(services, client, name).commitCreation(parseCreation(client, requestJson));
+  }
+
+  private ExternalDefinition parseCreation(Client client, String requestJson) {
+    return ExternalDefinition.parseCreation(
+        requestJson, getStagingDirectory(client.userName()).getCurrentLocation());
+  }
+
+  /** Executes a CommitTableRequest. */
+  public void updateTable(Client client, QualifiedName name, String requestJson) {
+    new ExternalCommit(services, client, name)
+        .commitUpdate(new ExternalUpdate(requestJson), getStagingDirectory(client.userName()));
+  }
+
+  public void createSchema(Client client, String schemaName) {
+    commitSql(client, "CREATE SCHEMA", new QualifiedName(null, schemaName), "");
+  }
+
+  public void dropSchema(Client client, String schemaName) {
+    commitSql(client, "DROP SCHEMA", new QualifiedName(null, schemaName), "");
+  }
+
+  public void dropTable(Client client, QualifiedName name) {
+    commitSql(client, "DROP TABLE", name, "");
+  }
+
+  public void renameTable(Client client, QualifiedName name, QualifiedName newName) {
+    if (!Objects.equals(name.schema(), newName.schema())) {
+      throw QueryException.createUnsupported("moving a table to another schema");
+    }
+    commitSql(client, "ALTER TABLE", name, " RENAME TO " + quoteIdentifier(newName.name()));
+  }
+
+  private void commitSql(Client client, String command, QualifiedName name, String clause) {
+    new ExternalCommit(services, client, name)
+        .commitSql(command + " " + ExternalCommit.quoteName(name) + clause);
+  }
+
+  public AccessTokens getAccessTokens() {
+    return new AccessTokens(context.config().nodeSecret(), context.log()::readSnapshot);
   }
 
   public List<String> listSchemas() {
@@ -77,22 +168,18 @@ public final class ExternalCatalog implements AutoCloseable {
     var _ = authorizeRead(userName, schemaName, tableName);
     leases.acquireLease();
     String location;
+    boolean isWritable;
     try (SnapshotPins.Pin _ = context.pins().acquirePin()) {
       Relation table = authorizeRead(userName, schemaName, tableName);
       location = requireNonNull(table.metadataLocation());
       unpackVersion(table.id(), location);
+      isWritable = table.kind() == Relation.Kind.TABLE && table.jobId() == null;
     }
-    try {
-      String json = new String(context.blobStore().readAll(location), UTF_8);
-      return new TableVersion(
-          location,
-          PortableMetadata.convertMetadata(context.tableStore().loadTable(location), json));
-    } catch (IOException failure) {
-      throw new QueryException(
-          SqlState.IO_ERROR,
-          "could not read table metadata %s: %s".formatted(location, failure),
-          failure);
-    }
+    return new TableVersion(
+        location,
+        PortableMetadata.formatMetadata(
+            context.tableStore().loadTable(location),
+            isWritable ? getStagingDirectory(userName).getCurrentLocation() : null));
   }
 
   /** Other engines need each file at its own location. */
@@ -144,5 +231,6 @@ public final class ExternalCatalog implements AutoCloseable {
   @Override
   public void close() {
     leaseTask.close();
+    stagingTask.close();
   }
 }

@@ -119,7 +119,12 @@ public final class CatalogUpgrade {
     transaction.put(
         ViewBinding.KEYSPACE,
         view.id(),
-        new ViewBinding(binding.timeZone(), binding.operations(), List.copyOf(inputs), true));
+        new ViewBinding(
+            binding.timeZone(),
+            binding.operations(),
+            List.copyOf(inputs),
+            true,
+            binding.inputIds()));
   }
 
   private void bindView(MetadataTransaction transaction, Relation view) {
@@ -136,7 +141,7 @@ public final class CatalogUpgrade {
       transaction.put(
           ViewBinding.KEYSPACE,
           view.id(),
-          new ViewBinding(null, List.of(), binding.inputs(), true));
+          new ViewBinding(null, List.of(), binding.inputs(), true, binding.inputIds()));
     } catch (RuntimeException | StackOverflowError e) {
       // One invalid view or unreadable table must not keep the master from starting.
       LOGGER.warn(

@@ -489,7 +489,9 @@ final class MasterSession implements Session {
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute a write in a read-only transaction");
     }
     OpenResult result = new OpenResult();
-    if (isWait || parsed.statement() instanceof Statement.ClusterCommand) {
+    if (isWait
+        || parsed.statement() instanceof Statement.RefreshView
+        || parsed.statement() instanceof Statement.ClusterCommand) {
       // A wait reads no file, and must not hold back the deletion of files for hours.
       result.pin.close();
     }

@@ -125,6 +125,6 @@ public final class MasterSessionFactory implements SessionFactory {
 
   @Override
   public ExternalCatalog openExternalCatalog(Duration leaseDuration) {
-    return new ExternalCatalog(services.context(), leaseDuration);
+    return new ExternalCatalog(services, leaseDuration);
   }
 }

@@ -80,6 +80,7 @@ final class StatementAudit {
           Statement.Insert _,
           Statement.ChangeRows _,
           Statement.CopyFrom _,
+          Statement.RefreshView _,
           Statement.WaitForJob _ ->
           false;
       case Statement.Explain explain -> explain.isAnalyze() && isAudited(explain.statement());

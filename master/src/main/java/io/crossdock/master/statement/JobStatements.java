@@ -64,12 +64,12 @@ final class JobStatements {
     if (scope.transaction().get(DurableJob.KEYSPACE, name).isPresent()) {
       return false;
     }
-    String requiredUserName = scope.getAccessControl().canActAs(null) ? null : scope.userName();
     return scope
         .services()
         .jobs()
         .cancelJob(
-            new JobRegistry.CancelSessionJob(name, requiredUserName, scope.getRoleId()),
+            new JobRegistry.CancelSessionJob(
+                name, scope.userName(), scope.getRoleId(), scope.getAccessControl().canActAs(null)),
             scope.services().masters().getPeerConnections());
   }
 
@@ -85,7 +85,9 @@ final class JobStatements {
   private static void cancelRuns(String name, StatementScope scope) {
     DurableJob job = getJob(scope, name);
     QueryException reason =
-        new QueryException(SqlState.QUERY_CANCELED, "job \"%s\" was cancelled".formatted(name));
+        new QueryException(
+            SqlState.QUERY_CANCELED,
+            "job \"%s\" was cancelled by %s".formatted(name, scope.userName()));
     for (JobRun run : job.getUnfinishedRuns()) {
       job =
           job.finishRun(

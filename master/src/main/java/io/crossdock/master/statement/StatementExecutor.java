@@ -36,6 +36,7 @@ import io.crossdock.master.statement.query.QueryResult;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.statement.stream.StagedStatement;
+import io.crossdock.master.statement.stream.ViewRefresh;
 import io.crossdock.master.system.CatalogMemory;
 import io.crossdock.master.system.NodeVersions;
 import io.crossdock.metadata.Cancellation;
@@ -69,6 +70,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -79,6 +81,10 @@ import org.jspecify.annotations.Nullable;
 public final class StatementExecutor {
   public static final int MAX_REWRITE_ATTEMPTS = 5;
   private static final int MAX_BUFFERED_SQL_LENGTH = 1 << 16;
+
+  /** The SQLSTATE classes of the errors that a query's text or values cause. */
+  private static final Set<String> INVALID_QUERY_CLASSES = Set.of("0A", "22", "3F", "42", "54");
+
   private static final List<ResultColumn> EXPLAIN_COLUMNS =
       List.of(new ResultColumn("QUERY PLAN", DataType.TEXT));
 
@@ -126,11 +132,15 @@ public final class StatementExecutor {
       ParsedStatement parsed, List<DataType> declaredTypes, StatementScope scope) {
     Statement statement = parsed.statement();
     Optional<PlannedQuery> query =
-        CatalogMemory.runStatement(() ->
-            PlannedQuery.planStatement(
-                statement,
-                declaredTypes.stream().map(Expression.Literal::ofNull).toList(),
-                scope.withPlanEvaluator(PlanEvaluator.DESCRIBING)));
+        runPlanning(
+            parsed,
+            scope,
+            new Cancellation(),
+            () ->
+                PlannedQuery.planStatement(
+                    statement,
+                    declaredTypes.stream().map(Expression.Literal::ofNull).toList(),
+                    scope.withPlanEvaluator(PlanEvaluator.DESCRIBING)));
     if (query.isPresent()
         && declaredTypes.isEmpty()
         && query.get().isReusable()
@@ -158,8 +168,30 @@ public final class StatementExecutor {
       List<Expression.Literal> parameters,
       StatementScope scope,
       Cancellation cancellation) {
-    return CatalogMemory.runStatement(
-        () -> startStatement(parsed, parameters, scope, cancellation));
+    return runPlanning(
+        parsed, scope, cancellation, () -> startStatement(parsed, parameters, scope, cancellation));
+  }
+
+  /** Runs {@code action}, and lists a query in {@code system.jobs} if it is refused. */
+  private <T> T runPlanning(
+      ParsedStatement parsed, StatementScope scope, Cancellation cancellation, Supplier<T> action) {
+    try {
+      return CatalogMemory.runStatement(action);
+    } catch (QueryException e) {
+      if (parsed.statement() instanceof Statement.Query
+          && INVALID_QUERY_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
+        services
+            .jobs()
+            .recordFailure(
+                services.context().ownership().generateJobId(),
+                scope.userName(),
+                scope.getRoleId(),
+                parsed.sql(),
+                cancellation,
+                e);
+      }
+      throw e;
+    }
   }
 
   private StatementResult startStatement(
@@ -236,6 +268,15 @@ public final class StatementExecutor {
       case Statement.DropMaster drop -> {
         services.masterChanges().dropMaster(drop.name(), cancellation);
         yield MaterializedResult.ofCommand("ALTER CLUSTER");
+      }
+      case Statement.RefreshView refresh -> {
+        if (transaction.hasChanges()) {
+          throw new QueryException(
+              SqlState.ACTIVE_SQL_TRANSACTION,
+              "REFRESH MATERIALIZED VIEW cannot follow a write in one transaction, because a view reads only committed changes");
+        }
+        ViewRefresh.refreshView(refresh.name(), scope, cancellation);
+        yield MaterializedResult.ofCommand("REFRESH MATERIALIZED VIEW");
       }
       case Statement.WaitForJob wait -> {
         JobStatements.waitForJob(wait.name(), scope, cancellation);
@@ -668,7 +709,7 @@ public final class StatementExecutor {
       case Statement.AssignResourceGroup assignment ->
           stageChange(
               "ALTER ROLE", scope, view -> ResourceGroupStatements.assignGroup(assignment, view));
-      case Statement.ChangeOwner change ->
+      case Statement.ChangeOwner change when change.kind() != ObjectKind.MATERIALIZED_VIEW ->
           stageChange(
               "ALTER " + change.kind(), scope, view -> OwnerStatements.changeOwner(change, view));
       case Statement.AlterDefaultPrivileges change ->
@@ -716,6 +757,7 @@ public final class StatementExecutor {
           Statement.Rename _,
           Statement.AddColumn _,
           Statement.SwapViews _,
+          Statement.ChangeOwner _,
           Statement.SetOptions _,
           Statement.PauseJob _,
           Statement.ResumeJob _ -> {

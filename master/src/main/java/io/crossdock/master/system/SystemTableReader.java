@@ -172,7 +172,9 @@ public final class SystemTableReader {
     boolean hidesCounters = !access.canActAs(null) && row.hasHiddenRows();
     return columns.stream()
         .map(column -> {
-          if (hidesCounters && COUNTER_COLUMNS.contains(column)) {
+          // An error table can have rows that its stream's owner may not read.
+          if ((hidesCounters && COUNTER_COLUMNS.contains(column))
+              || (column.name().equals("error_row_count") && !access.canActAs(null))) {
             return ScalarValue.ofNull();
           }
           ScalarValue value = row.getValue(column.name());

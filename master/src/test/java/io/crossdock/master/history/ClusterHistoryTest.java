@@ -44,7 +44,8 @@ class ClusterHistoryTest {
         assertSqlState(ana, "TABLE t", "42501");
         assertSqlState(ana, "TABLE system.audit_log", "42501");
         assertThat(runSql(ana, "SELECT user_name, sql FROM system.query_history"))
-            .containsExactly("admin|<insufficient privilege>");
+            .containsExactlyInAnyOrder(
+                "admin|<insufficient privilege>", "ana|TABLE t", "ana|TABLE system.audit_log");
       }
       cluster.restartNodes();
       try (Session admin = cluster.openSession("master-3")) {

@@ -40,6 +40,8 @@ class PrivilegeTest {
       TABLE m_errors
       TABLE "t$snapshots"
       TABLE "t$files"
+      TABLE "t$partitions"
+      ALTER TABLE t SET (partitioning = 'id')
       SHOW CREATE TABLE t
       CALL system.rewrite_data_files('t')
       SELECT * FROM t FOR TIMESTAMP AS OF now()
@@ -66,6 +68,9 @@ class PrivilegeTest {
       COPY t FROM STDIN
       COPY t FROM 'input.csv'
       COPY t TO STDOUT
+      COPY t TO STDOUT (FORMAT binary)
+      COPY t FROM STDIN (FORMAT binary)
+      COPY (SELECT 1 AS id) TO 'output.parquet' (FORMAT parquet)
       COPY (SELECT 1) TO 'output.csv'
       CREATE VIEW x AS SELECT 1 AS id
       CREATE OR REPLACE VIEW v AS SELECT 2 AS id
@@ -86,6 +91,8 @@ class PrivilegeTest {
       DROP SECRET p
       ALTER CLUSTER FINALIZE UPGRADE
       ALTER TABLE t OWNER TO admin
+      ALTER MATERIALIZED VIEW m OWNER TO admin
+      REFRESH MATERIALIZED VIEW m
       ALTER SCHEMA public OWNER TO admin
       ALTER DEFAULT PRIVILEGES FOR ROLE admin GRANT SELECT ON TABLES TO public
       CREATE RESOURCE GROUP x
@@ -118,6 +125,9 @@ class PrivilegeTest {
       CREATE JOB x AS DROP TABLE IF EXISTS missing
       CREATE OR REPLACE JOB j AS SELECT 1
       ALTER JOB j SCHEDULE '* * * * *'
+      ALTER JOB j AFTER j
+      CREATE JOB x AFTER j AS SELECT 1
+      CREATE JOB x AS $$ SELECT 1; DELETE FROM t $$
       PAUSE JOB j
       EXECUTE JOB j
       WAIT FOR JOB j

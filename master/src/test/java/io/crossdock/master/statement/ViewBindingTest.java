@@ -181,7 +181,21 @@ class ViewBindingTest {
             transaction.put(
                 ViewBinding.KEYSPACE,
                 Relations.getRelation(transaction, "schema_" + schemaCount, "v").id(),
-                new ViewBinding("UTC", List.of(), List.of(), false)));
+                new ViewBinding("UTC", List.of(), List.of(), false, List.of())));
+  }
+
+  @Test
+  void cascadeOfARenamedTableKeepsTheViewOfAnotherOwner() {
+    runSql(
+        session,
+        """
+        CREATE TABLE t AS SELECT 1 AS id; CREATE VIEW own AS TABLE t; CREATE VIEW other AS TABLE t;
+        CREATE ROLE view_owner SUPERUSER; ALTER VIEW other OWNER TO view_owner;
+        ALTER TABLE t RENAME TO previous; CREATE TABLE t AS SELECT 2 AS id; DROP TABLE previous CASCADE
+        """);
+
+    assertThat(runSql(session, "TABLE other")).containsExactly("2");
+    assertSqlState(session, "TABLE own", "42P01");
   }
 
   @Test

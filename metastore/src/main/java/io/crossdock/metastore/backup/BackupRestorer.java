@@ -84,7 +84,8 @@ public final class BackupRestorer {
           Restore restore = transaction.get(KEYSPACE, KEY).orElse(new Restore(latest));
           transaction.put(KEYSPACE, KEY, restore);
           return restore.manifestLocation();
-        }));
+        }),
+        hasStarted);
     return true;
   }
 
@@ -116,9 +117,18 @@ public final class BackupRestorer {
     }
   }
 
-  private void restoreManifest(String manifestLocation) throws IOException {
+  private void restoreManifest(String manifestLocation, boolean isRepeated) throws IOException {
     BackupManifest manifest = BackupManifest.readFrom(blobStore, manifestLocation);
     LOGGER.info("Restoring {} with {} files", manifestLocation, manifest.files().size());
+    if (isRepeated) {
+      // The unfinished copies have rows, which no erasure would find.
+      FileCopies.runConcurrently(
+          manifest.files().stream()
+              .map(file -> file.path().replaceFirst("/.*", ""))
+              .distinct()
+              .toList(),
+          directory -> blobStore.abortUploads(config.resolveInWarehouse(directory)));
+    }
     UnaryOperator<String> relocation =
         location ->
             BackupManifest.findPath(manifest.roots(), location)
@@ -200,26 +210,29 @@ public final class BackupRestorer {
     boolean hasLocations = isPlan || file.kind() != TableFileKind.DATA;
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     try (BlobWriter writer = blobStore.createWriter(target)) {
-      if (!FileCopies.transferFile(
-              blobStore,
-              directory,
-              file.path(),
-              file.kind(),
-              hasLocations ? content : writer,
-              this::checkLeadership)
-          .equals(file)) {
-        throw new IOException(
-            "%s is damaged: its size or checksum differs from the manifest's"
-                .formatted(directory + file.path()));
-      }
-      if (hasLocations) {
-        writer.write(
-            isPlan
-                ? RecordCodec.replaceStrings(content.toByteArray(), relocation)
-                : file.kind().relocateContent(content.toByteArray(), relocation, sizesByLocation));
-        sizesByLocation.put(target, writer.getPosition());
-      }
-      writer.commit();
+      FileCopies.transferFile(
+          blobStore,
+          directory,
+          file.path(),
+          file.kind(),
+          hasLocations ? content : writer,
+          this::checkLeadership,
+          copied -> {
+            if (!copied.equals(file)) {
+              throw new IOException(
+                  "%s is damaged: its size or checksum differs from the manifest's"
+                      .formatted(directory + file.path()));
+            }
+            if (hasLocations) {
+              writer.write(
+                  isPlan
+                      ? RecordCodec.replaceStrings(content.toByteArray(), relocation)
+                      : file.kind()
+                          .relocateContent(content.toByteArray(), relocation, sizesByLocation));
+              sizesByLocation.put(target, writer.getPosition());
+            }
+            writer.commit();
+          });
     }
   }
 

@@ -258,13 +258,21 @@ public final class BackupWriter {
     CopiedFile file = visited == null ? earlierFiles.get(path) : visited;
     if (file == null) {
       try (BlobWriter writer = blobStore.createWriter(fileDirectory + path)) {
-        file =
-            FileCopies.transferFile(
-                blobStore, roots.getFirst(), path, kind, writer, cancellation::throwIfCancelled);
-        writer.commit();
+        FileCopies.transferFile(
+            blobStore,
+            roots.getFirst(),
+            path,
+            kind,
+            writer,
+            cancellation::throwIfCancelled,
+            copied -> {
+              writer.commit();
+              files.put(path, copied);
+            });
       }
+    } else {
+      files.put(path, new CopiedFile(path, kind, file.sizeBytes(), file.checksum()));
     }
-    files.put(path, new CopiedFile(path, kind, file.sizeBytes(), file.checksum()));
     if (BackupManifest.isStoredPlan(path)) {
       return listRecordReferences(blobStore.readAll(location));
     }

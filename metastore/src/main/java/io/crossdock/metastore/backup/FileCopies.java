@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.zip.CRC32C;
 
 /** Streams files between the warehouse and a backup. */
@@ -19,8 +20,15 @@ final class FileCopies {
       (int) Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 256);
 
   /** Each upload also buffers its parts on the master's heap. */
-  private static final int MAX_CONCURRENCY =
+  private static final int MAX_LARGE_COPY_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() >> 28, 2, 16);
+
+  private static final Semaphore LARGE_COPY_PERMITS = new Semaphore(MAX_LARGE_COPY_COUNT, true);
+
+  /** Most files of a stream are small, and the store's latency bounds their copies. */
+  private static final int THREAD_COUNT = 8 * MAX_LARGE_COPY_COUNT;
+
+  private static final int MAX_SMALL_FILE_BYTES = BUFFER_BYTES / 16;
 
   interface Step<T> {
     void run(T input) throws IOException;
@@ -30,18 +38,24 @@ final class FileCopies {
 
   /**
    * Writes the file at {@code directory + path} to {@code output}. Calls {@code check} before each
-   * read.
+   * read, and then {@code commit}, which releases the buffers of {@code output}.
    */
-  static BackupManifest.CopiedFile transferFile(
+  static void transferFile(
       BlobStore blobStore,
       String directory,
       String path,
       TableFileKind kind,
       OutputStream output,
-      Runnable check)
+      Runnable check,
+      Step<BackupManifest.CopiedFile> commit)
       throws IOException {
+    int permitCount = 0;
     try (BlobReader reader = blobStore.openReader(directory + path)) {
       long sizeBytes = reader.getSizeBytes();
+      if (sizeBytes > MAX_SMALL_FILE_BYTES) {
+        LARGE_COPY_PERMITS.acquireUninterruptibly();
+        permitCount = 1;
+      }
       byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, sizeBytes)];
       CRC32C checksum = new CRC32C();
       for (long offset = 0; offset < sizeBytes; offset += buffer.length) {
@@ -51,7 +65,9 @@ final class FileCopies {
         checksum.update(buffer, 0, length);
         output.write(buffer, 0, length);
       }
-      return new BackupManifest.CopiedFile(path, kind, sizeBytes, checksum.getValue());
+      commit.run(new BackupManifest.CopiedFile(path, kind, sizeBytes, checksum.getValue()));
+    } finally {
+      LARGE_COPY_PERMITS.release(permitCount);
     }
   }
 
@@ -62,7 +78,7 @@ final class FileCopies {
     try (ExecutorService threads =
         Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().daemon().name("backup-copy").factory())) {
-      for (int i = 0; i < MAX_CONCURRENCY; i++) {
+      for (int i = 0; i < Math.min(THREAD_COUNT, inputs.size()); i++) {
         threads.execute(() -> {
           try {
             for (T input = pending.poll();

@@ -1,5 +1,7 @@
 package io.crossdock.metastore.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
@@ -15,12 +17,19 @@ import org.jspecify.annotations.Nullable;
  *     did not store it
  * @param operations the column list of CREATE VIEW, if it has one
  * @param recordsVersions false for a binding of format 2, whose inputs omit those with a version
+ * @param inputIds the ids of the relations that the inputs were at the creation; empty before
+ *     format 4
  */
 public record ViewBinding(
     @Nullable String timeZone,
     List<ParsedQuery.Operation> operations,
     List<Input> inputs,
-    boolean recordsVersions) {
+    boolean recordsVersions,
+    List<String> inputIds) {
+  public ViewBinding {
+    inputIds = requireNonNullElse(inputIds, List.of());
+  }
+
   /** The bindings by the id of their view. */
   public static final Keyspace<ViewBinding> KEYSPACE =
       new Keyspace<>("view_bindings", ViewBinding.class);

@@ -1,13 +1,18 @@
 package io.crossdock.metastore.stream;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.StoredFunction;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.api.SqlParser;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +64,12 @@ public record StreamOutput(
 
   public SourceInput getInput(String sourceId) {
     return listInputs().get(spec.sourceIds().indexOf(sourceId));
+  }
+
+  /** Returns the table that {@code scan} of the plan reads now. */
+  public Optional<Relation> findScannedTable(RelationIndex relations, PlanNode.TableScan scan) {
+    String name = ((ScanSource.IcebergTable) scan.source()).name();
+    return relations.findByNameOrId(name, requireNonNull(joinedTableIds.get(name)));
   }
 
   public boolean isTableSink() {

@@ -68,6 +68,9 @@ public final class WarehouseOwnership implements AutoCloseable {
   /** Limits how often the renewals for commits read the claims. */
   private static final Duration MIN_CHECK_INTERVAL = Duration.ofSeconds(4);
 
+  /** A versioned bucket keeps each renewal, and S3 throttles a key that has millions. */
+  private static final int MAX_CLAIM_VERSION_COUNT = 6;
+
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
   /**
@@ -123,11 +126,13 @@ public final class WarehouseOwnership implements AutoCloseable {
   private final PeriodicTask renewal = new PeriodicTask();
   private final TakeoverDelay takeoverDelay;
   private final WarehouseLease lease;
+  private final ClaimReserve reserve;
 
   /** Held during the write of a renewal, and permanently after {@link #close}. */
   private final Semaphore writePermit = new Semaphore(1);
 
   private volatile @Nullable Claim ownClaim;
+  private int claimVersionCount;
   private int postponementCount;
   private boolean hasWrittenIntent;
 
@@ -141,6 +146,7 @@ public final class WarehouseOwnership implements AutoCloseable {
     claimDirectory = config.resolveInWarehouse(CLAIM_DIRECTORY_NAME);
     ownClaimLocation = claimDirectory + "/" + config.name() + CLAIM_SUFFIX;
     markerLocation = getMarkerLocation(config);
+    reserve = new ClaimReserve(blobStore, claimDirectory);
   }
 
   /** Returns the file that distinguishes the warehouse from an empty mount point. */
@@ -252,6 +258,7 @@ public final class WarehouseOwnership implements AutoCloseable {
             directoryId);
     blobStore.writeAll(markerLocation, new byte[0]);
     storeClaim(claim, claims.values());
+    reserve.restoreFiles(files);
     ownClaim = claim;
     lease.extendLease(checkStart);
     return true;
@@ -260,7 +267,7 @@ public final class WarehouseOwnership implements AutoCloseable {
   /** A master whose stored claim still identifies it starts on a full warehouse too. */
   private void storeClaim(Claim claim, Collection<Claim> storedClaims) throws IOException {
     try {
-      blobStore.replaceAll(ownClaimLocation, RecordCodec.encode(claim));
+      reserve.writeClaim(ownClaimLocation, RecordCodec.encode(claim));
     } catch (IOException e) {
       if (storedClaims.stream()
           .noneMatch(stored ->
@@ -332,6 +339,10 @@ public final class WarehouseOwnership implements AutoCloseable {
     if (!supersededLocations.isEmpty() && log.isLeader()) {
       blobStore.deleteAll(supersededLocations);
     }
+    if (claimVersionCount >= MAX_CLAIM_VERSION_COUNT) {
+      claimVersionCount = 0;
+      blobStore.deleteOldVersions(ownClaimLocation);
+    }
   }
 
   /** Returns the files of the claim directory. */
@@ -379,6 +390,7 @@ public final class WarehouseOwnership implements AutoCloseable {
         blobStore.writeAll(
             ownClaimLocation,
             RecordCodec.encode(requireNonNull(ownClaim).withGeneration(generation)));
+        claimVersionCount++;
       }
     } finally {
       writePermit.release();

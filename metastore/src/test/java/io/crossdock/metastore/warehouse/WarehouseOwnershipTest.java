@@ -17,6 +17,7 @@ import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.LocalFiles;
@@ -59,14 +60,42 @@ class WarehouseOwnershipTest {
   @Test
   void restartsOnAFullWarehouseAndStillRefusesAnOlderLog() throws IOException {
     MetadataLog backup = copyLog();
-    interceptWrite(
-        ".claim",
-        () -> {
-          throw new IOException("No space left on device");
-        });
+    fillWarehouse(Long.MAX_VALUE);
     assertThat(claimWarehouse(log, HOST, "original").getLease().isValid()).isTrue();
     assertThatThrownBy(() -> claimWarehouse(backup, HOST, "original"))
         .hasMessageContaining("older copy");
+  }
+
+  @Test
+  void restoredMasterUsesTheReserveOfAFullWarehouse() throws IOException {
+    // Another writer takes the space of the first file of the reserve.
+    fillWarehouse(40_000);
+    WarehouseOwnership copy = createCopy();
+    assertDelayed(copy);
+    nowNanos = TakeoverDelay.DELAY.toNanos();
+    copy.claimWarehouse(() -> false);
+    assertThat(copy.getLease().isValid()).isTrue();
+  }
+
+  /** Refuses files that are not empty until deletions have freed {@code missingBytes}. */
+  private void fillWarehouse(long missingBytes) throws IOException {
+    BlobStore delegate = BlobStores.create(null);
+    long capacityBytes = countWarehouseBytes() - missingBytes;
+    blobStore =
+        Reflection.newProxy(
+            BlobStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().matches("writeAll|replaceAll")
+                  && ((byte[]) arguments[1]).length > 0
+                  && countWarehouseBytes() + ((byte[]) arguments[1]).length > capacityBytes) {
+                throw new IOException("No space left on device");
+              }
+              return method.invoke(delegate, arguments);
+            });
+  }
+
+  private long countWarehouseBytes() throws IOException {
+    return blobStore.list(directory + "/warehouse").stream().mapToLong(BlobInfo::sizeBytes).sum();
   }
 
   /** Earlier releases logged a cluster id, but no marker. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.QueryException;
-import io.crossdock.vector.RowBatch;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -87,12 +86,15 @@ public final class KafkaSettings {
     // Without a reset policy, a deleted offset or a truncated log is an error and never skipped.
     properties.put("auto.offset.reset", "none");
     properties.put("allow.auto.create.topics", false);
-    // The records of a larger poll leave the CPU cache before they are copied.
-    properties.put("max.poll.records", RowBatch.MAX_ROW_COUNT / 2);
+
     // Large fetches keep the cost per record low; the wait bounds the added latency.
     properties.put("fetch.min.bytes", 1 << 20);
     properties.put("fetch.max.wait.ms", 100);
     properties.put("fetch.max.bytes", MAX_FETCH_BYTES);
+    // A reader with a backlog holds about three fetches, so a small heap keeps them small.
+    properties.put(
+        "max.partition.fetch.bytes",
+        Math.clamp(Runtime.getRuntime().maxMemory() / 512, 1 << 20, MAX_FETCH_BYTES / 2));
     properties.put("receive.buffer.bytes", -1);
     return properties;
   }

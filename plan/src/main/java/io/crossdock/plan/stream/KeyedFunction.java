@@ -36,8 +36,9 @@ public sealed interface KeyedFunction {
   /**
    * Runs a batch plan again on each changed key.
    *
-   * @param plan operators with one input, over a leaf that has the input's columns. Its result for
-   *     several keys is the union of those for each
+   * @param plan operators with one input, over a leaf that has the input's columns, or the leading
+   *     keys and some other columns of a weighted input. Its result for several keys is the union
+   *     of those for each
    * @param locality null if a change needs all rows of its key
    */
   record Recomputation(PlanNode plan, StoredRows storedRows, @Nullable Locality locality)

@@ -1,6 +1,7 @@
 package io.crossdock.plan.table;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id random, so that no other part has it
  * @param runColumn one of {@code columns} with few values, by which each partition is ordered first
+ * @param directoryHashes the {@link FileId#hashPath} of each directory above one of {@code files}
  */
 public record CopyPart(
     String id,
@@ -18,6 +20,7 @@ public record CopyPart(
     @Nullable TableColumn runColumn,
     int bucketCount,
     List<FileId> files,
+    Set<Long> directoryHashes,
     long rowCount) {
   /** A bucket is stored as this many partitions, which a task can process one at a time. */
   public static final int PARTITIONS_PER_BUCKET = 64;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.catalog.ResourceGroup;
@@ -15,8 +16,10 @@ import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +40,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdmissionController implements Membership.Listener {
   private static final int THROTTLE_DIVISOR = 4;
+
+  /** A resource group with more jobs than this per core is a flood. */
+  private static final int FLOOD_JOBS_PER_CORE = 2;
+
+  /** One second, in calls of {@link #updateClusterState}. */
+  private static final int RECENT_JOB_ROUNDS = 4;
+
+  /** A group counts as active for one minute after its last job. */
+  private static final int ACTIVE_GROUP_ROUNDS = 240;
 
   /** A job's position in the queue, and then its share of the running limit. */
   public final class Permit implements AutoCloseable {
@@ -47,6 +60,7 @@ public final class AdmissionController implements Membership.Listener {
     private final @Nullable String groupName;
 
     private final CompletableFuture<Boolean> admission = new CompletableFuture<>();
+    private long admissionRound;
 
     private Permit(
         ClassQueue queue, String userName, boolean canBeRefused, @Nullable String groupName) {
@@ -64,11 +78,14 @@ public final class AdmissionController implements Membership.Listener {
     /** Returns why the job is queued, or null once it has left the queue. */
     public @Nullable String getQueueReason() {
       synchronized (AdmissionController.this) {
-        return admission.isDone()
-            ? null
-            : isGroupFull(groupName)
-                ? "resource group %s runs its max_running_queries".formatted(groupName)
-                : queue.describeWait(userName);
+        if (admission.isDone()) {
+          return null;
+        } else if (isGroupFull(groupName)) {
+          return "resource group %s runs its max_running_queries".formatted(groupName);
+        }
+        return queue.findSaturatedGroups().contains(groupName)
+            ? "resource group %s runs one query per core beside other groups".formatted(groupName)
+            : queue.describeWait(userName);
       }
     }
 
@@ -92,6 +109,9 @@ public final class AdmissionController implements Membership.Listener {
   private final Multiset<String> runningCountsByGroup = HashMultiset.create();
   private final Multiset<String> jobCountsByGroup = HashMultiset.create();
   private List<Map<String, JobLoad>> peerGroupLoads = List.of();
+  private final Map<String, Long> lastRoundsByGroup = new HashMap<>();
+  private long round;
+  private long coreCount = Integer.MAX_VALUE;
   private volatile Supplier<MetadataSnapshot> metadata = () -> MetadataSnapshot.EMPTY;
 
   public AdmissionController(MasterConfig.AdmissionLimits limits, BooleanSupplier hasWorkers) {
@@ -175,13 +195,17 @@ public final class AdmissionController implements Membership.Listener {
     peerGroupLoads = loads;
   }
 
+  public synchronized void setCoreCount(long count) {
+    coreCount = Math.max(1, count);
+  }
+
+  /** The jobs of a dropped group have the default options. */
+  private ResourceGroup getGroup(String groupName) {
+    return ResourceGroup.findGroup(metadata.get(), groupName).orElse(ResourceGroup.DEFAULT);
+  }
+
   private boolean isGroupFull(@Nullable String groupName) {
-    int limit =
-        groupName == null
-            ? 0
-            : ResourceGroup.findGroup(metadata.get(), groupName)
-                .map(ResourceGroup::maxRunningQueries)
-                .orElse(0);
+    int limit = groupName == null ? 0 : getGroup(groupName).maxRunningQueries();
     return limit > 0
         && runningCountsByGroup.count(groupName)
             >= computeLocalLimit(
@@ -212,6 +236,12 @@ public final class AdmissionController implements Membership.Listener {
       List<Map<WorkloadClass, JobLoad>> peerLoads, ThrottleLevel throttleLevel) {
     this.peerLoads = peerLoads;
     this.throttleLevel = throttleLevel;
+    round++;
+    Stream.concat(
+            jobCountsByGroup.elementSet().stream(),
+            peerGroupLoads.stream().flatMap(loads -> loads.keySet().stream()))
+        .forEach(name -> lastRoundsByGroup.put(name, round));
+    lastRoundsByGroup.values().removeIf(lastRound -> round - lastRound > ACTIVE_GROUP_ROUNDS);
     queues.values().forEach(ClassQueue::admitJobs);
   }
 
@@ -230,6 +260,9 @@ public final class AdmissionController implements Membership.Listener {
     /** The users that have jobs, in the order of their last admission or their arrival. */
     private final LinkedHashMap<String, UserJobs> users = new LinkedHashMap<>();
 
+    /** The running jobs of this class. */
+    private final Multiset<String> classCountsByGroup = HashMultiset.create();
+
     private int runningCount;
     private int queuedCount;
 
@@ -246,6 +279,7 @@ public final class AdmissionController implements Membership.Listener {
       queuedCount++;
       if (permit.groupName != null) {
         jobCountsByGroup.add(permit.groupName);
+        lastRoundsByGroup.put(permit.groupName, round);
       }
     }
 
@@ -259,6 +293,7 @@ public final class AdmissionController implements Membership.Listener {
         if (permit.groupName != null) {
           jobCountsByGroup.remove(permit.groupName, queuedChange + runningChange);
           runningCountsByGroup.remove(permit.groupName, runningChange);
+          classCountsByGroup.remove(permit.groupName, runningChange);
         }
         if (jobs.queued().isEmpty() && jobs.running().isEmpty()) {
           users.remove(permit.userName);
@@ -266,13 +301,63 @@ public final class AdmissionController implements Membership.Listener {
       }
     }
 
+    /**
+     * A resource group gets its weighted part of the limit even if other groups have reached it.
+     */
+    private boolean canRun(@Nullable String groupName, int runningLimit) {
+      if (runningCount < runningLimit) {
+        return !isGroupFull(groupName);
+      }
+      if (groupName == null
+          || jobCountsByGroup.elementSet().size() == 1
+          || isGroupFull(groupName)) {
+        return false;
+      }
+      long totalWeight =
+          jobCountsByGroup.elementSet().stream()
+              .mapToLong(name -> getGroup(name).cpuWeight())
+              .sum();
+      return classCountsByGroup.count(groupName) * totalWeight
+          < (long) runningLimit * getGroup(groupName).cpuWeight();
+    }
+
+    /**
+     * Returns the floods that must start no query. Beside another active group, a flood runs one
+     * recent query per core. More would not raise its throughput, but take the workers' slots and
+     * heaps. Older queries do not count, so long ones block no others.
+     */
+    private Set<String> findSaturatedGroups() {
+      if (workloadClass != WorkloadClass.INTERACTIVE
+          || lastRoundsByGroup.size() < 2
+          || !FeatureFlag.FLOOD_LIMIT.isEnabled()) {
+        return Collections.emptySet();
+      }
+      Multiset<String> recentCounts = HashMultiset.create();
+      for (UserJobs jobs : users.values()) {
+        for (Permit permit : jobs.running()) {
+          if (permit.groupName != null && round - permit.admissionRound < RECENT_JOB_ROUNDS) {
+            recentCounts.add(permit.groupName);
+          }
+        }
+      }
+      return Sets.filter(
+          recentCounts.elementSet(),
+          name ->
+              recentCounts.count(name) >= coreCount
+                  && jobCountsByGroup.count(name) > FLOOD_JOBS_PER_CORE * coreCount);
+    }
+
     /** Each free permit goes to the user with the fewest running jobs; equal users take turns. */
     void admitJobs() {
-      while (queuedCount > 0 && hasWorkers.getAsBoolean() && runningCount < getRunningLimit()) {
+      while (queuedCount > 0 && hasWorkers.getAsBoolean()) {
+        int runningLimit = getRunningLimit();
+        Set<String> saturatedGroups = findSaturatedGroups();
         UserJobs jobs =
             users.values().stream()
                 .filter(user ->
-                    !user.queued().isEmpty() && !isGroupFull(user.queued().getFirst().groupName))
+                    !user.queued().isEmpty()
+                        && !saturatedGroups.contains(user.queued().getFirst().groupName)
+                        && canRun(user.queued().getFirst().groupName, runningLimit))
                 .min(Comparator.comparingInt(user -> user.running().size()))
                 .orElse(null);
         if (jobs == null) {
@@ -281,7 +366,9 @@ public final class AdmissionController implements Membership.Listener {
         Permit permit = jobs.queued().removeFirst();
         if (permit.groupName != null) {
           runningCountsByGroup.add(permit.groupName);
+          classCountsByGroup.add(permit.groupName);
         }
+        permit.admissionRound = round;
         jobs.running().add(permit);
         users.putLast(permit.userName, jobs);
         queuedCount--;

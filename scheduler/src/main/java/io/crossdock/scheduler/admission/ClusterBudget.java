@@ -4,9 +4,12 @@ import io.crossdock.protocol.WorkerMessage.Heartbeat;
 import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.membership.WorkerRegistry.WorkerStatus;
 import io.crossdock.storage.IoClass;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * The resources that large jobs share, and the rules for whether one more fits.
@@ -23,6 +26,9 @@ public record ClusterBudget(
 
   /** About a second of a worker's network bandwidth, which keeps the blob store busy. */
   private static final long UNCACHED_BYTES_PER_CORE = 32 << 20;
+
+  /** A query does not wait for one that reads this many times as much from the blob store. */
+  private static final int LONG_READ_FACTOR = 4;
 
   /** The estimates are rough, and a single query leaves resources idle between its stages. */
   private static final int MIN_RUNNING_COUNT = 2;
@@ -58,13 +64,41 @@ public record ClusterBudget(
         usedDiskBytes);
   }
 
+  /**
+   * Where other resource groups have filled the budget, a group may still use an equal part of it.
+   * The excess costs only time, and those groups start no job until it has ended.
+   */
   boolean fitsMemoryAndBandwidth(JobDemand demand, List<JobDemand> running) {
+    if (fitsLimits(demand, running)) {
+      return true;
+    }
+    Map<String, List<JobDemand>> demandsByGroup =
+        running.stream()
+            .collect(
+                Collectors.groupingBy(JobDemand::groupName, HashMap::new, Collectors.toList()));
+    List<JobDemand> groupDemands =
+        demandsByGroup.computeIfAbsent(demand.groupName(), _ -> List.of());
+    return demandsByGroup.size() > 1
+        && fitsLimits(
+            demand,
+            Collections.nCopies(demandsByGroup.size(), groupDemands).stream()
+                .flatMap(List::stream)
+                .toList());
+  }
+
+  private boolean fitsLimits(JobDemand demand, List<JobDemand> running) {
     return fitsLimit(
             demand,
             running,
             job -> Math.min(job.memoryBytes(), coreCount * MAX_MEMORY_BYTES_PER_CORE),
             memoryBytes)
-        && fitsLimit(demand, running, JobDemand::uncachedBytes, uncachedBytes);
+        && fitsLimit(
+            demand,
+            running.stream()
+                .filter(other -> other.uncachedBytes() / LONG_READ_FACTOR <= demand.uncachedBytes())
+                .toList(),
+            JobDemand::uncachedBytes,
+            uncachedBytes);
   }
 
   /**

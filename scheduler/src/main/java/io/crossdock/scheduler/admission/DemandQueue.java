@@ -25,11 +25,19 @@ public final class DemandQueue {
    */
   private static final Duration MAX_EXCLUSIVE_DURATION = Duration.ofMinutes(2);
 
+  /**
+   * A query does not wait for the memory or bandwidth of its group's jobs that arrived this much
+   * later. Another master reuses a freed share before this one hears of it, and could do so for
+   * ever.
+   */
+  private static final Duration MAX_OVERTAKING_DURATION = Duration.ofSeconds(2);
+
   /** A position in the queue, and then a running job's share of the budget. */
   public final class Permit implements AutoCloseable {
     private final String userName;
     private final JobDemand demand;
     private final CompletableFuture<Boolean> admission = new CompletableFuture<>();
+    private final long submissionNanos = clock.getAsLong();
     private long admissionNanos;
 
     private Permit(String userName, JobDemand demand) {
@@ -107,7 +115,9 @@ public final class DemandQueue {
     List<JobDemand> demands = new ArrayList<>();
     for (Permit permit : running) {
       boolean isExpired = nowNanos - permit.admissionNanos > MAX_EXCLUSIVE_DURATION.toNanos();
-      demands.add(isExpired ? permit.demand.withOnlyDisk() : permit.demand);
+      demands.add(
+          (isExpired ? permit.demand.withOnlyDisk() : permit.demand)
+              .withAgeNanos(nowNanos - permit.submissionNanos));
     }
     return demands;
   }
@@ -137,12 +147,23 @@ public final class DemandQueue {
       isDiskAwaited |= !fitsDisk && budget.fitsDiskAfterQueries(demand, demands);
       boolean fits =
           !FeatureFlag.DEMAND_ADMISSION.isEnabled()
-              || (fitsDisk && budget.fitsMemoryAndBandwidth(demand, demands));
+              || (fitsDisk
+                  && budget.fitsMemoryAndBandwidth(demand, excludeLaterJobs(permit, demands)));
       if (fits && (selected == null || countRunning(permit) < countRunning(selected))) {
         selected = permit;
       }
     }
     return selected;
+  }
+
+  private List<JobDemand> excludeLaterJobs(Permit waiting, List<JobDemand> demands) {
+    long minAgeNanos =
+        clock.getAsLong() - waiting.submissionNanos - MAX_OVERTAKING_DURATION.toNanos();
+    return demands.stream()
+        .filter(other ->
+            other.ageNanos() >= minAgeNanos
+                || !other.groupName().equals(waiting.demand.groupName()))
+        .toList();
   }
 
   private long countRunning(Permit waiting) {

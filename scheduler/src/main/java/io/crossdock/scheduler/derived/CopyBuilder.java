@@ -153,6 +153,7 @@ final class CopyBuilder implements AutoCloseable {
           .asMap();
   private final Thread thread =
       Thread.ofPlatform().name("copy-builder").daemon().unstarted(this::runBuilds);
+  private final CacheFillGate cacheFills = new CacheFillGate();
   private volatile boolean isClosed;
   private List<LiveWorker> workers = List.of();
 
@@ -246,10 +247,17 @@ final class CopyBuilder implements AutoCloseable {
         || !isLeader.getAsBoolean()) {
       return false;
     }
+    long startMillis = System.currentTimeMillis();
     // A worker that is warming up can fetch files, but runs no task.
-    boolean canBuild = workers.equals(catalog.scheduler.listWorkersInService());
+    boolean canBuild =
+        cacheFills.allowsBuild(
+                startMillis,
+                catalog.getCacheFillBytes(),
+                workers.stream().mapToInt(LiveWorker::coreCount).sum())
+            && workers.equals(catalog.scheduler.listWorkersInService());
     for (Copy copy : sorted) {
       if (canBuild && copy.builds.tryStartStep() && buildNextPart(copy)) {
+        cacheFills.recordBuild(startMillis, System.currentTimeMillis());
         return true;
       }
     }

@@ -158,6 +158,21 @@ final class CopyPolicy {
   }
 
   /**
+   * Returns whether two scans of {@code file} have requested the same column that {@code part}
+   * lacks.
+   */
+  private boolean lacksRepeatedColumn(CopyPart part, FileId file) {
+    Multiset<TableColumn> requestCounts = HashMultiset.create();
+    demands.forEach((columns, demand) -> {
+      if (demand.requestMillisByFile.containsKey(file)) {
+        columns.forEach(column -> requestCounts.add(column, Math.min(2, demand.requestCount)));
+      }
+    });
+    return requestCounts.entrySet().stream()
+        .anyMatch(entry -> entry.getCount() > 1 && !part.columns().contains(entry.getElement()));
+  }
+
+  /**
    * Returns the next build, or null if the copy is complete, is skewed or cannot fit.
    *
    * @param parts those of all tables
@@ -189,11 +204,16 @@ final class CopyPolicy {
     double minRowCount = MIN_PART_SHARE * snapshot.countRows(columnsByFile.keySet());
     List<LiveWorker> owners = BucketPlacement.assignOwners(bucketCount, parts, workers);
     List<CopyPart> keptParts = new ArrayList<>();
+    Set<FileId> copiedFiles = new HashSet<>();
     for (HeldPart held : valid) {
       CopyPart part = held.part();
-      List<Set<TableColumn>> requested =
-          part.files().stream().map(columnsByFile::get).filter(Objects::nonNull).toList();
-      if (!requested.isEmpty() && requested.stream().allMatch(part.columns()::containsAll)) {
+      copiedFiles.addAll(part.files());
+      List<FileId> requested = part.files().stream().filter(columnsByFile::containsKey).toList();
+      if (!requested.isEmpty()
+          && requested.stream()
+              .noneMatch(file ->
+                  !part.columns().containsAll(columnsByFile.getOrDefault(file, Set.of()))
+                      && lacksRepeatedColumn(part, file))) {
         BucketedCopy.Build repair =
             listMissingBuckets(held.part(), held.listBuckets(workers).keySet(), owners);
         if (!repair.workerNamesByBucket().isEmpty()) {
@@ -203,6 +223,11 @@ final class CopyPolicy {
         part.files().forEach(columnsByFile::remove);
       }
     }
+    // Files without any part come first, so that new columns do not keep the copy incomplete.
+    List.copyOf(columnsByFile.keySet()).stream()
+        .filter(copiedFiles::contains)
+        .forEachOrdered(
+            file -> columnsByFile.put(file, Objects.requireNonNull(columnsByFile.remove(file))));
     long coreBytes =
         workers.stream()
             .mapToLong(worker -> worker.memoryBytes() / worker.coreCount())
@@ -322,6 +347,7 @@ final class CopyPolicy {
             .orElse(null),
         bucketCount,
         List.copyOf(group.files()),
+        snapshot.hashDirectories(group.files()),
         snapshot.countRows(group.files()));
   }
 

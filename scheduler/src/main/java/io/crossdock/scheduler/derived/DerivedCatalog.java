@@ -13,19 +13,22 @@ import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.Transport;
 import io.crossdock.scheduler.MasterContext;
-import io.crossdock.scheduler.membership.Membership;
+import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** What one master knows of the workers' derived data and of the demand for it. Thread-safe. */
 public final class DerivedCatalog implements AutoCloseable {
-  private static final int MAX_CACHED_FILE_COUNT = 1 << 19;
+  /** A file takes about 300 bytes, so a heap of 4 GB holds a snapshot of a million files. */
+  private static final long MAX_CACHED_FILE_COUNT =
+      Math.max(1 << 19, Runtime.getRuntime().maxMemory() / 4000);
 
   final EntryInventory inventory = new EntryInventory();
   final BuildPolicy policy = new BuildPolicy(Ticker.systemTicker());
-  final Membership membership;
+  final WorkerRegistry membership;
   final TableStore tables;
   final QueryScheduler scheduler;
   private final Supplier<List<Connection>> peers;
@@ -40,8 +43,11 @@ public final class DerivedCatalog implements AutoCloseable {
 
   /** {@code peers} supplies the connections to the other masters. */
   public DerivedCatalog(
-      MasterContext context, QueryScheduler scheduler, Supplier<List<Connection>> peers) {
-    membership = context.membership();
+      MasterContext context,
+      QueryScheduler scheduler,
+      WorkerRegistry workers,
+      Supplier<List<Connection>> peers) {
+    membership = workers;
     tables = context.tableStore();
     this.scheduler = scheduler;
     this.peers = peers;
@@ -65,6 +71,16 @@ public final class DerivedCatalog implements AutoCloseable {
       snapshots.put(source, files);
     }
     return files;
+  }
+
+  /** Returns the bytes that the workers have read from the blob store into their disk caches. */
+  long getCacheFillBytes() {
+    return membership.listStatuses().stream()
+        .map(WorkerRegistry.WorkerStatus::heartbeat)
+        .filter(Objects::nonNull)
+        .mapToLong(
+            heartbeat -> heartbeat.usage().counters().getOrDefault("disk_cache_fetched_bytes", 0L))
+        .sum();
   }
 
   void publishDemand(CopyDemand demand) {

@@ -91,7 +91,8 @@ public final class DerivedScans {
                 >= MIN_FILTERED_ROW_COUNT / job.sizeFactor()) {
           // A result without ORDER BY and a written table keep the order of their source.
           splits =
-              applyFilter(scan, splits, scanPlanner, stage.id() != job.plan().getRootStage().id());
+              applyFilter(
+                  stage, scan, splits, scanPlanner, stage.id() != job.plan().getRootStage().id());
         }
         splitsByScanId.put(scan.scanId(), splits);
       }
@@ -104,7 +105,16 @@ public final class DerivedScans {
         job.encodedPlanBytes());
   }
 
+  /** Such a scan ends after a few splits if its filter's value is frequent. */
+  private static boolean canEndEarly(Stage stage, PlanNode.TableScan scan) {
+    return stage.root().findNodes(PlanNode.Limit.class).stream()
+        .anyMatch(limit ->
+            limit.findNodes(PlanNode.TableScan.class).contains(scan)
+                && limit.findNodes(PlanNode.Aggregate.class).isEmpty());
+  }
+
   private List<Split> applyFilter(
+      Stage stage,
       PlanNode.TableScan scan,
       List<Split> splits,
       ScanPlanner scanPlanner,
@@ -154,7 +164,9 @@ public final class DerivedScans {
     }
     Function<FileSplit, EntrySpec> specFactory =
         EntryRequests.describeCopies(scan, filter.column());
-    requests.recordScan(files, specFactory, FILTER_COPY_GAIN_RATIO);
+    if (!canEndEarly(stage, scan)) {
+      requests.recordScan(files, specFactory, FILTER_COPY_GAIN_RATIO);
+    }
     return substituteCopies(splits, specFactory);
   }
 

@@ -14,10 +14,13 @@ import io.crossdock.rpc.Lane;
 import io.crossdock.scheduler.derived.EntryInventory.HeldEntry;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.storage.CachePlacement;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,8 +46,9 @@ final class EntryRequests {
     this.sizeFactor = sizeFactor;
     workers = Suppliers.memoize(catalog.membership::getLiveWorkers);
     placement =
-        Suppliers.memoize(
-            () -> new CachePlacement(workers.get().stream().map(LiveWorker::name).toList()));
+        Suppliers.memoize(() ->
+            CachePlacement.getSharedPlacement(
+                workers.get().stream().map(LiveWorker::name).toList()));
     connections =
         Suppliers.memoize(
             () -> workers.get().stream().map(LiveWorker::connection).collect(Collectors.toSet()));
@@ -94,24 +98,32 @@ final class EntryRequests {
   /** Records the gain of entries of {@code files}, and asks their owners for those that are due. */
   void recordScan(
       List<FileSplit> files, Function<FileSplit, EntrySpec> specFactory, double gainRatio) {
+    if (workers.get().isEmpty()) {
+      return;
+    }
+    Map<String, Long> rowCountsByPath = new HashMap<>();
+    List<EntrySpec> specs = new ArrayList<>();
     for (FileSplit file : files) {
       EntrySpec spec = specFactory.apply(file);
-      if (file.rowCount() < MIN_FILE_ROW_COUNT / sizeFactor
-          || workers.get().isEmpty()
-          || !recordedSpecs.add(spec)) {
-        continue;
+      if (file.rowCount() >= MIN_FILE_ROW_COUNT / sizeFactor && recordedSpecs.add(spec)) {
+        specs.add(spec);
+        rowCountsByPath.put(file.path(), file.rowCount());
       }
-      BuildPolicy.Build build = catalog.policy.recordScan(spec, gainRatio, findEntry(spec) != null);
-      if (build != null) {
-        workers
-            .get()
-            .get(placement.get().findOwners(file.path(), 0).firstIndex())
-            .connection()
-            .send(
-                Lane.BATCH,
-                new DerivedMessage.BuildEntry(
-                    build.spec(), file.rowCount(), build.gainRatio(), context));
-      }
+    }
+    for (BuildPolicy.Build build :
+        catalog.policy.recordScan(specs, gainRatio, spec -> findEntry(spec) != null)) {
+      String path = build.spec().source().path();
+      workers
+          .get()
+          .get(placement.get().findOwners(path, 0).firstIndex())
+          .connection()
+          .send(
+              Lane.BATCH,
+              new DerivedMessage.BuildEntry(
+                  build.spec(),
+                  Objects.requireNonNull(rowCountsByPath.get(path)),
+                  build.gainRatio(),
+                  context));
     }
   }
 }

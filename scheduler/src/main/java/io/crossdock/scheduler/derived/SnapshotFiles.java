@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.derived;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileId;
@@ -8,6 +9,7 @@ import io.crossdock.plan.table.FileSplit;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.storage.BlobLocations;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -78,6 +80,14 @@ final class SnapshotFiles {
 
   Set<FileId> listFiles(List<Split> splits) {
     return splits.stream().map(this::findFile).filter(Objects::nonNull).collect(Collectors.toSet());
+  }
+
+  Set<Long> hashDirectories(Collection<FileId> files) {
+    return Maps.filterValues(idsByPath, Set.copyOf(files)::contains).keySet().stream()
+        .flatMap(path -> BlobLocations.streamPrefixes(path).skip(1))
+        .distinct()
+        .map(FileId::hashPath)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   long countRows(Collection<FileId> files) {

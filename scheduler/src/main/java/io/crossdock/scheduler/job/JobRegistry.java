@@ -13,7 +13,6 @@ import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandEstimator;
 import io.crossdock.scheduler.admission.DemandQueue;
 import io.crossdock.scheduler.membership.JobDemand;
-import io.crossdock.scheduler.stage.BoundedHistory;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.JobSpec;
 import io.crossdock.scheduler.stage.QueryScheduler;
@@ -41,7 +40,6 @@ import org.slf4j.LoggerFactory;
 /** Admits and starts the jobs of this master's sessions, and remembers the recent ones. */
 public final class JobRegistry {
   private static final Logger LOGGER = LoggerFactory.getLogger(JobRegistry.class);
-  private static final int HISTORY_SIZE = 5000;
   private static final int MAX_REMEMBERED_SQL_LENGTH = 4000;
 
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
@@ -51,12 +49,12 @@ public final class JobRegistry {
 
   /**
    * Asks a master to cancel one of its session jobs, if it is of the role with {@code userName} and
-   * {@code roleId}, or {@code userName} is null.
+   * {@code roleId}, or that role is a superuser.
    */
-  public record CancelSessionJob(String jobId, @Nullable String userName, @Nullable String roleId) {
+  public record CancelSessionJob(
+      String jobId, String userName, @Nullable String roleId, boolean isSuperuser) {
     boolean isAllowed(String ownerName, @Nullable String ownerRoleId) {
-      return userName == null
-          || (userName.equals(ownerName) && Objects.equals(roleId, ownerRoleId));
+      return isSuperuser || (userName.equals(ownerName) && Objects.equals(roleId, ownerRoleId));
     }
   }
 
@@ -267,8 +265,7 @@ public final class JobRegistry {
       synchronized (history) {
         activeJobs.remove(jobId);
         if (isListed) {
-          history.addEntry(summary);
-          finishListener.accept(summary);
+          history.finishJob(cancellation, summary, finishedSteps.containsKey(jobId));
         }
       }
     }
@@ -308,10 +305,7 @@ public final class JobRegistry {
       String userName, @Nullable String roleId, Cancellation cancellation) {}
 
   private final Map<String, TrackedJob> activeJobs = new ConcurrentHashMap<>();
-  private final BoundedHistory<JobSummary> history =
-      new BoundedHistory<>(HISTORY_SIZE, job -> job.state() != JobState.SUCCEEDED);
-
-  private volatile Consumer<JobSummary> finishListener = _ -> {};
+  private final StatementHistory history = new StatementHistory();
 
   public JobRegistry(
       AdmissionController admission,
@@ -330,7 +324,7 @@ public final class JobRegistry {
 
   /** {@code listener} receives each finished job, and must not block. */
   public void setFinishListener(Consumer<JobSummary> listener) {
-    finishListener = listener;
+    history.setFinishListener(listener);
   }
 
   /** Returns whether this master or one of {@code peers} had the job and cancelled it. Blocks. */
@@ -346,7 +340,9 @@ public final class JobRegistry {
 
   private boolean cancelLocalJob(CancelSessionJob request) {
     QueryException error =
-        new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to CANCEL JOB");
+        new QueryException(
+            SqlState.QUERY_CANCELED,
+            "canceling statement due to CANCEL JOB by " + request.userName());
     TrackedJob job = activeJobs.get(request.jobId());
     if (job != null) {
       return request.isAllowed(job.userName, job.roleId) && job.tryCancel(error);
@@ -364,14 +360,21 @@ public final class JobRegistry {
     TrackedJob job = activeJobs.get(jobId);
     if (job != null && job.isListed) {
       finishedSteps.put(jobId, new FinishedStep(job.userName, job.roleId, job.cancellation));
-      job.cancellation.addEndListener(() -> finishedSteps.remove(jobId));
+      job.cancellation.addEndListener(() -> {
+        finishedSteps.remove(jobId);
+        history.endStatement(job.cancellation);
+      });
     }
   }
 
   /** Enqueues an admitted job for memory and disk space. The caller must close the permit. */
   public DemandQueue.Permit requestResources(
       JobPlan plan, WorkloadClass workloadClass, String userName) {
-    return demandQueue.requestPermit(userName, demandEstimator.estimateDemand(plan, workloadClass));
+    return demandQueue.requestPermit(
+        userName,
+        demandEstimator
+            .estimateDemand(plan, workloadClass)
+            .withGroupName(admission.resolveGroup(userName).name()));
   }
 
   /** Enqueues a job, which the caller must finish. Throws 53000 if the queue is full. */
@@ -391,26 +394,64 @@ public final class JobRegistry {
             roleId,
             sql,
             cancellation);
-    activeJobs.put(job.jobId, job);
+    synchronized (history) {
+      activeJobs.put(job.jobId, job);
+      history.startJob(cancellation);
+    }
     if (run != null) {
       run.latest = job;
     }
     return job;
   }
 
+  /** Lists a query that has failed outside a job, unless one of its jobs reports the outcome. */
+  public void recordFailure(
+      String jobId,
+      String userName,
+      @Nullable String roleId,
+      String sql,
+      Cancellation cancellation,
+      QueryException error) {
+    if (!RunQueries.CURRENT.isBound()) {
+      history.failStatement(
+          cancellation,
+          new JobSummary(
+              jobId,
+              null,
+              JobKind.QUERY,
+              JobState.FAILED,
+              userName,
+              Ascii.truncate(sql, MAX_REMEMBERED_SQL_LENGTH, "..."),
+              error.getMessage(),
+              null,
+              Instant.now(),
+              0,
+              0,
+              JobCounters.ZERO,
+              roleId));
+    }
+  }
+
+  /** Lists a job of a lost master as failed. */
+  public void recordInterruption(JobSummary job, String error) {
+    history.failStatement(new Cancellation(), job.withCurrentState(JobState.FAILED, error));
+  }
+
   /** Returns the recently finished jobs, oldest first, and then the active ones. */
   public List<JobSummary> listJobs() {
     synchronized (history) {
-      List<JobSummary> summaries = new ArrayList<>(history.listEntries());
+      List<JobSummary> summaries = new ArrayList<>(history.listRows());
       activeJobs.values().stream()
           .filter(job -> job.isListed)
           .forEach(job ->
               summaries.add(
-                  job.buildSummary(
-                      job.startedAt == null || job.getQueueReason() != null
-                          ? JobState.QUEUED
-                          : JobState.RUNNING,
-                      null)));
+                  history.addEarlierSteps(
+                      job.cancellation,
+                      job.buildSummary(
+                          job.startedAt == null || job.getQueueReason() != null
+                              ? JobState.QUEUED
+                              : JobState.RUNNING,
+                          null))));
       return summaries;
     }
   }

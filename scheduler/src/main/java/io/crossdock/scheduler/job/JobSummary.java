@@ -4,6 +4,7 @@ import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobState;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.system.InternalColumn;
+import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -50,5 +51,40 @@ public record JobSummary(
         elapsedMs,
         counters,
         null);
+  }
+
+  /** Returns this row with the start, and also the queue time and counters, of {@code earlier}. */
+  JobSummary withEarlierJob(JobSummary earlier) {
+    return new JobSummary(
+        jobId,
+        name,
+        kind,
+        state,
+        userName,
+        sql,
+        error,
+        queueReason,
+        earlier.submittedAt,
+        queueMs + earlier.queueMs,
+        elapsedMs + Duration.between(earlier.submittedAt, submittedAt).toMillis(),
+        counters.addCounters(earlier.counters),
+        roleId);
+  }
+
+  JobSummary withCurrentState(JobState newState, @Nullable String newError) {
+    return new JobSummary(
+        jobId,
+        name,
+        kind,
+        newState,
+        userName,
+        sql,
+        newError,
+        null,
+        submittedAt,
+        queueMs,
+        Duration.between(submittedAt, Instant.now()).toMillis(),
+        counters,
+        roleId);
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.membership;
 
+import io.crossdock.plan.CpuShare;
 import io.crossdock.vector.WorkloadClass;
 
 /**
@@ -7,14 +8,34 @@ import io.crossdock.vector.WorkloadClass;
  *
  * @param uncachedBytes the bytes to read from the blob store
  * @param diskBytes the shuffle output
+ * @param groupName the job's resource group
+ * @param ageNanos the time since a running job was submitted
  */
 public record JobDemand(
-    WorkloadClass workloadClass, long memoryBytes, long uncachedBytes, long diskBytes) {
+    WorkloadClass workloadClass,
+    long memoryBytes,
+    long uncachedBytes,
+    long diskBytes,
+    String groupName,
+    long ageNanos) {
+  public JobDemand(
+      WorkloadClass workloadClass, long memoryBytes, long uncachedBytes, long diskBytes) {
+    this(workloadClass, memoryBytes, uncachedBytes, diskBytes, CpuShare.DEFAULT.groupName(), 0);
+  }
+
+  public JobDemand withGroupName(String name) {
+    return new JobDemand(workloadClass, memoryBytes, uncachedBytes, diskBytes, name, ageNanos);
+  }
+
+  public JobDemand withAgeNanos(long nanos) {
+    return new JobDemand(workloadClass, memoryBytes, uncachedBytes, diskBytes, groupName, nanos);
+  }
+
   public boolean isBatch() {
     return workloadClass == WorkloadClass.BATCH;
   }
 
   public JobDemand withOnlyDisk() {
-    return new JobDemand(workloadClass, 0, 0, diskBytes);
+    return new JobDemand(workloadClass, 0, 0, diskBytes, groupName, ageNanos);
   }
 }

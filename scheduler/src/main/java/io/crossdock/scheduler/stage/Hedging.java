@@ -19,6 +19,9 @@ final class Hedging {
   /** An older query has more work to lose, and can wait for failure detection. */
   private static final int LAST_PROBE_TICK = 20;
 
+  /** A wider query probes only after a tick in which no attempt has ended. */
+  private static final int MAX_WORKERS_FOR_EARLY_PROBES = 32;
+
   private static final long MAX_CPU_NANOS_PER_WORKER = 1_000_000_000;
 
   /** A scan of this many rows per core ends sooner than a suspicion usually does. */
@@ -30,6 +33,7 @@ final class Hedging {
   private final RetryBudgets budgets;
   private final boolean isEnabled;
   private long tickCount;
+  private long lastCpuNanos;
 
   Hedging(JobSpec job, JobWorkers workers, List<StageRun> stages, RetryBudgets budgets) {
     plan = job.plan();
@@ -41,6 +45,8 @@ final class Hedging {
 
   /** Returns whether tasks have become runnable. */
   boolean handleTick(long cpuNanos, boolean hasDeliveredRows) {
+    long previousCpuNanos = lastCpuNanos;
+    lastCpuNanos = cpuNanos;
     if (!isEnabled
         || ++tickCount < FIRST_PROBE_TICK
         || tickCount > LAST_PROBE_TICK
@@ -48,7 +54,10 @@ final class Hedging {
       return false;
     }
     boolean hasMovedWork = false;
-    workers.getUsedWorkers().forEach(worker -> worker.getSuspicion().probeWorker());
+    if (workers.getUsedWorkers().size() <= MAX_WORKERS_FOR_EARLY_PROBES
+        || cpuNanos == previousCpuNanos) {
+      workers.getUsedWorkers().forEach(worker -> worker.getSuspicion().probeWorker());
+    }
     for (WorkerSlots worker : workers.getLiveWorkers()) {
       if (worker.getSuspicion().isSuspected() && budgets.allowsHedges() && isShort(worker)) {
         stages.forEach(stage -> budgets.recordHedges(hedgeStage(stage, worker, hasDeliveredRows)));
@@ -97,8 +106,12 @@ final class Hedging {
       }
     }
     if (hasMovedOutput) {
-      // Their pending reads from the worker would end only when it is declared lost.
-      taskCount += stage.consumers.stream().mapToInt(StageRun::restartAttempts).sum();
+      // A reader that gets no new commit would wait until the worker is declared lost.
+      taskCount +=
+          stage.consumers.stream()
+              .filter(consumer -> !consumer.canAwaitReplacement())
+              .mapToInt(StageRun::restartAttempts)
+              .sum();
     }
     stage.getPendingTasks().expireQueue(worker.getWorker().name());
     return taskCount;

@@ -66,6 +66,9 @@ final class JobCoordinator {
   private static final int MAX_WORKERS_FOR_CHEAP_EVENTS = 32;
   private static final int MAX_PLAN_BYTES_FOR_CHEAP_EVENTS = 64 << 10;
 
+  /** A job that ends sooner frees its wide stages with its own release, one message per worker. */
+  private static final int FINISH_DELAY_TICKS = 10;
+
   private final JobSpec spec;
   private final JobWorkers workers;
   private final CopyInventory copyInventory;
@@ -82,6 +85,7 @@ final class JobCoordinator {
   private @Nullable QueryException failure;
 
   private volatile boolean hasCheapEvents;
+  private long tickCount;
   private boolean mayHaveOrphanedReplicas;
   private boolean retainsOutputs = FeatureFlag.OUTPUT_RETENTION.isEnabled();
 
@@ -354,6 +358,9 @@ final class JobCoordinator {
   /** {@code isDiskShort} is true if any worker needs the space of outputs that nothing reads. */
   void handleTick(boolean isDiskShort) {
     retainsOutputs = !isDiskShort && FeatureFlag.OUTPUT_RETENTION.isEnabled();
+    if (++tickCount == FINISH_DELAY_TICKS) {
+      stages.forEach(stage -> stage.deployment.sendFinishMessages());
+    }
     result.handleTick();
     dispatcher.handleTick();
     for (StageRun stage : stages) {
@@ -423,6 +430,11 @@ final class JobCoordinator {
     }
     for (StageRun stage : stages) {
       if (!stage.isNeeded && !stage.isRoot()) {
+        if (tickCount < FINISH_DELAY_TICKS
+            && stage.isComplete()
+            && stage.deployment.countWorkers() > MAX_WORKERS_FOR_CHEAP_EVENTS) {
+          stage.deployment.endDeployment();
+        }
         stage.stopOnWorkers();
         if (!retainsOutputs
             && stage.consumers.stream()

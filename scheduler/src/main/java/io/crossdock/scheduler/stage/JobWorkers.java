@@ -52,6 +52,10 @@ final class JobWorkers {
     return freed;
   }
 
+  int getStarvationFactor() {
+    return budgets.getStarvationFactor();
+  }
+
   boolean allowsRerun() {
     return budgets.allowsRerun(job.workloadClass(), rerunDriverCount);
   }

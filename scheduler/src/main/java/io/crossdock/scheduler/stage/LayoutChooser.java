@@ -25,6 +25,7 @@ final class LayoutChooser {
   private final JobSpec job;
   private final StageRun run;
   private final JobWorkers workers;
+  private final int workerCount;
   private final TaskSizer sizer;
   private final List<StageRun> dividedInputs;
 
@@ -33,6 +34,7 @@ final class LayoutChooser {
     this.job = job;
     this.run = run;
     this.workers = workers;
+    workerCount = layoutWorkers.size();
     sizer =
         new TaskSizer(
             removeSuspects(layoutWorkers).stream().map(WorkerSlots::getWorker).toList(),
@@ -150,7 +152,9 @@ final class LayoutChooser {
             .map(Map.Entry::getKey)
             .orElse(null);
     long inputBytes = Arrays.stream(partitionBytes).sum();
-    long driverCount = sizer.choosePartitionDriverCount(inputBytes, bytesByWorker.size());
+    long driverCount =
+        sizer.choosePartitionDriverCount(
+            inputBytes, RelayPlan.countSources(job, workerCount, bytesByWorker.size()));
     // A result is delivered, and a file is written, in the order of one driver.
     int driversPerTask = run.isRoot() ? 1 : sizer.getDriversPerTask();
     Optional<StageLayout> splitLayout =

@@ -36,8 +36,18 @@ final class StageDeployment {
   private static final long MAX_SMALL_INPUT_BYTES_PER_DRIVER = 1 << 20;
   private static final int MIN_TASK_COUNT_FOR_COMPRESSION = 32;
 
+  /** Bounds what the master sends of an inline output that every worker reads. */
+  private static final int MAX_INLINE_BROADCAST_BYTES = 4 << 20;
+
+  /** Each multiple of this many workers makes the batches of commits decrease faster. */
+  private static final int WORKERS_PER_BATCH_RATIO = 12;
+
   private final JobSpec job;
   private final StageRun run;
+  private final JobWorkers workers;
+
+  /** The workers that still have a deployment which has ended. */
+  private final List<WorkerSlots> staleWorkers = new ArrayList<>();
 
   /** Whether each worker has {@link #messages}, or else an earlier deployment. */
   private final Map<WorkerSlots, Boolean> deployedWorkers = new LinkedHashMap<>();
@@ -52,7 +62,8 @@ final class StageDeployment {
     boolean hasStoredOutput;
   }
 
-  StageDeployment(JobSpec job, StageRun run) {
+  StageDeployment(JobSpec job, StageRun run, JobWorkers workers) {
+    this.workers = workers;
     this.job = job;
     this.run = run;
   }
@@ -64,6 +75,7 @@ final class StageDeployment {
 
   /** Requires that every input has its tasks. */
   void deployOn(WorkerSlots worker) {
+    sendFinishMessages();
     if (!Objects.equals(deployedWorkers.put(worker, true), true)) {
       if (messages.isEmpty()) {
         messages.add(encodeMessage(createStartMessage()));
@@ -74,6 +86,7 @@ final class StageDeployment {
 
   void forgetWorker(WorkerSlots worker) {
     deployedWorkers.remove(worker);
+    staleWorkers.remove(worker);
   }
 
   /** Gives the attempts that start from now on a new StartStage. The others get no more commits. */
@@ -85,12 +98,32 @@ final class StageDeployment {
 
   /** Frees the stage's plan and join builds on the workers. */
   void removeFromWorkers() {
+    endDeployment();
+    sendFinishMessages();
+  }
+
+  /**
+   * Requires that no attempt runs. The workers keep the stage until {@link #sendFinishMessages}.
+   */
+  void endDeployment() {
+    staleWorkers.addAll(deployedWorkers.keySet());
+    deployedWorkers.clear();
+    invalidateMessages();
+  }
+
+  int countWorkers() {
+    return deployedWorkers.size();
+  }
+
+  void sendFinishMessages() {
+    if (staleWorkers.isEmpty()) {
+      return;
+    }
     EncodedMessage message =
         EncodedMessage.of(
             new MasterMessage.FinishStage(job.jobId(), job.getEpoch(), run.stage.id()));
-    deployedWorkers.keySet().forEach(worker -> worker.sendMessage(message));
-    deployedWorkers.clear();
-    invalidateMessages();
+    staleWorkers.forEach(worker -> worker.sendMessage(message));
+    staleWorkers.clear();
   }
 
   /** {@code task} of {@code input} has a new commit or new holders. */
@@ -105,18 +138,21 @@ final class StageDeployment {
   }
 
   /**
-   * Sends an input's new commits once they are as many as its uncommitted tasks, so that a worker
-   * gets a logarithmic number of messages. Inline outputs alone wait for the last commit, because
-   * reading them takes less time than a message.
+   * Sends an input's new commits once they are a multiple of its uncommitted tasks, so that a
+   * worker gets a logarithmic number of messages. The multiple grows with the cost of a message to
+   * all workers. Inline outputs alone wait for the last commit, because reading them takes less
+   * time than a message.
    */
   void sendCommits() {
+    int batchRatio = Math.max(1, deployedWorkers.size() / WORKERS_PER_BATCH_RATIO);
     unsentCommits
         .entrySet()
         .removeIf(entry -> {
           StageRun input = entry.getKey();
           UnsentCommits unsent = entry.getValue();
           int uncommittedCount = input.tasks.size() - input.getCommittedCount();
-          if (uncommittedCount > (unsent.hasStoredOutput ? unsent.commits.size() : 0)) {
+          if (uncommittedCount
+              > (unsent.hasStoredOutput ? unsent.commits.size() / batchRatio : 0)) {
             return false;
           }
           EncodedMessage message =
@@ -198,8 +234,19 @@ final class StageDeployment {
     return FeatureFlag.SHUFFLE_REPLICATION.isEnabled() ? Replication.BACKGROUND : Replication.NONE;
   }
 
+  private boolean isBroadcast() {
+    return run.consumers.stream()
+        .filter(consumer -> !consumer.isSingleTask())
+        .flatMap(consumer -> consumer.reads.stream())
+        .anyMatch(read -> read.stageId() == run.stage.id() && read.isReplicated());
+  }
+
   private int getInlineLimitBytes() {
     int stageBytes = run.isRoot() ? INLINE_RESULT_BYTES_PER_STAGE : INLINE_SHUFFLE_BYTES_PER_STAGE;
+    if (isBroadcast()) {
+      stageBytes =
+          Math.min(stageBytes, MAX_INLINE_BROADCAST_BYTES / workers.getLiveWorkers().size());
+    }
     boolean hasOneReader = run.consumers.size() == 1 && run.consumers.getFirst().isSingleTask();
     return Math.clamp(
         stageBytes / run.tasks.size(),

@@ -94,6 +94,7 @@ final class StageRun {
   private final OutputSizes outputSizes;
 
   private PendingTasks pending = new PendingTasks(0);
+  private @Nullable RelayPlan relayPlan;
   private int committedCount;
   private int unreplicatedCount;
 
@@ -115,7 +116,7 @@ final class StageRun {
             .map(PlanNode.TableScan::scanId)
             .toList();
     outputSizes = new OutputSizes(stage.partitionCount());
-    deployment = new StageDeployment(job, this);
+    deployment = new StageDeployment(job, this, workers);
     needsCacheAffinity =
         !isRoot()
             && dividedScanIds.stream()
@@ -276,6 +277,7 @@ final class StageRun {
     } else if (isOutputEmpty) {
       tasks.forEach(this::commitWithoutRows);
     }
+    relayPlan = isComplete() ? null : RelayPlan.createPlan(job, this, workers);
     rebuildPendingTasks();
   }
 
@@ -316,10 +318,10 @@ final class StageRun {
 
   /**
    * Starts an attempt of a task that the caller has removed from the pending or stalled tasks. The
-   * caller sends the assignment.
+   * caller deploys the stage and sends the assignment.
    */
   TaskAssignment startAttempt(Task task, WorkerSlots worker, int driverCount) {
-    deployment.deployOn(worker);
+
     usedWorkers.add(worker);
 
     retriedTaskCount += task.attemptCount > task.inheritedAttemptCount ? 1 : 0;
@@ -345,7 +347,11 @@ final class StageRun {
         isolatedTasks.contains(task),
         driverCount,
         task.input.inputBytes(),
-        List.of());
+        List.of(),
+        // A later attempt runs alone, so a relay would fetch partitions that no task reads.
+        relayPlan == null || id.attemptNumber() > 0
+            ? Map.of()
+            : relayPlan.createRoutes(task, worker));
   }
 
   /** Ends an attempt without a result. The task is pending unless it has another attempt. */
@@ -451,7 +457,7 @@ final class StageRun {
       task.holders.sort(Comparator.comparing(holder::equals));
       publishHolders(task);
     } else {
-      deleteStoredOutput(task);
+      // The segment stays, so that its readers finish if the holder answers before the rerun ends.
       discardOutput(task);
     }
   }

@@ -125,7 +125,11 @@ final class TaskDispatcher {
         }
       }
     }
-    unsentTasks.forEach((worker, tasks) -> worker.sendMessage(new MasterMessage.StartTasks(tasks)));
+    // Consecutive messages to a worker usually share a packet.
+    unsentTasks.forEach((worker, tasks) -> {
+      tasks.forEach(task -> stages.get(task.attempt().stageId()).deployment.deployOn(worker));
+      worker.sendMessage(new MasterMessage.StartTasks(tasks));
+    });
     unsentTasks.clear();
   }
 

@@ -53,7 +53,7 @@ final class TaskSizer {
   private static final long MAX_ORDERED_TASK_ROWS = 4_000_000;
 
   /** Keeps the requests of a shuffle proportional to its bytes, not to the workers squared. */
-  private static final long MIN_BYTES_PER_REQUEST = 24 << 10;
+  static final long MIN_BYTES_PER_REQUEST = 24 << 10;
 
   /** A second wave of ordered tasks lets idle workers take over from slow ones. */
   private static final int ORDERED_WAVE_COUNT = 2;
@@ -82,8 +82,8 @@ final class TaskSizer {
     this.sizeFactor = sizeFactor;
     this.workers = workers;
     placement =
-        Suppliers.memoize(
-            () -> new CachePlacement(workers.stream().map(LiveWorker::name).toList()));
+        Suppliers.memoize(() ->
+            CachePlacement.getSharedPlacement(workers.stream().map(LiveWorker::name).toList()));
     coreCount = workers.stream().mapToLong(LiveWorker::coreCount).sum();
   }
 
@@ -307,7 +307,8 @@ final class TaskSizer {
   }
 
   /**
-   * {@code holderCount} workers store the input, and each driver sends a request to each of them.
+   * {@code holderCount} workers store or relay the input, and each driver sends a request to each
+   * of them.
    */
   long choosePartitionDriverCount(long totalBytes, int holderCount) {
     long memoryPerCore =

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.metadata.MasterConfig.AdmissionLimits;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.scheduler.admission.AdmissionController.Permit;
 import io.crossdock.scheduler.membership.JobLoad;
 import io.crossdock.vector.QueryException;
@@ -37,6 +39,46 @@ class AdmissionControllerTest {
     permits.getFirst().close();
     assertThat(countAdmitted(permits)).isEqualTo(13);
     assertThat(acknowledged.getAdmission()).isNotDone();
+  }
+
+  private void assignBobToFinance() {
+    MetadataSnapshot snapshot =
+        MetadataSnapshot.EMPTY
+            .withEntries(
+                ResourceGroup.KEYSPACE, Map.of("finance", new ResourceGroup("finance", 2, 0, 0)))
+            .withEntries(
+                ResourceGroup.ASSIGNMENTS, Map.of("bob", new ResourceGroup.Assignment("finance")));
+    controller.setMetadata(() -> snapshot);
+  }
+
+  @Test
+  void limitsTheRecentQueriesOfAFloodWhileAnotherGroupIsActive() {
+    assignBobToFinance();
+    controller.setCoreCount(2);
+    submitJobs(INTERACTIVE, "bob", 1).forEach(Permit::close);
+    List<Permit> flood = submitJobs(INTERACTIVE, "ann", 20);
+    flood.subList(0, 2).forEach(Permit::close);
+    assertThat(countAdmitted(flood)).isEqualTo(4);
+    assertThat(flood.getLast().getQueueReason()).contains("one query per core");
+
+    IntStream.range(0, 4).forEach(_ -> setPeerLoads(JobLoad.ZERO, JobLoad.ZERO));
+    assertThat(countAdmitted(flood)).isEqualTo(6);
+
+    flood.forEach(Permit::close);
+    IntStream.range(0, 240).forEach(_ -> setPeerLoads(JobLoad.ZERO, JobLoad.ZERO));
+    assertThat(countAdmitted(submitJobs(INTERACTIVE, "ann", 20))).isEqualTo(12);
+  }
+
+  @Test
+  void admitsTheWeightedPartOfAGroupWhileAnotherHoldsEveryPermit() {
+    assignBobToFinance();
+    List<Permit> ann = submitJobs(INTERACTIVE, "ann", 20);
+    assertThat(countAdmitted(submitJobs(INTERACTIVE, "bob", 10))).isEqualTo(8);
+
+    ann.subList(0, 8).forEach(Permit::close);
+    assertThat(countAdmitted(ann)).isEqualTo(12);
+    ann.get(8).close();
+    assertThat(countAdmitted(ann)).isEqualTo(13);
   }
 
   @Test

@@ -36,6 +36,37 @@ class DemandQueueTest {
   }
 
   @Test
+  void admitsThePartOfAGroupWhileAnotherFillsTheBudget() {
+    JobDemand demand = createQuery(250, 0, 0);
+    List<Permit> flood = submitJobs("ann", demand, 10);
+    assertThat(countAdmitted(submitJobs("bob", demand.withGroupName("finance"), 10))).isEqualTo(2);
+
+    flood.subList(0, 2).forEach(Permit::close);
+    assertThat(countAdmitted(flood)).isEqualTo(4);
+  }
+
+  @Test
+  void admitsUncachedQueriesBesideMuchLargerOnes() {
+    submitJobs("ann", createQuery(0, 20_000, 0), 2);
+    assertThat(countAdmitted(submitJobs("ann", createQuery(0, 600, 0), 5))).isEqualTo(2);
+  }
+
+  @Test
+  void admitsAQueryThatLaterOnesOfAnotherMasterOvertake() {
+    JobDemand demand = createQuery(900, 0, 0);
+    queue.updateClusterState(BUDGET, List.of(demand, demand));
+    Permit waiting = queue.requestPermit("ann", demand);
+    nowNanos = Duration.ofSeconds(10).toNanos();
+    JobDemand earlier = demand.withAgeNanos(nowNanos);
+
+    queue.updateClusterState(BUDGET, List.of(earlier, earlier));
+    assertThat(waiting.getAdmission()).isNotDone();
+
+    queue.updateClusterState(BUDGET, List.of(earlier, demand));
+    assertThat(waiting.getAdmission()).isDone();
+  }
+
+  @Test
   void admitsALargeQueryWhileSmallOnesFillTheBudget() {
     assertThat(countAdmitted(submitJobs("ann", createQuery(100, 0, 0), 30))).isEqualTo(10);
     assertThat(countAdmitted(submitJobs("ann", createQuery(900, 0, 0), 2))).isEqualTo(1);

@@ -8,6 +8,7 @@ import com.google.common.collect.Multiset;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.DeletionVectorLocation;
+import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.derived.FetchBuckets;
@@ -61,9 +62,21 @@ final class CopyPolicyTest {
   }
 
   @Test
-  void addsFewColumnsAtOnceAndManyOnlyIfTheyRepeat() {
+  void newFilesAreCopiedBeforeAColumnIsAdded() {
+    copyTable(4, 1);
+    Set<FileId> oldFiles = snapshot.rowCountsByFile.keySet();
+    snapshot = createSnapshot(IntStream.range(0, 108));
+    recordScan(3, 0, 108, 3);
+    recordScan(4, 0, 108, 3);
+    assertThat(runBuilds().getFirst().part().files()).doesNotContainAnyElementsOf(oldFiles);
+  }
+
+  @Test
+  void addsOnlyColumnsThatRepeat() {
     copyTable(4, 1);
     recordScan(3, 0, 100, 3);
+    assertThat(runBuilds()).isEmpty();
+    recordScan(6, 0, 100, 4);
     assertThat(countFiles(runBuilds())).isEqualTo(100);
     recordScan(4, 96, 100, 10);
     assertThat(runBuilds()).isEmpty();

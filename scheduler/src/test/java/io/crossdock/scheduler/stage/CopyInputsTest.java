@@ -236,6 +236,7 @@ final class CopyInputsTest {
         null,
         PARTITION_COUNT,
         List.of(new FileId(FileId.hashPath(path), 0)),
+        Set.of(),
         1000);
   }
 

@@ -75,6 +75,19 @@ class SchedulerSimulationTest {
     assertThat(simulation.succeededJobCount).isPositive();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CRASHES", "ONE_FREEZE", "ALL"})
+  void wideStagesSurviveFaults(Faults faults) {
+    long succeededJobCount = 0;
+    for (long seed = 0; seed < 30; seed++) {
+      Simulation simulation = new Simulation(seed, faults);
+      simulation.run(RelayPlan.MIN_WORKER_COUNT + 8);
+      succeededJobCount += simulation.succeededJobCount;
+    }
+
+    assertThat(succeededJobCount).isGreaterThanOrEqualTo(15);
+  }
+
   @Test
   void schedulesOnAThousandWorkers() {
     Simulation simulation = new Simulation(1, Faults.ONE_CRASH);

@@ -98,7 +98,6 @@ final class SimulatedWorker extends StubWorker {
     final Map<Producer, TaskCommit> readCommits = new LinkedHashMap<>();
     Producer lostProducer;
     TaskCommit lostCommit;
-    boolean hasFrozenRead;
 
     RunningAttempt(TaskAssignment assignment, Deployment deployment) {
       this.assignment = assignment;
@@ -168,9 +167,7 @@ final class SimulatedWorker extends StubWorker {
   }
 
   private List<AttemptId> listActiveAttempts() {
-    return running.keySet().stream()
-        .filter(id -> !running.get(id).isWaiting() && !running.get(id).hasFrozenRead)
-        .toList();
+    return running.keySet().stream().filter(id -> !running.get(id).isWaiting()).toList();
   }
 
   /** Fails the attempts that wait for a commit, as a worker does when its memory is short. */
@@ -337,8 +334,12 @@ final class SimulatedWorker extends StubWorker {
     }
     for (Map.Entry<Producer, TaskCommit> entry : task.deployment.commits().entrySet()) {
       SegmentRef input = entry.getValue().output();
-      if (input != null && simulation.isOnFrozenWorker(input)) {
-        task.hasFrozenRead = true;
+      if (input != null
+          && !task.readCommits.containsKey(entry.getKey())
+          && simulation.isOnFrozenWorker(input)) {
+        // The reader reports nothing, and waits until the commit is superseded.
+        task.lostProducer = entry.getKey();
+        task.lostCommit = entry.getValue();
         return false;
       }
       if (input != null

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class RandomQueryDifferentialTest {
   private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
   private static final int QUERY_COUNT = Integer.getInteger("differential.queries", 900);
-  private static final int SCRIPT_COUNT = Integer.getInteger("differential.scripts", 160);
+  private static final int SCRIPT_COUNT = Integer.getInteger("differential.scripts", 200);
   private static final int THREAD_COUNT = Integer.getInteger("differential.threads", 2);
   private static final List<Integer> SIZE_FACTORS = List.of(1, 3_000, 1_000_000);
   private static final List<Integer> REWRITE_SIZE_FACTORS = List.of(600, 3_000, 20_000);

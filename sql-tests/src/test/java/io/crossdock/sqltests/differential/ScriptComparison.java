@@ -11,6 +11,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,9 +30,13 @@ final class ScriptComparison {
               "jsonb",
               "char",
               "time-zones",
-              "ddl")
+              "ddl",
+              "extensions",
+              "maintenance")
           .map(ScriptGrammar::new)
           .toList();
+
+  private static final Pattern DIALECT_CHOICE = Pattern.compile("@\\((.*?) @else (.*?)\\)@");
 
   private enum Result {
     EQUAL,
@@ -57,9 +63,9 @@ final class ScriptComparison {
     List<String> statements = grammar.createScript(seed);
     boolean hasRejectedStatement = false;
     for (int i = 0; i < statements.size(); i++) {
-      Outcome expected = Outcome.runQuery(pair.postgres(), statements.get(i));
-
-      Outcome actual = Outcome.runQuery(pair.crossdock(), statements.get(i));
+      Matcher choices = DIALECT_CHOICE.matcher(statements.get(i));
+      Outcome expected = Outcome.runQuery(pair.postgres(), choices.replaceAll("$2"));
+      Outcome actual = Outcome.runQuery(pair.crossdock(), choices.replaceAll("$1"));
       String difference = expected.findDifference(actual, true);
       if (difference != null) {
         results.add(actual.isError() ? Result.CROSSDOCK_ERROR : Result.WRONG_RESULT);

@@ -78,6 +78,9 @@ class BoundedOutputTest {
   @ValueSource(
       strings = {
         "SELECT window_start, k, count(*) FROM" + TUMBLE + "GROUP BY 1, 2",
+        "SELECT date_trunc('hour', a.ts), min(b.v), max_by(b.s, b.ts), count(*) FROM x a LEFT JOIN y b ON"
+            + NEAR
+            + " GROUP BY 1",
         "SELECT window_start, sum(v) FROM TABLE(HOP(TABLE x, DESCRIPTOR(ts), INTERVAL '4' MINUTE, INTERVAL '10' MINUTE)) GROUP BY window_start",
         "SELECT date_trunc('hour', a.ts), max(b.v) FROM x a LEFT JOIN y b ON"
             + NEAR

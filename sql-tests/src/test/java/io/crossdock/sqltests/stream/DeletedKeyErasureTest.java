@@ -37,7 +37,7 @@ class DeletedKeyErasureTest {
       view.restoreCheckpoint(1 + seed % 3, false, true, TIME);
       job.commitStep(Map.of(), TIME);
       // The current rows, the deletions after TIME, and the aggregate.
-      assertThat(view.countStoredRows()).isEqualTo(5000 + 1000 + 1);
+      assertThat(view.countStoredRows(0)).isEqualTo(5000 + 1000 + 1);
 
       commitChanges(job, 2000, 9000, 1, 150, false);
       assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
@@ -46,7 +46,6 @@ class DeletedKeyErasureTest {
   }
 
   @Test
-  @ExpectedFailure("the view after an older change")
   void olderChangeOfAnErasedKeyHasNoEffect(@TempDir Path directory) throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
       SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
@@ -55,6 +54,55 @@ class DeletedKeyErasureTest {
       commitChanges(job, 0, 1, 1, 20, false);
       assertThat(view.readRows())
           .as("the view after an older change")
+          .isEqualTo(job.runQuery(QUERY));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void erasedKeysStayDeletedThroughRescalesAndErasures(int seed, @TempDir Path directory)
+      throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(seed))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 3000, 0, 30, true);
+      for (int keyGroupCount : new int[] {seed, 7, 3, 5}) {
+        view.restoreCheckpoint(keyGroupCount, false, keyGroupCount <= 3, TIME);
+        job.commitStep(Map.of(), TIME);
+      }
+      commitChanges(job, 0, 3000, 1, 20, false);
+      assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
+      assertThat(view.readErrors())
+          .hasSize(3000)
+          .allMatch(reason -> reason.contains("erased change"));
+
+      commitChanges(job, 0, 3000, 1, 40, false);
+      assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
+      assertThat(view.readErrors()).hasSize(3000);
+    }
+  }
+
+  @Test
+  void acceptsOlderChangesOfOtherBuckets(@TempDir Path directory) throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 1, 0, 30, true);
+      view.restoreCheckpoint(1, false, true, TIME);
+      commitChanges(job, 1, 5001, 1, 20, false);
+      assertThat(view.readErrors()).hasSizeLessThan(20);
+      assertThat(view.readRows().getFirst().getFirst()).isEqualTo(5000L - view.readErrors().size());
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the view after older changes of new keys")
+  void acceptsOlderChangesOfNewKeys(@TempDir Path directory) throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 3000, 0, 30, true);
+      view.restoreCheckpoint(1, false, true, TIME);
+      commitChanges(job, 3000, 4000, 1, 20, false);
+      assertThat(view.readRows())
+          .as("the view after older changes of new keys")
           .isEqualTo(job.runQuery(QUERY));
     }
   }

@@ -157,6 +157,18 @@ class IncrementalViewTest {
   @ValueSource(
       strings = {
         "SELECT count(*) FROM x, y",
+        "SELECT k, count(*) > 1 OR k IN (SELECT k + 1 FROM y), 4 NOT IN (SELECT nullif(k, 1) FROM y WHERE y.k = x.k) FROM x GROUP BY k",
+        "SELECT k FROM x WHERE k NOT IN (SELECT k FROM y WHERE v > 5)",
+        "SELECT k, v IN (SELECT v FROM y WHERE y.k = x.k) FROM x",
+        "SELECT k, nullif(k, 2) IN (SELECT nullif(k, 3) FROM y WHERE ts > now() - INTERVAL '30' SECOND) FROM x",
+        "SELECT k, count(*) NOT IN (SELECT count(*) FROM y GROUP BY k) FROM x GROUP BY k",
+        "SELECT k FROM x WHERE v > 5 OR EXISTS (SELECT FROM y WHERE y.k = x.k AND y.s = x.s)",
+        "SELECT k, EXISTS (SELECT FROM y WHERE v > 3), 4 IN (SELECT k FROM y) FROM x",
+        "SELECT x.k, x.ts, r.v FROM x LEFT JOIN LATERAL (SELECT v FROM y WHERE y.k = x.k AND y.ts <= x.ts ORDER BY y.ts DESC, v LIMIT 1) r ON true",
+        "SELECT x.*, r.v AS rate FROM x, LATERAL (SELECT * FROM y WHERE y.k = x.k AND y.ts <= x.ts ORDER BY y.ts DESC LIMIT 1) r",
+        "SELECT k, (SELECT v FROM y WHERE y.ts > x.ts ORDER BY y.ts, v LIMIT 1) FROM x",
+        "SELECT k FROM x WHERE EXISTS (SELECT FROM y WHERE v > 3)",
+        "SELECT k FROM x WHERE NOT EXISTS (SELECT FROM y WHERE v > 3)",
         "WITH w AS (SELECT k, count(*) AS n FROM x GROUP BY k) SELECT k FROM w WHERE n = (SELECT max(n) FROM w)",
         "WITH w AS (SELECT k FROM upserts UNION SELECT k FROM x) SELECT a.k FROM w a JOIN w b ON a.k = b.k + 1",
         "SELECT row_number() OVER () FROM x",

@@ -33,6 +33,12 @@ class LargeKeyTest {
         "SELECT * FROM " + LATEST + " a ORDER BY d DESC, v LIMIT 700 OFFSET 3",
         "SELECT s, v FROM " + LATEST + " a ORDER BY s, v LIMIT 5",
         "SELECT k, min(ts) FROM " + RECENT + " a GROUP BY k",
+        "SELECT k, min(ts), max(ts), max_by(s, ts), min_by(v, d), count(*), avg(v) FROM "
+            + RECENT
+            + " a GROUP BY k",
+        "SELECT max(d), min(d * (v % 3 - 1) * 0), max(ROW(d, v))::text, min(s) FILTER (WHERE v > 7990) FROM "
+            + LATEST
+            + " a",
         "SELECT max(nullif(v, 7999) / 100) FROM " + LATEST + " a",
         "SELECT DISTINCT ON (k) k, d FROM " + RECENT + " a ORDER BY k, d NULLS FIRST",
         "SELECT * FROM (SELECT *, dense_rank() OVER (PARTITION BY k ORDER BY v / 50 DESC) AS r FROM "
@@ -161,10 +167,16 @@ class LargeKeyTest {
               "sessions",
               "SELECT count(DISTINCT s) FROM TABLE(SESSION(TABLE x, DESCRIPTOR(ts), INTERVAL '1' SECOND)) GROUP BY window_start",
               SimulatedJob.VIEW);
+      SimulatedOutput extremes =
+          job.createOutput(
+              "extremes",
+              "SELECT length(max_by(s, v)), length(min(s)), max(v), count(*) FROM " + RECENT + " a",
+              SimulatedJob.VIEW);
       job.commitStep(Map.of("x", events.subList(0, 2999)), time);
       job.commitStep(Map.of("x", events.subList(2999, 3000)), time);
 
       assertThat(top.readRows()).extracting(List::getFirst).containsExactly(2999L);
+      assertThat(extremes.readRows()).containsExactly(List.of(20_000L, 20_000L, 2999L, 3000L));
       assertThat(sessions.readRows()).hasSize(1500).containsOnly(List.of(2L));
 
       job.createOutput(

@@ -108,6 +108,15 @@ final class SimulatedOutput implements AutoCloseable {
 
   long countStoredRows() {
     return manifests.values().stream()
+        .mapToInt(file -> file.segment().storeIndex())
+        .distinct()
+        .mapToLong(this::countStoredRows)
+        .sum();
+  }
+
+  long countStoredRows(int storeIndex) {
+    return manifests.values().stream()
+        .filter(file -> file.segment().storeIndex() == storeIndex)
         .mapToLong(file -> file.segment().rowCount() - file.trimmedRowCount())
         .sum();
   }

@@ -165,12 +165,11 @@ final class ExpressionConverter {
     return switch (construct) {
       case Construct.Constant _, Construct.Parameter _ -> convertLeaf(construct);
       case Construct.OuterColumn reference -> context.getOuterColumn(reference);
-      case Construct.OuterAggregate(int id) -> context.getOuterAggregate(id);
+      case Construct.OuterAggregate _, Construct.BoundArgument _ ->
+          context.getBoundValue(construct);
       case Construct.AggregateBinding(int id) ->
-          context.bindOuterAggregate(
-              id,
-              convertExpression(operands.getFirst()),
-              () -> convertExpression(operands.getLast()));
+          convertBinding(new Construct.OuterAggregate(id), operands);
+      case Construct.ArgumentBinding binding -> convertBinding(binding.reference(), operands);
       case Construct.MergedColumn merged ->
           convertMergedColumn(merged, convertExpression(operands.getFirst()));
       case Construct.Operator(String name) when Coercions.findComparison(name) != null ->
@@ -426,6 +425,13 @@ final class ExpressionConverter {
         context,
         name,
         Coercions.EXTREME_FUNCTIONS.contains(name) ? preserveScales(arguments) : arguments);
+  }
+
+  private Expression convertBinding(Construct reference, List<RexNode> operands) {
+    return context.bindValue(
+        reference,
+        convertExpression(operands.getFirst()),
+        () -> convertExpression(operands.getLast()));
   }
 
   private Expression convertTryCast(RexNode operand, TypeName type) {

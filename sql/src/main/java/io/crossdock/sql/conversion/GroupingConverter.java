@@ -153,6 +153,11 @@ final class GroupingConverter {
       keys.add(column);
       keyExpressions.add(value);
       keyInputs.add(ImmutableBitSet.of());
+    } else if (grouping.getGroupingSets().size() > 1
+        && isOidCast(inputIndex) != isOidCast(keyInputs.get(keyIndex).nth(0))) {
+      // PostgreSQL has two keys unless the operand is an oid, which a BIGINT does not show.
+      throw QueryException.createUnsupported(
+          "a value and its cast to oid as keys of grouping sets");
     }
     keyInputs.set(keyIndex, keyInputs.get(keyIndex).set(inputIndex));
     return keyIndex;
@@ -163,6 +168,11 @@ final class GroupingConverter {
     return AlgebraNodes.findConstruct(key) instanceof Construct.SeparateKey(int offset)
         ? offset
         : 0;
+  }
+
+  private boolean isOidCast(int inputIndex) {
+    return AlgebraNodes.findConstruct(inputValues.get(inputIndex)) instanceof Construct.Cast cast
+        && cast.type().name().equals("oid");
   }
 
   private boolean isSeparateKey(int inputIndex) {

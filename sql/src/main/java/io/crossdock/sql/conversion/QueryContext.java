@@ -60,7 +60,7 @@ final class QueryContext {
   /** The columns that replace the keys of an aggregation with grouping sets. */
   private final Map<Column, Column> groupedColumns = new HashMap<>();
 
-  private Map<Integer, Expression> outerAggregates = Map.of();
+  private Map<Construct, Expression> boundValues = Map.of();
 
   /** The work tables of the enclosing recursive queries. */
   private final Map<WithQuery, WorkTable> workTables = new HashMap<>();
@@ -203,17 +203,17 @@ final class QueryContext {
   }
 
   /** Runs {@code conversion} with {@code result} as the value of the outer aggregate {@code id}. */
-  Expression bindOuterAggregate(int id, Expression result, Supplier<Expression> conversion) {
-    Map<Integer, Expression> enclosingAggregates = outerAggregates;
-    outerAggregates = new HashMap<>(enclosingAggregates);
-    outerAggregates.put(id, result);
+  Expression bindValue(Construct reference, Expression result, Supplier<Expression> conversion) {
+    Map<Construct, Expression> enclosingValues = boundValues;
+    boundValues = new HashMap<>(enclosingValues);
+    boundValues.put(reference, result);
     Expression expression = conversion.get();
-    outerAggregates = enclosingAggregates;
+    boundValues = enclosingValues;
     return expression;
   }
 
-  Expression getOuterAggregate(int id) {
-    Expression result = outerAggregates.get(id);
+  Expression getBoundValue(Construct reference) {
+    Expression result = boundValues.get(reference);
     if (result != null) {
       return result;
     }

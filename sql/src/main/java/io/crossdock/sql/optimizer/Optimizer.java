@@ -20,6 +20,7 @@ import io.crossdock.sql.optimizer.rule.DistinctAggregateSplitter;
 import io.crossdock.sql.optimizer.rule.ExpressionSimplifier;
 import io.crossdock.sql.optimizer.rule.JoinRangeInference;
 import io.crossdock.sql.optimizer.rule.LimitPushdown;
+import io.crossdock.sql.optimizer.rule.MarkBuildReducer;
 import io.crossdock.sql.optimizer.rule.PercentileRewriter;
 import io.crossdock.sql.optimizer.rule.PredicatePushdown;
 import io.crossdock.sql.optimizer.rule.TableWriteSorter;
@@ -90,6 +91,7 @@ public final class Optimizer {
     if (settings.isEnabled(Rewrite.WINDOW_AGGREGATION)) {
       result = new WindowAggregationRewriter(estimator, idAllocator).rewritePlan(result);
     }
+    result = new PercentileRewriter(estimator, settings, idAllocator).repeatLargeInputs(result);
     if (settings.isEnabled(Rewrite.DISTINCT_SPLITTING)) {
       result = new DistinctAggregateSplitter(estimator, idAllocator).rewritePlan(result);
     }
@@ -113,6 +115,7 @@ public final class Optimizer {
             .rewritePlan(planJoins(result, estimator));
     result = new DistinctAggregateRewriter(idAllocator).rewritePlan(result);
     result = ColumnPruner.prunePlan(Plans.selectColumns(result, plan.getOutputColumns()));
+    result = MarkBuildReducer.rewritePlan(result, estimator);
     return settings.isEnabled(Rewrite.AGGREGATION_PUSHDOWN)
         ? new AggregationPushdown(estimator, new CostModel(settings), idAllocator)
             .rewritePlan(result)

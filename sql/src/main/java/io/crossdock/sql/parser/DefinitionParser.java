@@ -204,7 +204,9 @@ final class DefinitionParser {
       return new Statement.AlterSecret(name.name(), new AccessParser(cursor).parseSecretValue());
     } else if (kind == ObjectKind.JOB && (cursor.isAt("schedule") || cursor.isAt("after"))) {
       return new Statement.AlterJob(name.name(), parseJobTrigger());
-    } else if (EnumSet.of(ObjectKind.TABLE, ObjectKind.VIEW, ObjectKind.SCHEMA).contains(kind)
+    } else if (EnumSet.of(
+                ObjectKind.TABLE, ObjectKind.VIEW, ObjectKind.MATERIALIZED_VIEW, ObjectKind.SCHEMA)
+            .contains(kind)
         && cursor.acceptTokens("owner", "to")) {
       return new Statement.ChangeOwner(kind, name, cursor.parseIdentifier());
     } else if (cursor.acceptTokens("rename", "to")) {
@@ -265,8 +267,9 @@ final class DefinitionParser {
       cursor.acceptTokens("column");
       boolean ifExists = cursor.acceptTokens("if", "exists");
       String columnName = parseEditedColumn();
-      cursor.refuseTokens("cascade");
-      cursor.acceptTokens("restrict");
+      if (!cursor.acceptTokens("cascade")) {
+        cursor.acceptTokens("restrict");
+      }
       return new TableEdit.DropColumn(columnName, ifExists);
     } else if (!cursor.acceptTokens("alter")) {
       return new TableEdit.AddColumn(parseAddedColumn(ObjectKind.TABLE).toTableColumn());

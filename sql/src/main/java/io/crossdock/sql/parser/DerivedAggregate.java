@@ -27,11 +27,6 @@ record DerivedAggregate(
               call -> SyntaxNodes.createFunction(name, call));
       case "count_if" ->
           new DerivedAggregate("count", createMapper(name, 1, "CASE WHEN $1 THEN 1 END"), namer);
-      case "max_by", "min_by" ->
-          new DerivedAggregate(
-              name.replace("_by", ""),
-              createMapper(name, 2, "CASE WHEN num_nulls($2) = 0 THEN ROW($2, $1) END"),
-              call -> namer.apply(SyntaxNodes.createCall(new Construct.Field("f2"), call)));
       default -> null;
     };
   }

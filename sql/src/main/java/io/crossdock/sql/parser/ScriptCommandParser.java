@@ -32,6 +32,14 @@ final class ScriptCommandParser {
       return parseAnalyze();
     } else if (cursor.acceptTokens("create", "index")) {
       return parseCreateIndex();
+    } else if (cursor.acceptTokens("drop", "index")) {
+      return parseDropIndex();
+    } else if (cursor.acceptTokens("refresh", "materialized", "view")) {
+      cursor.acceptTokens("concurrently");
+      Statement refresh = new Statement.RefreshView(cursor.parseQualifiedName());
+      cursor.refuseTokens("with", "no", "data");
+      cursor.acceptTokens("with", "data");
+      return refresh;
     }
     SqlToken into = findIntoKeyword();
     return into == null ? null : parseSelectInto(into);
@@ -75,7 +83,9 @@ final class ScriptCommandParser {
     }
     cursor.expectTokens("on");
     String table = parseNameText();
-    cursor.refuseTokens("using");
+    if (cursor.acceptTokens("using")) {
+      cursor.parseIdentifier();
+    }
     List<String> keys =
         cursor.parseParenthesizedList(() -> {
           String key = parseExpressionText();
@@ -91,6 +101,16 @@ final class ScriptCommandParser {
         "CREATE INDEX",
         "tables have no indexes",
         List.of(new ParsedQuery("SELECT %s FROM %s".formatted(String.join(", ", keys), table))));
+  }
+
+  private Statement parseDropIndex() throws ParseException {
+    cursor.acceptTokens("concurrently");
+    cursor.acceptTokens("if", "exists");
+    cursor.parseList(cursor::parseQualifiedName);
+    if (!cursor.acceptTokens("cascade")) {
+      cursor.acceptTokens("restrict");
+    }
+    return new Statement.SkippedCommand("DROP INDEX", "tables have no indexes", List.of());
   }
 
   private @Nullable SqlToken findIntoKeyword() {

@@ -99,7 +99,7 @@ final class StatementParser {
   private Statement parseCommand() throws ParseException {
     if (!cursor.isAt("create", "index") && cursor.acceptTokens("create")) {
       return new DefinitionParser(cursor, this).parseCreate();
-    } else if (cursor.acceptTokens("drop")) {
+    } else if (!cursor.isAt("drop", "index") && cursor.acceptTokens("drop")) {
       return new DefinitionParser(cursor, this).parseDrop();
     } else if (cursor.acceptTokens("alter")) {
       return new DefinitionParser(cursor, this).parseAlter();

@@ -20,11 +20,11 @@ final class AggregationPlanner {
   private final StageGraph graph;
   private final IdAllocator ids;
   private final StreamTarget target;
-  private final boolean expiresEvents;
+  private final boolean keepsWholeWindows;
 
   AggregationPlanner(
-      StageGraph graph, IdAllocator ids, StreamTarget target, boolean expiresEvents) {
-    this.expiresEvents = expiresEvents;
+      StageGraph graph, IdAllocator ids, StreamTarget target, boolean keepsWholeWindows) {
+    this.keepsWholeWindows = keepsWholeWindows;
     this.graph = graph;
     this.ids = ids;
     this.target = target;
@@ -93,9 +93,10 @@ final class AggregationPlanner {
         input.branches().stream()
             .map(branch -> WindowSlicer.sliceWindows(branch.transform(), aggregate))
             .toList();
-    // Windows that expire by themselves would refuse the retractions of their events.
+
     boolean hasOneLayout =
-        !expiresEvents && results.stream().map(WindowSlicer.Result::window).distinct().count() == 1;
+        !keepsWholeWindows
+            && results.stream().map(WindowSlicer.Result::window).distinct().count() == 1;
     Flow sliced =
         hasOneLayout
             ? input.mapBranches(

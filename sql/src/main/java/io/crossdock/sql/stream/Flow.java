@@ -36,6 +36,18 @@ record Flow(List<Branch> branches, List<Column> columns, boolean isWeighted, Tim
     return ofHead(new StageHead.Keyed(inputs, function), columns, isWeighted);
   }
 
+  /** Requires that all {@code inputs} have the same columns. */
+  static Flow ofUnion(List<Flow> inputs) {
+    boolean isWeighted = inputs.stream().anyMatch(Flow::isWeighted);
+    return new Flow(
+        inputs.stream()
+            .flatMap(input -> (isWeighted ? input.toWeighted() : input).branches().stream())
+            .toList(),
+        inputs.getFirst().columns(),
+        isWeighted,
+        inputs.stream().map(Flow::delays).reduce(TimeDelays::mergeUnion).orElseThrow());
+  }
+
   /** Returns the columns and any weight, in the order of a stage's output. */
   List<Column> getWeightedColumns() {
     return addWeight(columns, isWeighted);

@@ -2,6 +2,7 @@ package io.crossdock.sql.stream;
 
 import com.google.common.collect.Maps;
 import io.crossdock.execution.aggregate.AggregateRegistry;
+import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
@@ -18,6 +19,7 @@ import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.storage.FeatureFlag;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,6 +61,7 @@ final class FlowPlanner {
     this.ids = ids;
     this.target = target;
     this.views = views;
+    // Windows that expire by themselves would refuse the retractions of their events.
     aggregations = new AggregationPlanner(graph, ids, target, expiresEvents);
     recomputations = new RecomputationPlanner(graph, ids);
   }
@@ -290,6 +293,15 @@ final class FlowPlanner {
         && !recomputations.canExtend(aggregate, aggregate.groupKeys())) {
       return aggregations.planAggregation(root, aggregate, input, isViewResult);
     }
+    if (input.isWeighted()
+        && ExtremeAggregation.canSplit(aggregate)
+        && !recomputations.canExtend(aggregate, aggregate.groupKeys())
+        && FeatureFlag.SPLIT_EXTREMES.isEnabled()) {
+      Flow groups =
+          new ExtremeAggregation(aggregate, graph, ids)
+              .planGroups(input, new AggregationPlanner(graph, ids, target, true), recomputations);
+      return addOutputNodes(groups, root, aggregate);
+    }
     Flow flow =
         isExpiringDistinct
             ? recomputations.planDistinct(input.selectColumns(aggregate.groupKeys()))
@@ -324,14 +336,7 @@ final class FlowPlanner {
           (isStream(input) ? planNode(input) : planConstantRows(input, union))
               .addNode(new PlanNode.Project(input, assignments)));
     }
-    boolean isWeighted = inputs.stream().anyMatch(Flow::isWeighted);
-    return new Flow(
-        inputs.stream()
-            .flatMap(input -> (isWeighted ? input.toWeighted() : input).branches().stream())
-            .toList(),
-        union.outputs(),
-        isWeighted,
-        inputs.stream().map(Flow::delays).reduce(TimeDelays::mergeUnion).orElseThrow());
+    return Flow.ofUnion(inputs);
   }
 
   /**
@@ -353,6 +358,22 @@ final class FlowPlanner {
   }
 
   private Flow planLimit(PlanNode.Limit limit) {
+    if (limit.getOutputColumns().isEmpty() && limit.count() == 1) {
+      // EXISTS without a correlation needs no particular row.
+      Column count = ids.createColumn("count", DataType.BIGINT);
+      PlanNode counted =
+          new PlanNode.Aggregate(
+              limit.input(),
+              List.of(),
+              List.of(AggregateCall.of(count, "count", List.of())),
+              PlanNode.AggregateStep.SINGLE);
+      Expression hasRow =
+          new Expression.Comparison(
+              ComparisonOperator.GREATER,
+              count,
+              Expression.Literal.ofLong(DataType.BIGINT, limit.offset()));
+      return planNode(PlanNode.Project.ofColumns(new PlanNode.Filter(counted, hasRow), List.of()));
+    }
     PlanNode ordered = limit.input();
     while (ordered instanceof PlanNode.Project project) {
       ordered = project.input();
@@ -391,9 +412,9 @@ final class FlowPlanner {
   private Flow planStreamJoin(PlanNode.Join join, Flow leftInput) {
     JoinType type = join.type();
     if (type == JoinType.MARK) {
-      throw StreamPlanner.refuse(
-          "NOT IN, or IN or EXISTS within an expression, whose subquery reads a stream");
+      return MarkJoins.planJoin(join, leftInput, ids, this::planStreamJoin);
     }
+
     List<Expression> conjuncts = new ArrayList<>(Expressions.splitConjuncts(join.filter()));
     boolean emitsUnmatchedLeft =
         type == JoinType.LEFT || type == JoinType.FULL || type == JoinType.ANTI;

@@ -263,7 +263,7 @@ final class RecomputationPlanner {
   }
 
   /** An aggregation with only one {@code min} or {@code max} needs the first row of each group. */
-  private static KeyedFunction.@Nullable Locality findLocality(PlanNode plan) {
+  static KeyedFunction.@Nullable Locality findLocality(PlanNode plan) {
     if (plan
             instanceof
             PlanNode.Aggregate(

@@ -139,7 +139,7 @@ final class SignedSums {
     return castTo(product, DataType.ofNumeric(DataType.MAX_PRECISION, value.type().scale()));
   }
 
-  private static Expression isPositive(Expression count) {
+  static Expression isPositive(Expression count) {
     return new Expression.Comparison(
         ComparisonOperator.GREATER, count, Expression.Literal.ofLong(DataType.BIGINT, 0));
   }

@@ -166,6 +166,12 @@ public sealed interface Construct {
   /** Operands: an aggregate, and the result, which reads it as {@link OuterAggregate}. */
   record AggregateBinding(int id) implements Construct {}
 
+  /** In the body of a user function, the value of the enclosing {@link ArgumentBinding}. */
+  record BoundArgument(int callDepth, int index) implements Construct {}
+
+  /** Operands: an argument of a user function, which is converted once, and the body. */
+  record ArgumentBinding(BoundArgument reference) implements Construct {}
+
   /**
    * The column that USING merges from {@code sources}: its operand, in their common type.
    *

@@ -10,6 +10,7 @@ import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,15 +88,38 @@ final class FunctionExpander {
       text = "CASE WHEN num_nulls($%d) = 0 THEN %s END".formatted(number, text);
     }
     Map<String, SqlNode> argumentsByName = new HashMap<>();
+    List<Integer> boundIndexes = new ArrayList<>();
     for (int index = 0; index < arguments.size(); index++) {
-      argumentsByName.put(definition.parameterNames().get(index), arguments.get(index));
-      argumentsByName.put("$" + (index + 1), arguments.get(index));
+      SqlNode argument = arguments.get(index);
+      if (SyntaxNodes.containsConstruct(argument, FunctionExpander::requiresBinding)) {
+        boundIndexes.add(index);
+        argument = SyntaxNodes.createCall(new Construct.BoundArgument(depth, index));
+      }
+      argumentsByName.put(definition.parameterNames().get(index), argument);
+      argumentsByName.put("$" + (index + 1), argument);
     }
-    return substituteArguments(
-        TextParser.parseMacro(text, number -> SyntaxNodes.createIdentifier("$" + number)),
-        argumentsByName,
-        function.schemaName(),
-        depth);
+    SqlNode expansion =
+        substituteArguments(
+            TextParser.parseMacro(text, number -> SyntaxNodes.createIdentifier("$" + number)),
+            argumentsByName,
+            function.schemaName(),
+            depth);
+    for (int index : boundIndexes) {
+      expansion =
+          SyntaxNodes.createCall(
+              new Construct.ArgumentBinding(new Construct.BoundArgument(depth, index)),
+              arguments.get(index),
+              expansion);
+    }
+    return expansion;
+  }
+
+  /**
+   * Each copy of a subquery could have another result. An aggregate changes the query's row count,
+   * also if the body does not use it.
+   */
+  private static boolean requiresBinding(Construct construct) {
+    return construct == Construct.Form.QUERY || construct instanceof Construct.Aggregate;
   }
 
   private SqlNode substituteArguments(

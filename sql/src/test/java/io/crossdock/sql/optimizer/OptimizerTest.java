@@ -192,6 +192,25 @@ final class OptimizerTest {
   }
 
   @Test
+  void looksUpFewGroupsInALargeDimensionBeforeItAggregates() {
+    String query =
+        "SELECT sum(charge) FROM shipment_events JOIN customers USING (customer_id) GROUP BY %s";
+    assertThat(explainQuery(query.formatted("segment, country")))
+        .contains("Aggregate partial by [segment, country]");
+    assertThat(explainQuery(query.formatted("name, country")))
+        .contains("Aggregate partial by [customer_id]");
+  }
+
+  @Test
+  void removesTheDuplicatesOfANotInSubquery() {
+    String query =
+        "SELECT name FROM customers WHERE customer_id NOT IN (SELECT %s FROM shipment_events)";
+    assertThat(explainQuery(query.formatted("customer_id")))
+        .contains("Aggregate partial by [customer_id]");
+    assertThat(explainQuery(query.formatted("event_id"))).doesNotContain("Aggregate");
+  }
+
+  @Test
   void computesARepeatedAggregationOnceUnlessItsFiltersDiffer() {
     String query =
         "WITH t AS (SELECT hub_id, sum(charge) AS total FROM shipment_events GROUP BY 1) SELECT hub_id FROM t WHERE total = (SELECT max(total) FROM t%s)";

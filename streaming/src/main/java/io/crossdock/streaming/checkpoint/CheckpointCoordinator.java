@@ -13,8 +13,9 @@ import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.storage.BlobStores;
 import io.crossdock.streaming.placement.JobHistory;
-import io.crossdock.streaming.placement.SmallOutputs;
+import io.crossdock.streaming.placement.PackPolicy;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
@@ -49,6 +50,9 @@ public final class CheckpointCoordinator {
   private static final long MAX_FIRST_INTERVAL_MILLIS = 1000;
 
   private static final long IDLE_CHECK_MILLIS = 1000;
+
+  /** A checkpoint is logged if it takes longer than both this and its interval. */
+  private static final long MIN_SLOW_MILLIS = 2000;
 
   public enum State {
     STARTING,
@@ -235,7 +239,7 @@ public final class CheckpointCoordinator {
     interval =
         current.buildInterval(log, epochStart.progress().nextCheckpointId(), readRetentionMicros());
     current
-        .buildCommands(job, epochStart, interval, checkpointLog.getPackPrefix())
+        .buildCommands(job, epochStart, interval, checkpointLog.getWorkerPackPrefix())
         .forEach(command -> environment.sendCommand(workers.get(command.workerIndex()), command));
     releaseOtherWorkers(workers);
     startPublications(epochStart.snapshot());
@@ -348,10 +352,15 @@ public final class CheckpointCoordinator {
     checkpoint.addRewrites(current.rewrites().getResults());
     Supplier<CheckpointSummary> summary =
         () -> checkpoint.buildSummary(environment.getEpochMillis(), null);
+    long acknowledgedMillis = environment.getMonotonicMillis();
     List<String> advancedOutputIds = checkpoint.listAdvancedOutputIds(log.getLocalSnapshot());
 
     try {
-      checkpointLog.commitCheckpoint(current, checkpoint, summary);
+      checkpointLog.commitCheckpoint(
+          current,
+          checkpoint,
+          history.getPackPolicy().needsMetadataPack(acknowledgedMillis),
+          summary);
     } catch (QueryException e) {
       if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
         throw e;
@@ -362,7 +371,8 @@ public final class CheckpointCoordinator {
               + e.getMessage());
     }
     pending = null;
-    history.recordCheckpoint(summary.get());
+    recordCompletion(
+        checkpoint, summary.get(), environment.getMonotonicMillis() - acknowledgedMillis);
     boolean needsResize =
         history
             .getSmallOutputs()
@@ -388,8 +398,8 @@ public final class CheckpointCoordinator {
     }
     // Only the tasks of a new epoch can use an earlier retention clock.
     if (needsResize
-        || (checkpointLog.getPackPrefix() != null)
-            != SmallOutputs.needsPacks(log.getLocalSnapshot())
+        || (checkpointLog.getWorkerPackPrefix() != null)
+            != PackPolicy.needsWorkerPacks(log.getLocalSnapshot())
         || current.isOutdated(getUsableWorkers())
         || current.tableReaders().needsNewEpoch()
         || current.publications().needsNewEpoch(log.getLocalSnapshot())
@@ -410,6 +420,27 @@ public final class CheckpointCoordinator {
                       Long.hashCode(checkpoint.getId() * 0x9E3779B97F4A7C15L),
                       current.workers().size())),
           compaction);
+    }
+  }
+
+  private void recordCompletion(
+      PendingCheckpoint checkpoint, CheckpointSummary summary, long commitMillis) {
+    history.recordCheckpoint(summary);
+    long intervalMillis = getDeployment().intervalMillis();
+    if (BlobStores.isRemote(tables.getPackRoot())) {
+      history
+          .getPackPolicy()
+          .recordCheckpoint(
+              summary.durationMs(), commitMillis, intervalMillis, environment.getMonotonicMillis());
+    }
+    if (summary.durationMs() > Math.max(MIN_SLOW_MILLIS, intervalMillis)) {
+      LOGGER.info(
+          "Checkpoint {} of stream job {} took {} ms, of which the commit took {} ms; {}",
+          checkpoint.getId(),
+          job,
+          summary.durationMs(),
+          commitMillis,
+          checkpoint.describeSlowestTask());
     }
   }
 

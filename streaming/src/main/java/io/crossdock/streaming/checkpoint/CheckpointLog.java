@@ -28,8 +28,10 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.FilePack;
 import io.crossdock.streaming.checkpoint.StreamTables.PreparedCommit;
+import io.crossdock.streaming.placement.PackPolicy;
 import io.crossdock.streaming.placement.SmallOutputs;
 import io.crossdock.vector.QueryException;
 import java.time.Duration;
@@ -85,7 +87,8 @@ final class CheckpointLog {
   private final JobLease lease;
   private final Executor executor;
   private final Map<String, Integer> commitCounts = new HashMap<>();
-  private @Nullable String packPrefix;
+  private final String packPrefix;
+  private boolean hasWorkerPacks;
   private long packCount;
 
   /** Those of the packed versions that have lost a conflict, which no listing finds. */
@@ -98,11 +101,12 @@ final class CheckpointLog {
     this.tables = tables;
     this.lease = lease;
     this.executor = executor;
+    packPrefix = tables.getPackRoot() + "/" + lease.jobId() + "-";
   }
 
-  /** Returns null unless the epoch packs its files. See {@link PackPrefix}. */
-  @Nullable String getPackPrefix() {
-    return packPrefix;
+  /** Returns null unless the workers pack their files. See {@link PackPrefix}. */
+  @Nullable String getWorkerPackPrefix() {
+    return hasWorkerPacks ? packPrefix : null;
   }
 
   /** Skips the ids that earlier epochs can have used, and discards their files. */
@@ -125,11 +129,8 @@ final class CheckpointLog {
       Publications publications = new Publications(snapshot, outputs);
       outputs.removeIf(output -> !output.isRunning() || publications.isSuspended(output));
       outputs.replaceAll(smallOutputs::resizeOutput);
-      packPrefix =
-          !outputs.isEmpty() && SmallOutputs.needsPacks(snapshot)
-              ? tables.getPackRoot() + "/" + lease.jobId() + "-"
-              : null;
-      if (packPrefix != null) {
+      hasWorkerPacks = PackPolicy.needsWorkerPacks(snapshot);
+      if (hasWorkerPacks || BlobStores.isRemote(packPrefix)) {
         transaction.put(StreamCatalog.PACK_PREFIXES, lease.jobId(), new PackPrefix(packPrefix));
       }
       ViewReaders views = new ViewReaders(snapshot, tables, outputs);
@@ -194,7 +195,11 @@ final class CheckpointLog {
    * changed table. If this throws, the outcome may be unknown, and the epoch must end.
    */
   void commitCheckpoint(
-      Deployment deployment, PendingCheckpoint checkpoint, Supplier<CheckpointSummary> summary) {
+      Deployment deployment,
+      PendingCheckpoint checkpoint,
+      boolean needsMetadataPack,
+      Supplier<CheckpointSummary> summary) {
+    boolean isPacked = hasWorkerPacks || needsMetadataPack;
     List<StreamOutput> outputs = deployment.listCommittingOutputs();
     Compaction compaction = deployment.compactions().getFinishedCompaction();
 
@@ -223,7 +228,7 @@ final class CheckpointLog {
       Consumer<StreamTables> swap =
           writer ->
               swapTables(writer, transaction, updates, compaction, erasedTableIds, preparations);
-      if (packPrefix == null) {
+      if (!isPacked) {
         swap.accept(tables);
       } else {
         tables.preparePacked(packPrefix + checkpoint.getId() + "/m" + packCount++, swap);
@@ -233,7 +238,7 @@ final class CheckpointLog {
         Garbage.addDirectory(transaction, compaction.directory());
       }
       abandonedDirectories.forEach(directory -> Garbage.addDirectory(transaction, directory));
-      if (packPrefix != null && (!updates.isEmpty() || checkpoint.hasWrittenFiles())) {
+      if (isPacked && (!updates.isEmpty() || checkpoint.hasWrittenFiles())) {
         transaction.put(
             PackGroup.KEYSPACE,
             packPrefix + checkpoint.getId(),

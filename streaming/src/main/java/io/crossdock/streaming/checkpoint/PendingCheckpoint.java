@@ -40,6 +40,7 @@ final class PendingCheckpoint {
   private final Set<KeyGroupId> blockedKeyGroups = new HashSet<>();
   private final List<SourceCheckpointed> sources = new ArrayList<>();
   private final List<KeyGroupCheckpointed> keyGroups = new ArrayList<>();
+  private @Nullable Acknowledgement lastAcknowledgement;
 
   /** {@code keyGroupWorkers} has the worker index of each key group. */
   PendingCheckpoint(
@@ -64,6 +65,7 @@ final class PendingCheckpoint {
 
   /** Returns false for a duplicate, or an acknowledgement of another checkpoint. */
   boolean addAcknowledgement(Acknowledgement acknowledgement) {
+    lastAcknowledgement = acknowledgement;
     return acknowledgement.checkpointId() == getId()
         && switch (acknowledgement) {
           case SourceCheckpointed source ->
@@ -183,6 +185,26 @@ final class PendingCheckpoint {
                 keyed.snapshotNanos(),
                 1))
         .toList();
+  }
+
+  /** Describes the task that acknowledged last. */
+  String describeSlowestTask() {
+    return switch (requireNonNull(lastAcknowledgement)) {
+      case SourceCheckpointed source ->
+          "the last task was the source of worker %d, with %d events and %d ms of CPU time"
+              .formatted(
+                  source.workerIndex(),
+                  source.eventCount(),
+                  TimeUnit.NANOSECONDS.toMillis(source.cpuNanos()));
+      case KeyGroupCheckpointed keyed ->
+          "the last task was %s, with %d ms of alignment, %d ms for a snapshot of %d bytes and %d ms of CPU time"
+              .formatted(
+                  keyed.task(),
+                  TimeUnit.NANOSECONDS.toMillis(keyed.alignmentNanos()),
+                  TimeUnit.NANOSECONDS.toMillis(keyed.snapshotNanos()),
+                  keyed.changes().snapshotBytes(),
+                  TimeUnit.NANOSECONDS.toMillis(keyed.cpuNanos()));
+    };
   }
 
   /** Returns the first interval whose joined tables a task may still read. */

@@ -31,7 +31,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -219,15 +218,11 @@ final class TableReaders implements AutoCloseable {
     return readers.stream().filter(reader -> reader.output.getId().equals(output.getId())).toList();
   }
 
-  private static Optional<Relation> resolveTable(
-      RelationIndex relations, StreamOutput output, PlanNode.TableScan scan) {
-    String name = ((ScanSource.IcebergTable) scan.source()).name();
-    return relations.findByNameOrId(name, requireNonNull(output.joinedTableIds().get(name)));
-  }
-
   private static Relation findTable(RelationIndex relations, Reader reader) {
     String name = ((ScanSource.IcebergTable) reader.scan.source()).name();
-    return resolveTable(relations, reader.output, reader.scan)
+    return reader
+        .output
+        .findScannedTable(relations, reader.scan)
         .filter(table -> table.metadataLocation() != null)
         .orElseThrow(() ->
             new OutputFailedException(
@@ -252,7 +247,8 @@ final class TableReaders implements AutoCloseable {
               .forEach(
                   viewId -> pendingTableIds.add(requireNonNull(outputs.get(viewId)).tableId()));
           for (StreamStage stage : output.spec().plan().listStages(StageHead.TableChanges.class)) {
-            resolveTable(relations, output, ((StageHead.TableChanges) stage.head()).scan())
+            output
+                .findScannedTable(relations, ((StageHead.TableChanges) stage.head()).scan())
                 .ifPresent(input -> pendingTableIds.add(input.id()));
           }
         }

@@ -24,8 +24,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Converts the materialized views and sinks of the first three releases. */
 public final class OutputUpgrade {
@@ -57,8 +55,6 @@ public final class OutputUpgrade {
       return context.isStream() == null || context.functionVersion() == 1;
     }
   }
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(OutputUpgrade.class);
 
   private final InputResolver inputResolver;
   private final StatementPlanner planner;
@@ -105,7 +101,24 @@ public final class OutputUpgrade {
     StreamPlan plan = replacement.orElse(output.spec().plan());
     boolean hasEarlierFunctions =
         readStoredPlan(transaction.getSnapshot(), stored).hasEarlierFunctions();
+    OutdatedText outdatedText = new OutdatedText(plan);
+    if (replacement.isEmpty() && outdatedText.dependsOnPaddingOrScale()) {
+      output =
+          failOutput(
+              transaction,
+              output,
+              "the plan of an earlier release can give CHAR values another padding, or NUMERIC values another scale, than the query");
+    }
     if (hasEarlierFunctions) {
+      Optional<String> functionName = outdatedText.findCorrectedFunctionInState();
+      if (functionName.isPresent()) {
+        output =
+            failOutput(
+                transaction,
+                output,
+                "the stored groups can have results of %s that have since been corrected"
+                    .formatted(functionName.get()));
+      }
       plan = FunctionCallUpgrade.upgradePlan(plan);
     }
     transaction.put(
@@ -133,26 +146,29 @@ public final class OutputUpgrade {
     if (!PlanReplacement.mayHaveOutdatedText(stored)) {
       return Optional.empty();
     }
-    Optional<StreamPlan> replacement =
-        listSearchPaths(transaction, output).stream()
-            .filter(_ -> PlanReplacement.isReproducible(output))
-            .flatMap(searchPath -> planner.planOutput(transaction, output, searchPath).stream())
-            .findFirst()
-            .filter(plan -> PlanReplacement.canReplace(stored, plan))
-            .map(plan ->
-                StreamPlan.ofChain(
-                    plan.stages().getFirst().transform(),
-                    plan.findFinalAggregation(),
-                    stored.context()));
-    if (replacement.isEmpty()) {
-      LOGGER.warn(
-          "The output with the error table {} keeps its earlier text of CHAR and NUMERIC values until it is replaced",
-          new RelationIndex(transaction.getSnapshot())
-              .findById(output.errorTableId())
-              .map(Relation::getQualifiedName)
-              .orElse(output.errorTableId()));
-    }
-    return replacement;
+    return listSearchPaths(transaction, output).stream()
+        .filter(_ -> PlanReplacement.isReproducible(output))
+        .flatMap(searchPath -> planner.planOutput(transaction, output, searchPath).stream())
+        .findFirst()
+        .filter(plan -> PlanReplacement.canReplace(stored, plan))
+        .map(plan ->
+            StreamPlan.ofChain(
+                plan.stages().getFirst().transform(),
+                plan.findFinalAggregation(),
+                stored.context()));
+  }
+
+  /** Stops an output that would differ from its query. It keeps its rows, state and offsets. */
+  private static StreamOutput failOutput(
+      MetadataTransaction transaction, StreamOutput output, String cause) {
+    transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
+    String repairStep =
+        output.sinkName() == null
+            ? "create a second view and SWAP them"
+            : "run CREATE OR REPLACE SINK";
+    return output.withStatus(
+        StreamOutput.Status.FAILED,
+        "%s; %s, or accept that with RESUME JOB".formatted(cause, repairStep));
   }
 
   private StreamOutput convertFirstRelease(MetadataTransaction transaction, StreamOutput output) {
@@ -176,9 +192,10 @@ public final class OutputUpgrade {
             output.error());
     if (dependsOnArrivalOrder(spec.plan().findFinalAggregation())) {
       upgraded =
-          upgraded.withStatus(
-              StreamOutput.Status.FAILED,
-              "an aggregate with DISTINCT of INTERVAL depends on whether 1 day or 24 hours arrives first; replace the view, or accept that with RESUME JOB");
+          failOutput(
+              transaction,
+              upgraded,
+              "an aggregate with DISTINCT of INTERVAL depends on whether 1 day or 24 hours arrives first");
     }
     return upgraded;
   }

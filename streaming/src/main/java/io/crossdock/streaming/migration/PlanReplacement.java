@@ -55,14 +55,16 @@ final class PlanReplacement {
             .noneMatch(SESSION_FUNCTIONS.asPredicate());
   }
 
+  static boolean isConditional(Expression expression) {
+    return expression instanceof Expression.Case
+        || expression instanceof Expression.Coalesce
+        || (expression instanceof Expression.Call call
+            && Set.of("greatest", "least").contains(call.name()));
+  }
+
   private static boolean mayHaveOtherText(Expression expression) {
-    boolean isConditional =
-        expression instanceof Expression.Case
-            || expression instanceof Expression.Coalesce
-            || (expression instanceof Expression.Call call
-                && Set.of("greatest", "least").contains(call.name()));
     return expression.type().containsType(DataType::isBlankPadded)
-        || (isConditional && expression.type().kind() == TypeKind.NUMERIC);
+        || (isConditional(expression) && expression.type().kind() == TypeKind.NUMERIC);
   }
 
   static boolean canReplace(StreamPlan stored, StreamPlan replacement) {

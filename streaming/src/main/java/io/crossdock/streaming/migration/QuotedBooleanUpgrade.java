@@ -64,10 +64,18 @@ final class QuotedBooleanUpgrade {
         plan.context());
   }
 
-  private static boolean isQuotedBoolean(Expression expression, PlanNode input) {
+  static boolean quotesBoolean(Expression.Call call) {
+    return QUOTING_FUNCTIONS.contains(call.name())
+        && call.arguments().getFirst().type().equals(DataType.BOOLEAN);
+  }
+
+  static boolean isCounting(AggregateCall call) {
+    return COUNTING_AGGREGATES.contains(call.name());
+  }
+
+  static boolean isQuotedBoolean(Expression expression, PlanNode input) {
     if (expression instanceof Expression.Call call) {
-      return QUOTING_FUNCTIONS.contains(call.name())
-          && call.arguments().getFirst().type().equals(DataType.BOOLEAN);
+      return quotesBoolean(call);
     }
     return input.findNodes(Project.class).stream()
         .anyMatch(project ->
@@ -82,7 +90,7 @@ final class QuotedBooleanUpgrade {
       AggregateCall call, Map<Expression, Column> encodedColumns) {
     Column encoded =
         call.arguments().size() == 1 ? encodedColumns.get(call.arguments().getFirst()) : null;
-    return encoded == null || !COUNTING_AGGREGATES.contains(call.name())
+    return encoded == null || !isCounting(call)
         ? call
         : new AggregateCall(
             call.output(),

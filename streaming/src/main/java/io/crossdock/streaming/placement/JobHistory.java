@@ -45,6 +45,7 @@ public final class JobHistory {
   private final BrokenLinks brokenLinks = new BrokenLinks();
   private final Map<String, String> publicationErrors = new HashMap<>();
   private final SmallOutputs smallOutputs = new SmallOutputs();
+  private final PackPolicy packPolicy = new PackPolicy();
   private final RetentionClock retentionClock = new RetentionClock();
   private final Map<String, NodeAddress> keyGroupOwners = new HashMap<>();
   private int consecutiveFailureCount;
@@ -62,6 +63,10 @@ public final class JobHistory {
 
   public SmallOutputs getSmallOutputs() {
     return smallOutputs;
+  }
+
+  public PackPolicy getPackPolicy() {
+    return packPolicy;
   }
 
   public RetentionClock getRetentionClock() {

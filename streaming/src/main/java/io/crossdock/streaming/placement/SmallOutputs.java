@@ -29,12 +29,7 @@ public final class SmallOutputs {
 
   private final Set<String> outputIds = new HashSet<>();
 
-  /** Returns true if jobs should pack the small files of their checkpoints. */
-  public static boolean needsPacks(MetadataView view) {
-    return FeatureFlag.CHECKPOINT_PACKS.isEnabled() && hasManyOutputs(view);
-  }
-
-  private static boolean hasManyOutputs(MetadataView view) {
+  static boolean hasManyOutputs(MetadataView view) {
     return view.list(StreamCatalog.OUTPUTS).values().stream()
             .filter(StreamOutput::isRunning)
             .count()

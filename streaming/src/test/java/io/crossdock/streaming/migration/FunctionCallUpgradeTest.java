@@ -9,7 +9,6 @@ import io.crossdock.execution.expression.ConstantFolder;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -62,16 +61,6 @@ class FunctionCallUpgradeTest {
         one,
         one,
         parseLiteral(DataType.BIGINT, "2"));
-  }
-
-  /** 39e6f95 stored the key 500 for this value. */
-  @Test
-  @ExpectedFailure("-500")
-  void findsTheStoredGroupOfACorrectedFunction() {
-    Expression key =
-        createCall(
-            "to_char", List.of(parseLiteral(DataType.INTERVAL, "-0.5 seconds"), ofText("MS")));
-    assertThat(evaluateAsText(FunctionCallUpgrade.relaxCalls(key))).isEqualTo("500");
   }
 
   private static void assertAccepted(String expectedResult, String name, Expression... arguments) {

@@ -56,6 +56,18 @@ public final class NumberText {
     return (isNegative ? -value : value) * Decimals.getPowerOfTen(scale - fractionDigits);
   }
 
+  /** Returns false only for text that no number type accepts, not even as NaN or infinity. */
+  public static boolean mayBeNumber(byte[] data, int start, int length) {
+    for (int i = start; i < start + length; i++) {
+      if ((data[i] < '0' || data[i] > '9')
+          && data[i] > ' '
+          && "+-.aefintyAEFINTY".indexOf(data[i]) < 0) {
+        return false;
+      }
+    }
+    return length > 0;
+  }
+
   /** Returns true if {@code value} is in the range of an integer type. */
   public static boolean fitsInteger(long value, DataType type) {
     return type.kind() == TypeKind.BIGINT

@@ -24,6 +24,10 @@ public final class Utf8 {
     return (long) WORDS.get(data, position);
   }
 
+  public static void writeWord(byte[] data, int position, long word) {
+    WORDS.set(data, position, word);
+  }
+
   public static boolean isContinuation(byte value) {
     return (value & 0xC0) == 0x80;
   }
@@ -55,6 +59,20 @@ public final class Utf8 {
       do {
         position++;
       } while (position < end && isContinuation(data[position]));
+    }
+    return position;
+  }
+
+  /**
+   * Returns the position of the last {@code count} code points, or {@code start} if there are
+   * fewer.
+   */
+  public static int findLastCodePoints(byte[] data, int start, int end, long count) {
+    int position = end;
+    for (long i = 0; i < count && position > start; i++) {
+      do {
+        position--;
+      } while (position > start && isContinuation(data[position]));
     }
     return position;
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param failureDomain workers with equal values do not hold each other's snapshot replicas: the
  *     host, or the worker's name in a local cluster
  * @param diskCacheBytes the limit of the copies of S3 objects in {@code dataDirectory}; 0 for none
+ * @param diskCacheGrowthBytes the further bytes that those copies may take while the disk has room
  * @param tlsContext encrypts the connections between nodes; null for none
  * @param batchShare the fraction of the CPU time that batch jobs get under a lasting load
  */
@@ -35,6 +36,7 @@ public record WorkerConfig(
     @Nullable S3Config s3,
     boolean isColumnCacheEnabled,
     long diskCacheBytes,
+    long diskCacheGrowthBytes,
     @Nullable SSLContext tlsContext,
     double batchShare) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
@@ -86,6 +88,7 @@ public record WorkerConfig(
         failureDomain,
         s3,
         isColumnCacheEnabled,
+        0,
         0,
         null,
         CpuScheduler.DEFAULT_BATCH_SHARE);

@@ -57,8 +57,6 @@ final class BuildQueue {
     EntrySpec spec = request.spec();
     if (queued.size() >= MAX_QUEUED_COUNT
         || failedSpecs.containsKey(spec)
-        || store.listEntries(StoredEntry.FileEntry.class).stream()
-            .anyMatch(entry -> entry.getSpec().coversSpec(spec))
         || Stream.concat(queued.stream(), running.stream())
             .anyMatch(other -> other.spec().coversSpec(spec))) {
       return;
@@ -106,6 +104,11 @@ final class BuildQueue {
   }
 
   private void runBuild(BuildEntry request) throws IOException {
+    // This check visits every entry, which would delay the network thread of addRequest.
+    if (store.listEntries(StoredEntry.FileEntry.class).stream()
+        .anyMatch(entry -> entry.getSpec().coversSpec(request.spec()))) {
+      return;
+    }
     EntryFile file = new EntryFile(store.createPath());
     boolean isStored = false;
     try {

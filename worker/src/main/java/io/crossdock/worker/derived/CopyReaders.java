@@ -18,8 +18,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 
 /**
  * Reads the sorted copies of this worker and of others. Every failure is a plain {@link
@@ -112,9 +112,9 @@ public final class CopyReaders implements CopyOpener {
     }
   }
 
-  /** Returns the locations of the copies of {@code sourcePaths} that this worker has read. */
-  List<String> listReadCopies(Set<String> sourcePaths) {
-    return List.copyOf(Maps.filterValues(sourcePathsByLocation, sourcePaths::contains).keySet());
+  /** Returns the locations of the copies that this worker has read of the matching files. */
+  List<String> listReadCopies(Predicate<String> pathFilter) {
+    return List.copyOf(Maps.filterValues(sourcePathsByLocation, pathFilter::test).keySet());
   }
 
   /** Returns the entry and records its use. */

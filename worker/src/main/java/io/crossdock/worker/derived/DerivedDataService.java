@@ -1,11 +1,13 @@
 package io.crossdock.worker.derived;
 
 import com.google.common.collect.Sets;
+import io.crossdock.protocol.EvictFiles;
 import io.crossdock.protocol.derived.DerivedMessage;
 import io.crossdock.protocol.derived.EntryReport;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
+import io.crossdock.storage.BlobLocations;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Connects a worker's derived data to the masters and to other workers. Thread-safe. */
@@ -125,18 +128,23 @@ public final class DerivedDataService implements AutoCloseable {
         List.copyOf(Sets.difference(knownIds, state.entryIds)));
   }
 
-  /** Deletes everything that was derived from the files at {@code locations}. Never blocks. */
-  public void evictFiles(List<String> locations) {
-    Set<String> paths = Set.copyOf(locations);
-    builds.cancelBuilds(spec -> paths.contains(spec.source().path()));
+  /** Deletes everything that was derived from the files of {@code message}. Never blocks. */
+  public void evictFiles(EvictFiles message) {
+    Set<String> locations = Set.copyOf(message.locations());
+    Predicate<String> isDeleted =
+        path ->
+            message.isIncomplete()
+                || BlobLocations.streamPrefixes(path).anyMatch(locations::contains);
+    builds.cancelBuilds(spec -> isDeleted.test(spec.source().path()));
     ioScheduler.run(
         IoClass.BATCH,
         () -> {
-          buckets.evictFiles(paths);
+          buckets.evictFiles(locations);
           store.deleteEntries(entry ->
               entry instanceof StoredEntry.FileEntry stored
-                  && paths.contains(stored.getSpec().source().path()));
-          List<String> copies = readers.listReadCopies(paths);
+                  ? isDeleted.test(stored.getSpec().source().path())
+                  : message.isIncomplete());
+          List<String> copies = readers.listReadCopies(isDeleted);
           if (!copies.isEmpty()) {
             connectors.evictFiles(copies);
           }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +24,11 @@ import org.slf4j.LoggerFactory;
  * The entries on this worker's disk, within a budget. Thread-safe. The methods that delete block.
  */
 public final class EntryStore {
+  private static final double ADMITTED_SPACE_SHARE = 1.0 / 3;
+
+  /** If a shuffle evicted buckets at once, their readers would shuffle and evict further ones. */
+  private static final double RETAINED_SPACE_SHARE = 2.0 / 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(EntryStore.class);
 
   /** Also bounds the life of an entry whose source file was deleted without a message. */
@@ -63,11 +69,17 @@ public final class EntryStore {
   final long limitBytes;
   private final Path directory;
   private final Ticker ticker;
+
+  /** The space that the disk cache yields on demand. */
+  private final LongSupplier reclaimableBytes;
+
   private final Map<String, Slot> slotsById = new ConcurrentHashMap<>();
   private final AtomicLong version = new AtomicLong();
 
   /** Deletes the entries of an earlier process, whose source files may have been erased since. */
-  public EntryStore(Path directory, long limitBytes, Ticker ticker) throws IOException {
+  public EntryStore(Path directory, long limitBytes, LongSupplier reclaimableBytes, Ticker ticker)
+      throws IOException {
+    this.reclaimableBytes = reclaimableBytes;
     this.directory = directory;
     this.limitBytes = limitBytes;
     this.ticker = ticker;
@@ -135,7 +147,10 @@ public final class EntryStore {
    * and deletes nothing, if they are too few.
    */
   synchronized boolean freeSpace(long sizeBytes, double gainRatio) {
-    long excessBytes = sizeBytes - getAvailableBytes();
+    return evictBytes(sizeBytes - getAvailableBytes(ADMITTED_SPACE_SHARE), gainRatio);
+  }
+
+  private synchronized boolean evictBytes(long excessBytes, double gainRatio) {
     if (excessBytes <= 0) {
       return true;
     }
@@ -156,19 +171,19 @@ public final class EntryStore {
     return excessBytes <= 0;
   }
 
-  /** Entries take at most a third of the space that shuffles, checkpoints and others leave. */
-  private long getAvailableBytes() {
+  /** {@code share} applies to the space that shuffles, checkpoints and others leave. */
+  private long getAvailableBytes(double share) {
     long usedBytes = slotsById.values().stream().mapToLong(slot -> slot.entry.getSizeBytes()).sum();
-    return Math.min(
-            limitBytes, (directory.toFile().getParentFile().getUsableSpace() + usedBytes) / 3)
-        - usedBytes;
+    long freeBytes =
+        directory.toFile().getParentFile().getUsableSpace() + reclaimableBytes.getAsLong();
+    return Math.min(limitBytes, (long) (share * (freeBytes + usedBytes))) - usedBytes;
   }
 
   /** Deletes idle entries, and what exceeds the budget. */
   void deleteObsoleteEntries() {
     deleteSlots(slot ->
         slot.getIdleNanos() > (slot.isReplaced ? REPLACED_TIMEOUT : IDLE_TIMEOUT).toNanos());
-    freeSpace(0, Double.POSITIVE_INFINITY);
+    evictBytes(-getAvailableBytes(RETAINED_SPACE_SHARE), Double.POSITIVE_INFINITY);
   }
 
   boolean isEmpty() {

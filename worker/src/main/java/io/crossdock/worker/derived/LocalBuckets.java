@@ -115,7 +115,8 @@ public final class LocalBuckets implements BucketStore {
   }
 
   private static boolean hasAnyFile(CopyPart part, Set<Long> pathHashes) {
-    return part.files().stream().anyMatch(file -> pathHashes.contains(file.pathHash()));
+    return part.files().stream().anyMatch(file -> pathHashes.contains(file.pathHash()))
+        || part.directoryHashes().stream().anyMatch(pathHashes::contains);
   }
 
   @Override
@@ -132,7 +133,7 @@ public final class LocalBuckets implements BucketStore {
     store.markReplaced(new BucketEntry(file, replicaBuckets));
   }
 
-  /** Deletes the buckets that have rows of the files at {@code paths}. Blocks. */
+  /** Deletes the buckets that have rows of the files at or below {@code paths}. Blocks. */
   synchronized void evictFiles(Set<String> paths) {
     Set<Long> pathHashes = paths.stream().map(FileId::hashPath).collect(Collectors.toSet());
     pathHashes.forEach(hash -> deletedPathHashes.put(hash, true));

@@ -1,6 +1,7 @@
 package io.crossdock.worker.stream;
 
 import io.crossdock.connectors.kafka.RecordChunk;
+import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.SourceDefinition;
@@ -13,8 +14,6 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.ScalarValue;
-import io.crossdock.vector.memory.MemoryClass;
-import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.vector.text.Utf8;
 import io.crossdock.worker.context.WorkerContext;
 import java.nio.charset.StandardCharsets;
@@ -29,17 +28,17 @@ final class ErrorAppender implements AutoCloseable {
   private static final String HEX_PREFIX = "\\x";
 
   private final FileAppender files;
-  private final MemoryReservation memory;
+
   private final PendingRowErrors rowErrors;
   private final RowBuffer rows =
       new RowBuffer(OutputSpec.ERROR_FIELDS.stream().map(DataType.Field::type).toList());
   private long bufferedBytes;
 
-  ErrorAppender(WorkerContext worker, OutputSpec spec, WriteTarget target) {
-    memory = worker.memoryPool().createReservation(MemoryClass.STREAM);
+  ErrorAppender(
+      WorkerContext worker, OutputSpec spec, WriteTarget target, OperatorContext context) {
     rowErrors =
         new PendingRowErrors(
-            memory,
+            context,
             (values, reason) ->
                 addRow(buildGroupRow(spec, values, reason), values.length() + reason.length()));
     files = new FileAppender(worker, target);
@@ -75,19 +74,20 @@ final class ErrorAppender implements AutoCloseable {
   }
 
   void addWaitStep(StepQueue steps) {
+    rowErrors.addInputStep(steps);
     files.addWaitStep(steps);
   }
 
-  /** See {@link FileAppender#finish}. */
-  CompletableFuture<List<WrittenFile>> finish() {
-    rowErrors.flushErrors();
-    flushRows();
-    return files.finish();
+  /** See {@link SinkAppender#addFinishSteps}. */
+  CompletableFuture<List<WrittenFile>> addFinishSteps(StepQueue steps) {
+    rowErrors.addWriteSteps(steps, () -> files.addWaitStep(steps));
+    steps.addAction(this::flushRows);
+    return files.addFinishStep(steps);
   }
 
   @Override
   public void close() {
-    Resources.closeAll(files, memory);
+    Resources.closeAll(files, rowErrors);
   }
 
   private void addRow(List<ScalarValue> values, int byteCount) {

@@ -66,6 +66,13 @@ final class FileAppender implements AutoCloseable {
   }
 
   /** Returns a future that completes when the files are durable. The appender is then closed. */
+  CompletableFuture<List<WrittenFile>> addFinishStep(StepQueue steps) {
+    CompletableFuture<CompletableFuture<List<WrittenFile>>> result = new CompletableFuture<>();
+    steps.addAction(() -> result.complete(finish()));
+    return result.thenCompose(writtenFiles -> writtenFiles);
+  }
+
+  /** Does at once what the step of {@link #addFinishStep} does. */
   CompletableFuture<List<WrittenFile>> finish() {
     TableWriter finishing = writer;
     if (finishing == null) {

@@ -41,7 +41,7 @@ final class JoinTables implements AutoCloseable {
   private final Map<PlanNode.Join, JoinTableBuilder> builders = new HashMap<>();
   private final Map<Integer, SplitOperatorFactory.BoundScan> scansById = new HashMap<>();
   private PlanNode plan;
-  private boolean hasDeferredConditions;
+  private boolean hasDeferredErrors;
   private StepQueue steps = new StepQueue();
   private List<CheckpointInterval.JoinedTable> newTables = List.of();
   private boolean hasNewTables;
@@ -101,12 +101,12 @@ final class JoinTables implements AutoCloseable {
       return future == null ? null : future.handle((_, _) -> true);
     } catch (RuntimeException e) {
       QueryException error = TaskFailures.toQueryException(Failures.unwrap(e));
-      if (hasDeferredConditions || !error.getSqlState().isDataError()) {
+      if (hasDeferredErrors || !error.getSqlState().isDataError()) {
         throw new JoinLoadException(loadCheckpointId, error);
       }
-      // Only after a failure, because the hash tables then need the columns of the conditions.
-      hasDeferredConditions = true;
-      plan = DeferredConditions.rewritePlan(plan);
+      // Only after a failure, because expressions are then evaluated twice.
+      hasDeferredErrors = true;
+      plan = DeferredErrors.rewritePlan(plan);
       close();
       steps = new StepQueue();
       addBuildSteps(Set.of());

@@ -221,6 +221,9 @@ final class KeyedTask extends StreamTask {
     if (changes != null) {
       requireNonNull(pipeline).addChanges(changes);
       pipelines.addFlushSteps(steps);
+    } else {
+      // An operator can report errors without emitting a row.
+      requireNonNull(pipeline).getErrors().addWaitStep(steps);
     }
     return null;
   }

@@ -38,11 +38,8 @@ final class SharedReader implements AutoCloseable {
   /** Merging two readers delays the one that is ahead by at most this many records. */
   private static final long MAX_MERGE_DISTANCE = 100_000;
 
-  /**
-   * The reader's queue, the consumer's records and its fetch buffers together, as a multiple of the
-   * largest of that many recent chunks.
-   */
-  private static final int BUFFERED_CHUNK_COUNT = 24;
+  /** The chunk, its decompressed batch and its decoded columns, as a multiple of the chunk. */
+  private static final int CHUNK_COPY_COUNT = 4;
 
   /**
    * Decoded records of one partition, valid until the next poll.
@@ -73,7 +70,6 @@ final class SharedReader implements AutoCloseable {
   private final boolean isBounded;
   private final CompletableFuture<?> startFuture;
   private boolean isCancelled;
-  private int smallerChunkCount;
 
   /** A bounded reader returns only the records that the topic has now. */
   SharedReader(DeployedJob job, List<EventPipeline> pipelines, boolean isBounded) {
@@ -196,11 +192,8 @@ final class SharedReader implements AutoCloseable {
     if (chunk == null) {
       return List.of();
     }
-    long bufferBytes = BUFFERED_CHUNK_COUNT * chunk.getPayloads().getRetainedBytes();
-    smallerChunkCount = bufferBytes < memory.getSizeBytes() ? smallerChunkCount + 1 : 0;
-    if (bufferBytes > memory.getSizeBytes() || smallerChunkCount >= BUFFERED_CHUNK_COUNT) {
-      memory.forceResize(bufferBytes);
-    }
+    memory.forceResize(
+        reader.estimateFetchedBytes() + CHUNK_COPY_COUNT * chunk.getPayloads().getRetainedBytes());
     return groups.stream().map(group -> decodeChunk(group, chunk)).toList();
   }
 

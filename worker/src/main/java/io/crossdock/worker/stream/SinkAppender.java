@@ -2,18 +2,13 @@ package io.crossdock.worker.stream;
 
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.Resources;
-import io.crossdock.execution.sort.SortOperator;
-import io.crossdock.execution.stream.Step;
 import io.crossdock.execution.stream.StepQueue;
-import io.crossdock.plan.Column;
-import io.crossdock.plan.SortKey;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.worker.context.WorkerContext;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +22,7 @@ final class SinkAppender implements AutoCloseable {
   private final FileAppender files;
   private final OperatorContext context;
   private final int[] tableColumnIndexes;
-  private final Queue<RowBatch> unsortedBatches = new ArrayDeque<>();
-  private @Nullable SortOperator sort;
+  private @Nullable IntervalSort sort;
 
   SinkAppender(WorkerContext worker, WriteTarget target, OperatorContext context) {
     this.context = context;
@@ -40,37 +34,24 @@ final class SinkAppender implements AutoCloseable {
     RowBatch remainingRows = files.appendInterleaved(batch, context.getWorkingSetBytes());
     if (remainingRows.rowCount() > 0) {
       sort = sort == null ? createSort(remainingRows) : sort;
-      unsortedBatches.add(remainingRows.copy());
+      sort.addRows(remainingRows);
     }
   }
 
   /** The columns of {@code rows} after those of the table are the partition values. */
-  private SortOperator createSort(RowBatch rows) {
-    List<Column> columns =
-        IntStream.range(0, rows.getColumnCount())
-            .mapToObj(index -> new Column(index, "column" + index, rows.getColumn(index).getType()))
-            .toList();
-    List<SortKey> keys =
-        columns.stream().skip(tableColumnIndexes.length).map(SortKey::ofAscending).toList();
-    return new SortOperator(columns, keys, false, Long.MAX_VALUE, context);
+  private IntervalSort createSort(RowBatch rows) {
+    return new IntervalSort(
+        rows.columns().stream().map(ColumnVector::getType).toList(),
+        tableColumnIndexes.length,
+        context);
   }
 
   /** Adds the steps that must follow calls of {@link #appendBatch}. */
   void addFlushSteps(StepQueue steps) {
-    SortOperator target = sort;
-    if (target != null) {
-      steps.addStep(Step.ofLoop(() -> advanceSort(target), target::getBlockingFuture));
+    if (sort != null) {
+      sort.addInputStep(steps);
     }
     files.addWaitStep(steps);
-  }
-
-  private boolean advanceSort(SortOperator target) {
-    if (!target.needsInput()) {
-      target.pollOutput();
-    } else if (!unsortedBatches.isEmpty()) {
-      target.addInput(unsortedBatches.remove());
-    }
-    return target.needsInput() && unsortedBatches.isEmpty();
   }
 
   /**
@@ -78,27 +59,19 @@ final class SinkAppender implements AutoCloseable {
    * completes when the files are durable.
    */
   CompletableFuture<List<WrittenFile>> addFinishSteps(StepQueue steps) {
-    SortOperator source = sort;
-    if (source != null) {
-      steps.addAction(source::finishInput);
-      steps.addStep(Step.ofLoop(() -> writeSortedRows(source, steps), source::getBlockingFuture));
+    if (sort != null) {
+      sort.addOutputSteps(
+          steps,
+          batch -> {
+            files.appendBatch(batch.selectColumns(tableColumnIndexes));
+            files.addWaitStep(steps);
+          });
     }
-    CompletableFuture<CompletableFuture<List<WrittenFile>>> result = new CompletableFuture<>();
     steps.addAction(() -> {
       Resources.closeAll(sort);
       sort = null;
-      result.complete(files.finish());
     });
-    return result.thenCompose(writtenFiles -> writtenFiles);
-  }
-
-  private boolean writeSortedRows(SortOperator source, StepQueue steps) {
-    RowBatch batch = source.pollOutput();
-    if (batch != null) {
-      files.appendBatch(batch.selectColumns(tableColumnIndexes));
-      files.addWaitStep(steps);
-    }
-    return source.isFinished();
+    return files.addFinishStep(steps);
   }
 
   @Override

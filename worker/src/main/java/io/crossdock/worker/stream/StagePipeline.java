@@ -124,7 +124,8 @@ final class StagePipeline implements AutoCloseable {
     files =
         new IntervalFiles(
             new SinkAppender(job.getWorker(), getIntervalTarget(spec.table()), context),
-            new ErrorAppender(job.getWorker(), spec, getIntervalTarget(spec.errorTable())));
+            new ErrorAppender(
+                job.getWorker(), spec, getIntervalTarget(spec.errorTable()), context));
     List<CheckpointInterval.JoinedTable> tables =
         next.changedTables().stream()
             .filter(table -> table.outputId().equals(getOutputId()))
@@ -182,7 +183,7 @@ final class StagePipeline implements AutoCloseable {
     CompletableFuture<List<WrittenFile>> rowFiles = output.rows().addFinishSteps(steps);
     steps.addAction(() -> files = null);
     return rowFiles.thenCombine(
-        output.errors().finish(),
+        output.errors().addFinishSteps(steps),
         (dataFiles, errorFiles) ->
             new StreamReport.AppendedFiles(getOutputId(), dataFiles, errorFiles));
   }

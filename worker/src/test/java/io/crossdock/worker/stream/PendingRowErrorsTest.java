@@ -2,19 +2,18 @@ package io.crossdock.worker.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.vector.memory.MemoryClass;
-import io.crossdock.vector.memory.MemoryPool;
-import io.crossdock.vector.memory.MemoryReservation;
+import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.execution.testing.TestContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PendingRowErrorsTest {
   private final List<String> payloads = new ArrayList<>();
-  private final MemoryReservation memory =
-      new MemoryPool(4 << 20).createReservation(MemoryClass.STREAM);
+  private final TestContext context = new TestContext(4 << 20, 1 << 20);
+  private final StepQueue steps = new StepQueue();
   private final PendingRowErrors errors =
-      new PendingRowErrors(memory, (payload, _) -> payloads.add(payload));
+      new PendingRowErrors(context, (payload, _) -> payloads.add(payload));
 
   @Test
   void retractionCancelsOnlyEarlierErrorsOfItsInterval() {
@@ -22,24 +21,44 @@ class PendingRowErrorsTest {
     addErrors("changed", -1, 1);
     addErrors("repeated", 1, 1, 1, -1);
     addErrors("weighted", 5, -1);
-    errors.flushErrors();
+    writeErrors();
     addErrors("changed", -1);
-    errors.flushErrors();
+    writeErrors();
     assertThat(payloads).containsExactly("changed", "repeated", "repeated", "weighted");
   }
 
   @Test
-  void writesErrorsThatExceedTheMemoryLimit() {
-    addErrors("x".repeat(2 << 20), 1);
-    assertThat(memory.getSizeBytes()).isGreaterThan(2 << 20);
-    addErrors("y".repeat(3 << 20), 1);
-    assertThat(payloads).hasSize(2);
-    assertThat(memory.getSizeBytes()).isZero();
+  void retractionCancelsErrorsThatExceedTheMemory() {
+    String padding = "x".repeat(1000);
+    for (int weight : new int[] {1, -1}) {
+      for (int i = weight > 0 ? 0 : 2; i < 20_000; i++) {
+        addErrors(i + padding, weight);
+      }
+    }
+    writeErrors();
+    assertThat(payloads).containsExactly(0 + padding, 1 + padding);
+    assertThat(context.getMetric("spilled_rows")).isPositive();
+    context.assertReleased();
+  }
+
+  private void writeErrors() {
+    errors.addWriteSteps(steps, () -> {});
+    runSteps();
+  }
+
+  private void runSteps() {
+    while (!steps.isEmpty()) {
+      if (steps.runStep() != null) {
+        context.completeWrites();
+      }
+    }
   }
 
   private void addErrors(String payload, long... weights) {
     for (long weight : weights) {
       errors.addError(payload, "division by zero", weight);
+      errors.addInputStep(steps);
+      runSteps();
     }
   }
 }

@@ -40,6 +40,11 @@ public final class PrimitiveExtremeAccumulator extends AbstractAccumulator {
     long[] greatest = keys;
     boolean[] isSet = hasValues;
     long mask = orderMask;
+    if (getGroupCount() == 1 && count > 0) {
+      greatest[0] = Math.max(greatest[0], findGreatestKey(values, mask, count));
+      isSet[0] = true;
+      return;
+    }
     for (int row = 0; row < count; row++) {
       long key = values[row] ^ mask;
       if (key >= greatest[groups[row]]) {
@@ -47,6 +52,14 @@ public final class PrimitiveExtremeAccumulator extends AbstractAccumulator {
         isSet[groups[row]] = true;
       }
     }
+  }
+
+  private static long findGreatestKey(long[] values, long mask, int count) {
+    long greatest = Long.MIN_VALUE;
+    for (int row = 0; row < count; row++) {
+      greatest = Math.max(greatest, values[row] ^ mask);
+    }
+    return greatest;
   }
 
   private long[] readValues(FlatVector column, int count) {

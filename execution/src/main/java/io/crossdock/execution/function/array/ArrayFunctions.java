@@ -6,7 +6,6 @@ import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
 import static io.crossdock.execution.function.kernel.Trait.ACCEPTS_NULL;
 import static io.crossdock.execution.function.kernel.Trait.INFALLIBLE;
 
-import com.google.common.base.Splitter;
 import io.crossdock.execution.function.cast.Casts;
 import io.crossdock.execution.function.cast.TypeCoercion;
 import io.crossdock.execution.function.comparison.QuantifiedComparisonKernel;
@@ -14,7 +13,6 @@ import io.crossdock.execution.function.datetime.DateTimeArithmetic;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.CallSite;
-import io.crossdock.execution.function.kernel.CancellableText;
 import io.crossdock.execution.function.kernel.Interval;
 import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.execution.function.kernel.KernelFactory;
@@ -123,7 +121,7 @@ public final class ArrayFunctions {
         .define(
             "string_to_array",
             "Splits at a delimiter. Fields that equal the third argument become NULL.")
-        .addRowFunction("text, text, text? -> text[]", ArrayFunctions::splitString, ACCEPTS_NULL);
+        .add("text, text, text? -> text[]", SplitKernel::new, ACCEPTS_NULL);
     table
         .define("map_keys", "The keys of a map.")
         .add(
@@ -401,26 +399,6 @@ public final class ArrayFunctions {
       TextBuffer.checkValueSize(joiner.length());
     }
     return joiner.toString();
-  }
-
-  private static @Nullable Object splitString(Arguments row) {
-    if (row.isNull(0)) {
-      return null;
-    }
-    String text = row.getString(0);
-    Stream<String> fields =
-        row.isNull(1) || text.isEmpty()
-            ? text.codePoints().mapToObj(Character::toString)
-            : row.getLength(1) == 0
-                ? Stream.of(text)
-                : Splitter.on(row.getString(1)).splitToStream(new CancellableText(text));
-    String nullText = row.getCount() == 3 && !row.isNull(2) ? row.getString(2) : null;
-    List<ScalarValue> elements = new ArrayList<>();
-    fields.forEachOrdered(field -> {
-      HeapGuard.checkCollectionSize(elements.size());
-      elements.add(field.equals(nullText) ? ScalarValue.ofNull() : ScalarValue.ofText(field));
-    });
-    return elements;
   }
 
   private static List<Object> generateNumbers(Arguments row) {

@@ -45,6 +45,7 @@ import io.crossdock.vector.ScaledDecimals;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.Dates;
+import io.crossdock.vector.text.NumberText;
 import io.crossdock.vector.text.TextBuffer;
 import io.crossdock.vector.text.TimeZones;
 import io.crossdock.vector.text.ValueText;
@@ -58,6 +59,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The kernels of the conversions that {@link TypeCoercion#canCast} allows. */
 public final class Casts {
@@ -86,6 +88,35 @@ public final class Casts {
       factory = InfiniteDates.requireFinite("a cast to time", factory);
     }
     return new BoundKernel(factory.createKernel(site), isDense ? Set.of(DENSE) : Set.of());
+  }
+
+  /**
+   * Returns a kernel that gives NULL instead of a data error, or null if the types have none. Such
+   * errors are frequent in dirty text, so these kernels avoid most exceptions.
+   */
+  public static @Nullable BoundKernel bindLenientKernel(
+      DataType from, DataType to, EvaluationContext context) {
+    if (from.isInteger() && to.isInteger()) {
+      return new BoundKernel(Casts::narrowIntegers, Set.of());
+    } else if (from.kind() != TypeKind.TEXT
+        || to.isNested()
+        || to.kind() == TypeKind.TEXT
+        || to.isJson()) {
+      return null;
+    }
+    CallSite site = new CallSite(List.of(new Column(0, "", from)), to, context);
+    return new BoundKernel(createParsingKernel(site, true), Set.of());
+  }
+
+  private static void narrowIntegers(FlatVector[] arguments, int rowCount, FlatVector result) {
+    for (int i = 0; i < rowCount; i++) {
+      long value = getLow(arguments[0], i);
+      if (NumberText.fitsInteger(value, result.getType())) {
+        Kernels.appendInteger(value, result);
+      } else {
+        result.appendNull();
+      }
+    }
   }
 
   /** Returns false only if every value of type {@code from} can be converted. */
@@ -125,7 +156,7 @@ public final class Casts {
       return _ -> Casts::trimPadding;
     }
     if (from.kind() == TypeKind.TEXT || to.kind() == TypeKind.JSONB) {
-      return Casts::createParsingKernel;
+      return site -> createParsingKernel(site, false);
     }
     if (to.kind() == TypeKind.TEXT) {
       return from.kind() == TypeKind.BOOLEAN
@@ -395,7 +426,8 @@ public final class Casts {
     return value.longValue();
   }
 
-  private static Kernel createParsingKernel(CallSite site) {
+  private static Kernel createParsingKernel(CallSite site, boolean isLenient) {
+    boolean skipsNonNumbers = isLenient && site.resultType().isNumber();
     ZoneId zone = site.getZone();
     boolean isDateTime = TypeCoercion.canCastImplicitly(site.resultType(), DataType.TIMESTAMPTZ);
     return (arguments, rowCount, result) -> {
@@ -403,11 +435,23 @@ public final class Casts {
       for (int i = 0; i < rowCount; i++) {
         int start = input.getStarts()[i];
         int length = input.getLengths()[i];
-        if (isDateTime && length > 0 && input.getData()[start] > '9') {
-          ValueText.parse(site.resultType(), replaceRelativeTime(input.getString(i), site), zone)
-              .appendTo(result);
-        } else {
-          ValueText.appendParsed(input.getData(), start, length, zone, result);
+        if (skipsNonNumbers && !NumberText.mayBeNumber(input.getData(), start, length)) {
+          result.appendNull();
+          continue;
+        }
+        try {
+          if (isDateTime && length > 0 && input.getData()[start] > '9') {
+            ValueText.parse(site.resultType(), replaceRelativeTime(input.getString(i), site), zone)
+                .appendTo(result);
+          } else {
+            ValueText.appendParsed(input.getData(), start, length, zone, result);
+          }
+        } catch (QueryException failure) {
+          if (!isLenient || !failure.getSqlState().isDataError()) {
+            throw failure;
+          }
+          result.resize(i);
+          result.appendNull();
         }
       }
     };

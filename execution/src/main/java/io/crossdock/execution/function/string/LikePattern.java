@@ -7,6 +7,7 @@ import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.CallSite;
 import io.crossdock.execution.function.kernel.Kernel;
+import io.crossdock.plan.Expression;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.DataType;
@@ -17,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A compiled {@code LIKE} pattern: the segments between {@code %} wildcards, each matched at its
@@ -67,6 +69,16 @@ public final class LikePattern {
         .define(
             "ilike, ~~*", "`string ILIKE pattern [ESCAPE character]`: `LIKE` that ignores case.")
         .add(signature, site -> createKernel(site, true));
+  }
+
+  /** Returns true for a LIKE or ILIKE whose constant pattern cannot end in an incomplete escape. */
+  public static boolean hasValidPattern(Expression.Call call) {
+    if (call.arguments().size() != 2
+        || !Set.of("like", "~~", "ilike", "~~*").contains(call.name())) {
+      return false;
+    }
+    String pattern = CallSite.findConstantText(call.arguments().get(1));
+    return pattern != null && !pattern.endsWith("\\");
   }
 
   /** Returns the code point of an {@code ESCAPE} clause, or -1 if it is empty. */

@@ -111,8 +111,10 @@ public final class StringFunctions {
             sliceRows(row -> {
               long count = Math.max(row.getLong(1), -Long.MAX_VALUE);
               return packRange(
-                  skipCharacters(
-                      row, row.getStart(0), count < 0 ? -count : countCharacters(row) - count),
+                  count < 0
+                      ? skipCharacters(row, row.getStart(0), -count)
+                      : Utf8.findLastCodePoints(
+                          row.getData(0), row.getStart(0), row.getEnd(0), count),
                   row.getEnd(0));
             }),
             INFALLIBLE);
@@ -149,22 +151,17 @@ public final class StringFunctions {
   }
 
   static void convertCase(BytesVector input, int rowCount, boolean toUpper, BytesVector output) {
-    byte[] data = input.getData();
-    int firstLetter = toUpper ? 'a' : 'A';
     for (int i = 0; i < rowCount; i++) {
       int start = input.getStarts()[i];
       int length = input.getLengths()[i];
-      if (!Utf8.isAscii(data, start, start + length)) {
-        output.appendString(convertCase(input.getString(i), toUpper));
-        continue;
-      }
       int target = output.allocateData(length);
-      byte[] converted = output.getData();
-      for (int j = 0; j < length; j++) {
-        byte value = data[start + j];
-        converted[target + j] = (byte) (value ^ ((char) (value - firstLetter) < 26 ? 0x20 : 0));
+      if (CaseConverter.tryConvert(
+          input.getData(), start, length, toUpper, output.getData(), target)) {
+        output.appendView(target, length);
+      } else {
+        output.releaseData(length);
+        output.appendString(convertCase(input.getString(i), toUpper));
       }
-      output.appendView(target, length);
     }
   }
 

@@ -85,7 +85,18 @@ public final class StatementAuthorizer {
           Statement.DropResourceGroup _,
           Statement.AssignResourceGroup _ ->
           access.checkSuperuser("change or assign a resource group");
-      case Statement.ChangeOwner change -> checkOwner(change.kind(), change.name());
+      case Statement.ChangeOwner change -> {
+        checkOwner(change.kind(), change.name());
+        access.checkAssumable(change.ownerName());
+        if (change.kind() != ObjectKind.SCHEMA && !access.canActAs(null)) {
+          findRelation(change.name())
+              .ifPresent(relation ->
+                  new AccessControl(scope.transaction(), change.ownerName())
+                      .checkSchema(relation.schemaName(), Privilege.CREATE));
+        }
+      }
+      case Statement.RefreshView refresh ->
+          checkOwner(ObjectKind.MATERIALIZED_VIEW, refresh.name());
       case Statement.AlterDefaultPrivileges _ ->
           access.checkAnyPrivilege("alter default privileges");
       case Statement.FinalizeUpgrade _ -> access.checkSuperuser("finalize an upgrade");

@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Stages the statements that create, drop and rename schemas, tables and views. */
@@ -59,6 +60,29 @@ public final class CatalogStatements {
   /** Stages the entry of a new table, whose directory is deleted unless the transaction commits. */
   public static void stageTable(
       Relation table, boolean ifNotExists, StatementScope scope, SqlTransaction transaction) {
+    stageTable(
+        table,
+        scope,
+        transaction,
+        view -> {
+          boolean isCreated =
+              checkCreatable(
+                  new QualifiedName(table.schemaName(), table.name()),
+                  ifNotExists,
+                  scope.withTransaction(view));
+          if (isCreated) {
+            Relations.createRelation(view, table);
+          }
+          return isCreated;
+        });
+  }
+
+  /** {@code publisher} stores the entry of {@code table}, or returns false to discard the table. */
+  static void stageTable(
+      Relation table,
+      StatementScope scope,
+      SqlTransaction transaction,
+      Predicate<MetadataTransaction> publisher) {
     transaction.beginWrite(
         table.id(), scope.services().createIntent(requireNonNull(table.directory()), null));
     transaction.refreshView();
@@ -69,11 +93,7 @@ public final class CatalogStatements {
             "could not create table \"%s\": its master lost contact with the others"
                 .formatted(table.name()));
       }
-      if (checkCreatable(
-          new QualifiedName(table.schemaName(), table.name()),
-          ifNotExists,
-          scope.withTransaction(view))) {
-        Relations.createRelation(view, table);
+      if (publisher.test(view)) {
         view.remove(WriteIntent.KEYSPACE, table.id());
       } else {
         WriteIntent.abortWrite(view, table.id());

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
-import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.catalog.DefaultGrant;
 import io.crossdock.metastore.catalog.Relation;
@@ -26,7 +25,7 @@ public final class OwnerStatements {
   /** Requires that the user owns the object. */
   public static void changeOwner(Statement.ChangeOwner change, StatementScope scope) {
     MetadataTransaction transaction = scope.transaction();
-    String ownerName = checkMembership(change.ownerName(), scope);
+    String ownerName = change.ownerName();
     String name = change.name().name();
     if (change.kind() == ObjectKind.SCHEMA) {
       Relations.checkSchemaExists(transaction, name);
@@ -43,10 +42,6 @@ public final class OwnerStatements {
     checkPermanent(relation.schemaName());
     relation.checkKind(change.kind() == ObjectKind.VIEW ? Relation.Kind.VIEW : Relation.Kind.TABLE);
     relation.checkNotMaintained();
-    if (!scope.getAccessControl().canActAs(null)) {
-      new AccessControl(transaction, ownerName)
-          .checkSchema(relation.schemaName(), Privilege.CREATE);
-    }
     if (relation.kind() == Relation.Kind.VIEW) {
       List<QualifiedName> streamNames =
           DependencyChecks.listDependentOutputs(transaction, relation);
@@ -61,8 +56,8 @@ public final class OwnerStatements {
   }
 
   public static void changeDefaults(Statement.AlterDefaultPrivileges change, StatementScope scope) {
-    String ownerName =
-        checkMembership(requireNonNullElse(change.ownerName(), scope.userName()), scope);
+    String ownerName = requireNonNullElse(change.ownerName(), scope.userName());
+    scope.getAccessControl().checkAssumable(ownerName);
     if (change.schemaName() != null) {
       Relations.checkSchemaExists(scope.transaction(), change.schemaName());
     }
@@ -79,11 +74,6 @@ public final class OwnerStatements {
         }
       }
     }
-  }
-
-  private static String checkMembership(String roleName, StatementScope scope) {
-    scope.getAccessControl().checkAssumable(roleName);
-    return roleName;
   }
 
   private static void checkPermanent(String schemaName) {

@@ -117,6 +117,20 @@ public final class TableReplacement {
     return table.withOwnerName(replaced.ownerName());
   }
 
+  /** Replaces the table {@code name} by the new {@code table}. The user must own it. */
+  public static void stageReplacement(
+      QualifiedName name, Relation table, StatementScope scope, SqlTransaction transaction) {
+    CatalogStatements.stageTable(
+        table,
+        scope,
+        transaction,
+        view -> {
+          Relations.putRelation(
+              view, replaceTable(view, scope.withTransaction(view).getWritableTable(name), table));
+          return true;
+        });
+  }
+
   private static void checkReplaceable(MetadataTransaction transaction, Relation table) {
     table.checkKind(Relation.Kind.TABLE);
     table.checkNotMaintained();

@@ -27,6 +27,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Finds the relations that views read, and applies RESTRICT and CASCADE to those views. */
 public final class ViewDependencies {
@@ -49,7 +50,15 @@ public final class ViewDependencies {
             scope.getEvaluationContext().timeZone(),
             query.operations(),
             resolver.getResolvedInputs(),
-            true));
+            true,
+            resolver.getResolvedInputs().stream()
+                .flatMap(input ->
+                    Relations.findRelation(
+                        scope.transaction(), input.schemaName(), input.writtenName().name())
+                        .stream())
+                .map(Relation::id)
+                .distinct()
+                .toList()));
   }
 
   /** Without RESTRICT or CASCADE the views remain, and read the next relation of the same name. */
@@ -60,6 +69,15 @@ public final class ViewDependencies {
   /** Drops the views that depend on the relations of {@code drop}, or for RESTRICT throws 2BP01. */
   public static void dropDependentViews(Statement.Drop drop, StatementScope scope) {
     ListMultimap<QualifiedName, Relation> viewsByInput = indexViewsByInput(scope);
+    ListMultimap<String, Relation> viewsByInputId =
+        indexViews(
+            scope,
+            view ->
+                scope
+                    .transaction()
+                    .get(ViewBinding.KEYSPACE, view.id())
+                    .map(ViewBinding::inputIds)
+                    .orElse(List.of()));
     Deque<Relation> pendingRelations = new ArrayDeque<>();
     for (QualifiedName name : drop.names()) {
       Relations.findRelation(scope.transaction(), scope.resolveSchema(name), name.name())
@@ -69,9 +87,14 @@ public final class ViewDependencies {
         new HashSet<>(pendingRelations.stream().map(ViewDependencies::getName).toList());
     while (!pendingRelations.isEmpty()) {
       Relation relation = pendingRelations.remove();
-      List<Relation> views = viewsByInput.get(getName(relation));
+      List<Relation> views = new ArrayList<>(viewsByInput.get(getName(relation)));
       if (drop.isRestrict()) {
         checkNoDependents(relation, views, droppedNames, scope);
+      } else {
+        // dbt renames a model, drops it, and assumes that its views are gone, as in PostgreSQL.
+        viewsByInputId.get(relation.id()).stream()
+            .filter(view -> view.ownerName().equals(relation.ownerName()))
+            .forEach(views::add);
       }
       for (Relation view : views) {
         if (droppedNames.add(getName(view))) {
@@ -88,11 +111,17 @@ public final class ViewDependencies {
   }
 
   private static ListMultimap<QualifiedName, Relation> indexViewsByInput(StatementScope scope) {
-    ListMultimap<QualifiedName, Relation> viewsByInput = ArrayListMultimap.create();
+    return indexViews(
+        scope,
+        view -> findInputs(view, scope).stream().map(ViewBinding.Input::qualifyName).toList());
+  }
+
+  private static <K> ListMultimap<K, Relation> indexViews(
+      StatementScope scope, Function<Relation, List<K>> inputLister) {
+    ListMultimap<K, Relation> viewsByInput = ArrayListMultimap.create();
     for (Relation relation : scope.transaction().list(Relations.KEYSPACE).values()) {
       if (relation.kind() == Relation.Kind.VIEW) {
-        findInputs(relation, scope)
-            .forEach(input -> viewsByInput.put(input.qualifyName(), relation));
+        inputLister.apply(relation).forEach(input -> viewsByInput.put(input, relation));
       }
     }
     return viewsByInput;

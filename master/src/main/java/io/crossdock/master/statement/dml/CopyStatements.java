@@ -120,12 +120,19 @@ public final class CopyStatements {
         false);
   }
 
-  /** Keeps all digits of a number whose column has an inferred scale, which must not round it. */
+  /**
+   * Keeps all digits of a number whose column has an inferred scale, which must not round it. A
+   * reader rounds no time, so its column declares no precision, and the insert rounds it.
+   */
   private static TableColumn createScanColumn(TableColumn column) {
-    return column.modifier() != null && column.modifier().hasInferredScale()
-        ? TableColumn.of(column.name(), DataType.NUMERIC, column.nullable())
-            .withModifier(column.modifier())
-        : column;
+    if (column.modifier() != null && column.modifier().hasInferredScale()) {
+      return TableColumn.of(column.name(), DataType.NUMERIC, column.nullable())
+          .withModifier(column.modifier());
+    }
+    return switch (column.type().kind()) {
+      case TIME, TIMESTAMP, TIMESTAMPTZ -> column.withModifier(null);
+      default -> column;
+    };
   }
 
   private static List<TableColumn> findColumns(Statement.CopyFrom copy, StatementScope scope) {

@@ -41,11 +41,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the planner's names against a statement's view of the metadata. */
 public final class CatalogResolver implements PostgresCatalog.SessionView {
+  /** A qualified column, or Flink's processing time. */
+  private static final Pattern ROW_TIME_PATTERN =
+      Pattern.compile("(?i)[a-z_\"][\\w\"]*\\.[\\w\"]+|proctime\\(\\)");
+
   /**
    * Bound while a view is planned for its columns, since the view can read the catalog of columns.
    */
@@ -204,6 +209,10 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
           name,
           expressionSql,
           Relations.getRelation(scope.transaction(), resolveSchema(name), name.name()));
+    }
+    if (isTimestamp && ROW_TIME_PATTERN.matcher(expressionSql).matches()) {
+      throw QueryException.createUnsupported(
+          "a temporal join with FOR SYSTEM_TIME AS OF; use a plain join for the current rows, or a LATERAL subquery with ORDER BY and LIMIT 1");
     }
     TableVersions.Version version =
         new TableVersions(getVersionedTable(name), scope)

@@ -107,6 +107,14 @@ final class StreamStatements {
         renameObject(rename.kind(), resolveName(rename.name()), rename.newName());
         yield "ALTER " + formatKind(rename.kind());
       }
+      case Statement.ChangeOwner change -> {
+        StreamOutput view = getOutput(resolveName(change.name()), change.kind());
+        if (!view.ownerName().equals(change.ownerName())) {
+          changeTableOwners(view, change.ownerName());
+          changeOwner(view, change.ownerName());
+        }
+        yield "ALTER MATERIALIZED VIEW";
+      }
       case Statement.SwapViews swap -> {
         swapViews(resolveName(swap.name()), resolveName(swap.otherName()), swap.isForced());
         yield "ALTER MATERIALIZED VIEW";
@@ -407,7 +415,7 @@ final class StreamStatements {
   private void changeOwner(StreamOutput output, String ownerName) {
     if (output.usesCurrentUser()) {
       throw QueryException.createUnsupported(
-          "SWAP that changes the owner of a view whose query uses current_user: its rows are computed for role \"%s\", not \"%s\"; create both views as one role"
+          "changing the owner of a view whose query uses current_user: its rows are computed for role \"%s\", not \"%s\""
               .formatted(output.ownerName(), ownerName));
     }
     putOutput(DependencyChecks.changeOwner(transaction, output, ownerName));

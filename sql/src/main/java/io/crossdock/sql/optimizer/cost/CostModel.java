@@ -1,5 +1,6 @@
 package io.crossdock.sql.optimizer.cost;
 
+import com.google.common.primitives.Doubles;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.table.CopyPart;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
@@ -29,6 +30,7 @@ public final class CostModel {
   private static final double NETWORK_BYTE_COST = 0.5;
 
   private static final double CACHED_BUILD_ROW_COUNT = 2e6;
+  private static final double LONG_BUILD_ROW_COUNT = 500_000;
   private static final double HASH_ENTRY_BYTES = 24;
   private static final long MAX_BROADCAST_BYTES = 512L << 20;
   private static final long CACHE_PARTITION_BYTES = 4L << 20;
@@ -57,6 +59,12 @@ public final class CostModel {
   private static final int CORE_BYTES_PER_PARTITION = 32 << 10;
 
   private static final int MIN_PARTITION_LIMIT = 256;
+
+  /** This much input pays for a task on a further worker. */
+  private static final long MIN_WORKER_PARTITION_BYTES = 256 << 10;
+
+  /** Workers cache the hash table of a small table, so that several executions share its cost. */
+  private static final double EXECUTIONS_PER_CACHED_BUILD = 4;
 
   private final OptimizerSettings settings;
 
@@ -101,11 +109,14 @@ public final class CostModel {
                 Math.min(byteCount / SHARED_CACHE_PARTITION_BYTES, MIN_PARTITION_LIMIT)));
     // The coordinator merges partitions that turn out small, so the minimum allows for a low
     // estimate.
-    int minimum = Math.min(settings.coreCount(), 64);
+    int minimum = Math.min(settings.coreCount(), SINGLE_PASS_PARTITION_COUNT);
+    double forWidth =
+        Math.min(
+            byteCount / MIN_WORKER_PARTITION_BYTES, settings.workerCount() / minimum * minimum);
     return (int)
         Math.min(
             Math.max(coreMemoryBytes / CORE_BYTES_PER_PARTITION, MIN_PARTITION_LIMIT),
-            minimum * Math.ceil(Math.max(1, Math.max(forMemory, forCache) / minimum)));
+            minimum * Math.ceil(Math.max(1, Doubles.max(forMemory, forCache, forWidth) / minimum)));
   }
 
   /** Returns true if the partial results are too few to be worth a parallel final step. */
@@ -223,10 +234,14 @@ public final class CostModel {
     // Every worker builds the table on one core, while its other cores wait or run other jobs.
     // A large table also misses the CPU cache, which the partitions of a shuffle do not.
     boolean isLarge = build.rowCount() > CACHED_BUILD_ROW_COUNT;
-    double cacheFactor = isLarge ? 2 : 1;
-    // The network cost of a shuffle counts every core that waits, so that of a long build must too.
-    double occupiedCoreCount =
-        settings.coreCount() / (isLarge && settings.hostCount() > 1 ? 1.0 : 4.0);
+    double cacheFactor =
+        isLarge
+            ? 2
+            : isScannedLocally && settings.hostCount() > 1 ? 1 / EXECUTIONS_PER_CACHED_BUILD : 1;
+    // A shuffle uses every core, so a long build counts every core that waits. A short one overlaps
+    // other stages, and that of a local scan is often cached.
+    boolean isLong = isLarge || (!isScannedLocally && build.rowCount() > LONG_BUILD_ROW_COUNT);
+    double occupiedCoreCount = settings.coreCount() / (isLong ? 1.0 : 4.0);
     return getBuildCost(build) * cacheFactor * Math.max(settings.workerCount(), occupiedCoreCount)
         + (isScannedLocally ? 0 : settings.workerCount() * getNetworkCost(build));
   }

@@ -46,6 +46,12 @@ public final class AggregationPushdown {
   /** The estimates are rough, so a plan must be clearly cheaper to replace the plain one. */
   private static final double MAX_RELATIVE_COST = 0.7;
 
+  /** The states of more groups miss the CPU cache for most rows. */
+  private static final double MAX_CACHED_GROUP_COUNT = 250_000;
+
+  /** A join keeps a column of this many distinct strings in at most two bytes per row. */
+  private static final double MAX_ENCODED_GROUP_COUNT = 4096;
+
   /** Their states are small, and their partial step raises no error for a group that is dropped. */
   private static final Set<String> MOVABLE_FUNCTIONS =
       Set.of(
@@ -172,6 +178,7 @@ public final class AggregationPushdown {
       if (!lowerKeys.isEmpty()
           && rowCount > CostModel.SINGLE_TASK_ROW_COUNT
           && lowerKeys.stream().allMatch(Column::hasExactEquality)
+          && !prefersLookups(position, estimator.getEstimate(input).getGroupCount(keys))
           && cost < MAX_RELATIVE_COST * upperCost
           && upperCost - cost > bestSaving) {
         best = position;
@@ -189,6 +196,30 @@ public final class AggregationPushdown {
     return new States(
         new Aggregate(states.node(), keys, states.calls(), AggregateStep.INTERMEDIATE),
         states.calls());
+  }
+
+  /**
+   * Returns true below the only join, if that looks up a few groups in a large broadcast dimension.
+   * The lookup touches far fewer cache lines than the states of the dimension's keys would.
+   */
+  private boolean prefersLookups(Position position, double resultGroupCount) {
+    Position parent = requireNonNull(position.parent());
+    for (Position upper = parent.parent(); upper != null; upper = upper.parent()) {
+      if (!(upper.node() instanceof Project project)
+          || !project.input().getOutputColumns().containsAll(upper.keys())) {
+        return false;
+      }
+    }
+    return parent.node() instanceof Join join
+        && join.left() == position.node()
+        && join.filter() == null
+        && resultGroupCount <= MAX_ENCODED_GROUP_COUNT
+        && estimator.getRowCount(join.right()) > MAX_CACHED_GROUP_COUNT
+        && estimator.getEstimate(join.left()).getGroupCount(List.copyOf(position.keys()))
+            > MAX_CACHED_GROUP_COUNT
+        && estimator.getRowCount(join) < 2 * estimator.getRowCount(join.left())
+        && costModel.prefersBroadcast(
+            estimator.getSize(join.left()), estimator.getSize(join.right()), false, false);
   }
 
   /** Returns the part of the rows at {@code position} that the runtime filter of a join leaves. */

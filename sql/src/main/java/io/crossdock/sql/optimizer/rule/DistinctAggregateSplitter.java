@@ -3,25 +3,18 @@ package io.crossdock.sql.optimizer.rule;
 import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.AggregateCall;
-import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
-import io.crossdock.sql.decorrelation.LogicalNodes;
-import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
 import io.crossdock.sql.optimizer.cost.CostModel;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.PhysicalType;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -61,18 +54,16 @@ public final class DistinctAggregateSplitter {
         callsByArguments.size() > 1
             && callsByArguments.size() <= MAX_SCAN_COUNT
             && isCheapScan(aggregate.input())
-            && aggregate.calls().stream().allMatch(DistinctAggregateSplitter::hasCombinableResult)
+            && aggregate.calls().stream()
+                .allMatch(call -> AggregateRegistry.resolve(call).isMergeable())
+            && aggregate.calls().stream().allMatch(AggregateBranches::hasCombinableResult)
             && estimator.getRowCount(aggregate.input())
                 > Math.max(
                     CostModel.SINGLE_TASK_ROW_COUNT,
                     MIN_SELECTED_FRACTION * estimator.countScannedRows(aggregate.input()));
-    return isBeneficial ? splitCalls(aggregate, callsByArguments.values()) : node;
-  }
-
-  private static boolean hasCombinableResult(AggregateCall call) {
-    DataType type = call.output().type();
-    return AggregateRegistry.resolve(call).isMergeable()
-        && AggregateRegistry.resolve("any_value", List.of(type)).resultType().equals(type);
+    return isBeneficial
+        ? AggregateBranches.splitCalls(aggregate, callsByArguments.values(), ids)
+        : node;
   }
 
   private static boolean isCheapScan(PlanNode node) {
@@ -97,39 +88,5 @@ public final class DistinctAggregateSplitter {
                 node instanceof Expression.Call
                     && Expressions.findColumns(node).stream()
                         .anyMatch(column -> column.type().getPhysicalType() == PhysicalType.BYTES));
-  }
-
-  /** Each branch returns its own results, and NULL for those of the others. */
-  private PlanNode splitCalls(
-      PlanNode.Aggregate aggregate, Collection<List<AggregateCall>> callLists) {
-    List<Column> outputs = aggregate.getOutputColumns();
-    List<PlanNode> branches = new ArrayList<>();
-    for (List<AggregateCall> calls : callLists) {
-      PlanCopier copier = new PlanCopier(ids);
-      PlanNode original =
-          LogicalNodes.createAggregate(aggregate.input(), aggregate.groupKeys(), calls);
-      PlanNode copy = copier.copyPlan(original);
-      Set<Column> computed = Plans.getOutputSet(original);
-      branches.add(
-          new PlanNode.Project(
-              copy,
-              outputs.stream()
-                  .map(column ->
-                      new PlanNode.Assignment(
-                          ids.createColumn(column.name(), column.type()),
-                          computed.contains(column)
-                              ? copier.getCopy(column)
-                              : Expression.Literal.ofNull(column.type())))
-                  .toList()));
-    }
-    List<Column> unionColumns = new ArrayList<>(aggregate.groupKeys());
-    List<AggregateCall> combiningCalls = new ArrayList<>();
-    for (AggregateCall call : aggregate.calls()) {
-      unionColumns.add(ids.createColumn(call.output().name(), call.output().type()));
-      combiningCalls.add(
-          AggregateCall.of(call.output(), "any_value", List.of(unionColumns.getLast())));
-    }
-    return LogicalNodes.createAggregate(
-        new PlanNode.UnionAll(branches, unionColumns), aggregate.groupKeys(), combiningCalls);
   }
 }

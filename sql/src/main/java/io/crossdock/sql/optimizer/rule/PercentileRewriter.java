@@ -12,8 +12,11 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.Aggregate;
 import io.crossdock.plan.PlanNode.Assignment;
 import io.crossdock.plan.SortKey;
+import io.crossdock.sql.decorrelation.Repeatability;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.cost.CardinalityEstimator;
+import io.crossdock.sql.optimizer.cost.CostModel;
+import io.crossdock.sql.optimizer.cost.Estimate;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.vector.DataType;
@@ -24,22 +27,36 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans percentiles with constant fractions. Fixed-width values that fit in memory are collected in
- * a mergeable aggregate. Others use {@link PercentileWindows}, which spill.
+ * Plans percentiles with constant fractions. Values that repeat often are reduced to {@link
+ * ValueCounts}. Other fixed-width values that fit in memory are collected in a mergeable aggregate.
+ * The rest, and the counts, use {@link PercentileWindows}, which spill.
  */
 public final class PercentileRewriter {
   /** Arrays that grow need five times their contents, and other jobs share the pool. */
   private static final int POOL_BYTES_PER_VALUE = 16 * Long.BYTES;
 
+  /** Sorting a row costs about as much as counting this many. */
+  private static final int MIN_ROWS_PER_COUNT = 16;
+
+  /** The results of {@code order_bucket} for values within a factor of 16. */
+  private static final int BUCKETS_PER_GROUP = 1024;
+
+  private static final int MAX_SCAN_COUNT = 8;
+
   private static final Set<PhysicalType> SELECTABLE_TYPES =
       Set.of(PhysicalType.INT, PhysicalType.LONG, PhysicalType.DOUBLE);
 
   /** The ordered values that one or more percentiles read. */
-  record Input(SortKey order, @Nullable Column filter) {}
+  record Input(SortKey order, @Nullable Column filter) {
+    static Input of(AggregateCall call) {
+      return new Input(call.sortKeys().getFirst(), call.filter());
+    }
+  }
 
   /** One scalar result. */
   record Percentile(Column output, String name, Literal fraction) {
@@ -65,6 +82,97 @@ public final class PercentileRewriter {
         .anyMatch(call -> call.name().equals(AggregateRegistry.SELECT_PERCENTILES));
   }
 
+  /**
+   * Scans an input several times if its percentiles would otherwise sort all rows. Requires a plan
+   * whose joins are not planned.
+   */
+  public PlanNode repeatLargeInputs(PlanNode plan) {
+    return narrowToBuckets(separateCountedCalls(plan));
+  }
+
+  /** Gives the percentiles of each input that can be counted an aggregation of their own. */
+  private PlanNode separateCountedCalls(PlanNode plan) {
+    PlanNode node = Plans.mapChangedInputs(plan, this::separateCountedCalls);
+    if (!(node instanceof Aggregate aggregate)) {
+      return node;
+    }
+    Map<Optional<Input>, List<AggregateCall>> callsByInput = new LinkedHashMap<>();
+    for (AggregateCall call : aggregate.calls()) {
+      boolean isCounted =
+          !splitCall(call, new ArrayList<>()).isEmpty()
+              && (prefersCounts(aggregate, Input.of(call))
+                  || prefersBuckets(aggregate, Input.of(call)));
+      callsByInput
+          .computeIfAbsent(
+              isCounted ? Optional.of(Input.of(call)) : Optional.empty(), _ -> new ArrayList<>())
+          .add(call);
+    }
+    return callsByInput.size() > 1
+            && callsByInput.size() <= MAX_SCAN_COUNT
+            && isWorthRepeating(aggregate, callsByInput.size())
+            && aggregate.calls().stream().allMatch(AggregateBranches::hasCombinableResult)
+        ? AggregateBranches.splitCalls(aggregate, callsByInput.values(), ids)
+        : node;
+  }
+
+  private boolean isWorthRepeating(Aggregate aggregate, int columnCount) {
+    return !(settings.isEnabled(Rewrite.PERCENTILE_SELECTION)
+            && fitsMemory(aggregate.input(), columnCount))
+        && Repeatability.isRepeatable(aggregate.input())
+        && aggregate.findNodes(PlanNode.ExchangeRead.class).isEmpty()
+        && aggregate.groupKeys().stream().allMatch(Column::hasExactEquality);
+  }
+
+  /** Plans the aggregations that have only percentiles of one input with many distinct values. */
+  private PlanNode narrowToBuckets(PlanNode plan) {
+    PlanNode node = Plans.mapChangedInputs(plan, this::narrowToBuckets);
+    if (!(node instanceof Aggregate aggregate) || aggregate.calls().isEmpty()) {
+      return node;
+    }
+    List<Percentile> percentiles = new ArrayList<>();
+    List<Assignment> arrays = new ArrayList<>();
+    for (AggregateCall call : aggregate.calls()) {
+      List<Percentile> parts = splitCall(call, arrays);
+      if (parts.isEmpty() || !Input.of(call).equals(Input.of(aggregate.calls().getFirst()))) {
+        return node;
+      }
+      percentiles.addAll(parts);
+    }
+    Input input = Input.of(aggregate.calls().getFirst());
+    if (prefersCounts(aggregate, input)
+        || !prefersBuckets(aggregate, input)
+        || !isWorthRepeating(aggregate, 1)) {
+      return node;
+    }
+    PercentileWindows windows =
+        new PercentileWindows(aggregate.input(), aggregate.groupKeys(), ids);
+    List<AggregateCall> calls = windows.createBucketedCalls(input, percentiles);
+    PlanNode result =
+        new Aggregate(windows.getNode(), aggregate.groupKeys(), calls, aggregate.step());
+    return Plans.selectColumns(Plans.addColumns(result, arrays), aggregate.getOutputColumns());
+  }
+
+  private boolean prefersCounts(Aggregate aggregate, Input input) {
+    Column value = input.order().column();
+    return ValueCounts.isSupported(value)
+        && hasFewCounts(
+            aggregate.input(), Plans.concatenate(aggregate.groupKeys(), List.of(value)), 1);
+  }
+
+  private boolean prefersBuckets(Aggregate aggregate, Input input) {
+    DataType type = input.order().column().type();
+    return (type.equals(DataType.DOUBLE) || type.isInteger() || ValueCounts.fitsDouble(type))
+        && hasFewCounts(aggregate.input(), aggregate.groupKeys(), BUCKETS_PER_GROUP);
+  }
+
+  private boolean hasFewCounts(PlanNode rows, List<Column> keys, int countsPerKey) {
+    Estimate estimate = estimator.getEstimate(rows);
+    double groupCount = estimate.getGroupCount(keys) * countsPerKey;
+    return settings.isEnabled(Rewrite.PERCENTILE_COUNTING)
+        && estimate.rowCount()
+            >= Math.max(CostModel.SINGLE_TASK_ROW_COUNT, MIN_ROWS_PER_COUNT * groupCount);
+  }
+
   public PlanNode rewritePlan(PlanNode plan) {
     PlanNode node = Plans.mapChangedInputs(plan, this::rewritePlan);
     if (!(node instanceof Aggregate aggregate)) {
@@ -78,10 +186,7 @@ public final class PercentileRewriter {
       if (parts.isEmpty()) {
         calls.add(call);
       } else {
-        percentiles
-            .computeIfAbsent(
-                new Input(call.sortKeys().getFirst(), call.filter()), _ -> new ArrayList<>())
-            .addAll(parts);
+        percentiles.computeIfAbsent(Input.of(call), _ -> new ArrayList<>()).addAll(parts);
       }
     }
     if (percentiles.isEmpty()) {
@@ -94,7 +199,9 @@ public final class PercentileRewriter {
         new PercentileWindows(aggregate.input(), aggregate.groupKeys(), ids);
     List<Assignment> elements = new ArrayList<>();
     percentiles.forEach((input, parts) -> {
-      if (allowsSelection
+      if (calls.isEmpty() && percentiles.size() == 1 && prefersCounts(aggregate, input)) {
+        calls.addAll(windows.createCountedCalls(input, parts));
+      } else if (allowsSelection
           && SELECTABLE_TYPES.contains(input.order().column().type().getPhysicalType())) {
         calls.add(createSelection(input, parts, elements));
       } else {

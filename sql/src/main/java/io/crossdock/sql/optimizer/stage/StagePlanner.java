@@ -374,7 +374,7 @@ public final class StagePlanner {
         prefersSingleFinalStep(aggregate) ? List.of() : keys,
         Math.min(
                 estimator.getRowCount(aggregate.input()) * (aggregate.step().readsStates() ? 4 : 1),
-                4 * estimator.getRowCount(aggregate))
+                Math.max(4, settings.workerCount() / 4) * estimator.getRowCount(aggregate))
             * CardinalityEstimator.getRowBytes(states.root()));
   }
 

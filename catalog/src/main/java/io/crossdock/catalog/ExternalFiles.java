@@ -1,0 +1,137 @@
+package io.crossdock.catalog;
+
+import com.google.common.collect.Sets;
+import io.crossdock.vector.QueryException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/** The data files that the snapshots of another engine add to a table and remove from it. */
+public final class ExternalFiles {
+  private final TableMetadata target;
+  private final TableStore store;
+  private final List<DataFile> addedFiles;
+  private final Set<String> removedLocations;
+  private final Set<String> stagedLocations = new HashSet<>();
+
+  /**
+   * {@code parent} is the snapshot that {@code addedSnapshots} follow; null if they start from no
+   * rows.
+   */
+  ExternalFiles(
+      TableMetadata target,
+      @Nullable Snapshot parent,
+      List<Snapshot> addedSnapshots,
+      StagingDirectory staging,
+      TableStore store) {
+    this.target = target;
+    this.store = store;
+    // The client's manifest lists must not decide what the shared cache holds for a manifest.
+    StagedFileIo fileIo =
+        new StagedFileIo(new MetadataFiles(store.getBlobStore(), new ManifestCache(0), _ -> {}));
+    Set<Manifest> before =
+        Set.copyOf(
+            addedSnapshots.isEmpty() ? List.of() : Manifest.listManifests(target, parent, fileIo));
+    Set<Manifest> after = before;
+    Map<String, DataFile> newFiles = new LinkedHashMap<>();
+    for (Snapshot snapshot : addedSnapshots) {
+      addStagedFile(staging, String.valueOf(snapshot.manifestListLocation()));
+      after = new LinkedHashSet<>(Manifest.listManifests(target, snapshot, fileIo));
+      Set<Manifest> newManifests = Sets.difference(after, before);
+      newManifests.forEach(manifest -> addStagedFile(staging, manifest.getFile().path()));
+      newFiles = readDataFiles(newManifests);
+      newFiles.keySet().stream().filter(staging::containsFile).forEach(stagedLocations::add);
+    }
+    Set<String> oldLocations = readDataFiles(Sets.difference(before, after)).keySet();
+    removedLocations = Set.copyOf(Sets.difference(oldLocations, newFiles.keySet()));
+    newFiles.keySet().removeAll(oldLocations);
+    newFiles.keySet().forEach(staging::checkContainsFile);
+    addedFiles = List.copyOf(newFiles.values());
+  }
+
+  private void addStagedFile(StagingDirectory staging, String location) {
+    staging.checkContainsFile(location);
+    stagedLocations.add(location);
+  }
+
+  private static Map<String, DataFile> readDataFiles(Set<Manifest> manifests) {
+    List<Manifest> live = manifests.stream().filter(Manifest::hasLiveFiles).toList();
+    if (!live.stream().allMatch(Manifest::isDataManifest)) {
+      throw QueryException.createUnsupported(
+          "a commit that adds or removes Iceberg delete files; use copy-on-write");
+    }
+    Map<String, DataFile> files = new LinkedHashMap<>();
+    IcebergTable.streamDataFiles(live).forEachOrdered(file -> files.put(file.location(), file));
+    return files;
+  }
+
+  public boolean hasAddedFiles() {
+    return !addedFiles.isEmpty();
+  }
+
+  public long countAddedRows() {
+    return addedFiles.stream().mapToLong(DataFile::recordCount).sum();
+  }
+
+  public Set<String> getRemovedLocations() {
+    return removedLocations;
+  }
+
+  /** Returns the client's data and metadata files, which nothing needs after the commit. */
+  public List<String> listStagedLocations() {
+    return List.copyOf(stagedLocations);
+  }
+
+  /**
+   * Writes a table of the added files, and returns its metadata location. It has no constraint,
+   * partition value or bound, so no result depends on what the client states about its rows.
+   *
+   * @param keepsEncodings whether the files use the encodings of the existing table's columns
+   */
+  public String writeSourceTable(String rootDirectory, boolean keepsEncodings) {
+    Schema schema =
+        new Schema(target.schema().columns().stream().map(NestedField::asOptional).toList());
+    StagedTable staged =
+        new StagedTable(
+            store.getMetadataFiles(),
+            TableMetadata.buildFromEmpty(3)
+                .assignUUID()
+                .setLocation(rootDirectory)
+                .setCurrentSchema(schema, target.lastColumnId())
+                .setDefaultPartitionSpec(PartitionSpec.unpartitioned())
+                .setDefaultSortOrder(SortOrder.unsorted())
+                .setProperties(
+                    keepsEncodings
+                        ? IcebergTypes.selectEncodingProperties(target.properties())
+                        : Map.of())
+                .build());
+    AppendFiles append = staged.getTable().newAppend();
+    for (DataFile file : addedFiles) {
+      if (file.format() != FileFormat.PARQUET) {
+        throw QueryException.createUnsupported("Iceberg data files in the format " + file.format());
+      }
+      append.appendFile(
+          SnapshotWriter.createFileBuilder(staged.current().spec(), List.of())
+              .withPath(file.location())
+              .withFileSizeInBytes(file.fileSizeInBytes())
+              .withRecordCount(file.recordCount())
+              .withSplitOffsets(file.splitOffsets())
+              .build());
+    }
+    SnapshotWriter.commitUpdate(append);
+    return staged.writeMetadata();
+  }
+}

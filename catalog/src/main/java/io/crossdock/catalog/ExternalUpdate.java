@@ -1,0 +1,153 @@
+package io.crossdock.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A commit request of the REST protocol. The client's metadata only describes the change: none of
+ * its files becomes part of the table. See journal/external-writers.md.
+ */
+public final class ExternalUpdate {
+  /**
+   * These writers find their last commit by its summary. That is not stored, so a restart would
+   * repeat rows.
+   */
+  private static final Set<String> STREAM_PROPERTIES =
+      Set.of("spark.sql.streaming.queryId", "flink.job-id", "kafka.connect.commit-id");
+
+  private final UpdateTableRequest request;
+
+  /**
+   * What a request does to one version.
+   *
+   * @param base null if the request creates the table
+   */
+  public record Effect(
+      @Nullable ExternalDefinition base, ExternalDefinition target, ExternalFiles files) {}
+
+  public ExternalUpdate(String requestJson) {
+    request = parseRequest(() -> UpdateTableRequestParser.fromJson(requestJson));
+    request.updates().forEach(this::checkSupported);
+  }
+
+  /** Runs {@code parser}, and reports Iceberg's exceptions with their SQLSTATE. */
+  static <T> T parseRequest(Supplier<T> parser) {
+    try {
+      return parser.get();
+    } catch (QueryException failure) {
+      throw failure;
+    } catch (CommitFailedException failure) {
+      throw new QueryException(
+          SqlState.SERIALIZATION_FAILURE, "could not commit: " + failure.getMessage(), failure);
+    } catch (RuntimeException failure) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE, "invalid request: " + failure.getMessage(), failure);
+    }
+  }
+
+  private void checkSupported(MetadataUpdate update) {
+    boolean isSupported =
+        switch (update) {
+          case MetadataUpdate.SetSnapshotRef reference ->
+              reference.name().equals(SnapshotRef.MAIN_BRANCH);
+          case MetadataUpdate.RemoveSnapshotRef reference ->
+              reference.name().equals(SnapshotRef.MAIN_BRANCH);
+          case MetadataUpdate.AssignUUID _,
+              MetadataUpdate.UpgradeFormatVersion _,
+              MetadataUpdate.SetLocation _ ->
+              createsTable();
+          case MetadataUpdate.AddSnapshot addition -> {
+            if (addition.snapshot().summary() != null
+                && !Collections.disjoint(
+                    addition.snapshot().summary().keySet(), STREAM_PROPERTIES)) {
+              throw QueryException.createUnsupported(
+                  "streaming writes through the REST catalog; use CREATE SINK");
+            }
+            yield true;
+          }
+          case MetadataUpdate.AddSchema _,
+              MetadataUpdate.SetCurrentSchema _,
+              MetadataUpdate.AddPartitionSpec _,
+              MetadataUpdate.SetDefaultPartitionSpec _,
+              MetadataUpdate.AddSortOrder _,
+              MetadataUpdate.SetDefaultSortOrder _,
+              MetadataUpdate.SetProperties _,
+              MetadataUpdate.RemoveProperties _ ->
+              true;
+          default -> false;
+        };
+    if (!isSupported) {
+      throw QueryException.createUnsupported(
+          update instanceof MetadataUpdate.SetSnapshotRef
+              ? "Iceberg branches and tags"
+              : "the Iceberg update " + update.getClass().getSimpleName());
+    }
+  }
+
+  public boolean createsTable() {
+    return request.requirements().stream()
+        .anyMatch(UpdateRequirement.AssertTableDoesNotExist.class::isInstance);
+  }
+
+  /** Returns whether the request is that of CREATE OR REPLACE TABLE. */
+  public boolean replacesTable() {
+    return !createsTable()
+        && request.updates().stream().anyMatch(MetadataUpdate.RemoveSnapshotRef.class::isInstance);
+  }
+
+  /**
+   * Throws 40001 if {@code table} violates a requirement of the request.
+   *
+   * @param table null if {@link #createsTable} holds
+   */
+  public Effect computeEffect(
+      @Nullable IcebergTable table, StagingDirectory staging, TableStore store) {
+    TableMetadata base =
+        table == null
+            ? null
+            : TableMetadataParser.fromJson(
+                table.getMetadataLocation(),
+                PortableMetadata.formatMetadata(table, staging.getCurrentLocation()));
+    TableMetadata target =
+        parseRequest(() -> {
+          request.requirements().forEach(requirement -> requirement.validate(base));
+          TableMetadata.Builder builder =
+              base == null ? TableMetadata.buildFromEmpty() : TableMetadata.buildFrom(base);
+          request.updates().forEach(update -> update.applyTo(builder));
+          return requireNonNull(builder.build(), "it has no update");
+        });
+    List<Snapshot> addedSnapshots =
+        target.snapshots().stream()
+            .filter(snapshot -> base == null || base.snapshot(snapshot.snapshotId()) == null)
+            .toList();
+    Snapshot parent = base == null || replacesTable() ? null : base.currentSnapshot();
+    if (!Objects.equals(target.currentSnapshot(), Iterables.getLast(addedSnapshots, parent))) {
+      throw QueryException.createUnsupported(
+          addedSnapshots.isEmpty()
+              ? "a rollback through the REST catalog; use CALL system.rollback_to_snapshot"
+              : "Iceberg snapshots that do not become current");
+    }
+    return new Effect(
+        base == null ? null : new ExternalDefinition(base),
+        new ExternalDefinition(target),
+        new ExternalFiles(target, parent, addedSnapshots, staging, store));
+  }
+}

@@ -1,0 +1,147 @@
+package io.crossdock.compatibilitytests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.bench.cluster.CommandResult;
+import io.crossdock.bench.data.SqlResources;
+import io.crossdock.testing.Prerequisites;
+import io.crossdock.testing.StreamFixture;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Spark and PyIceberg log in with OAuth 2, and write through the REST catalog. */
+class IcebergWriterTest {
+  private static StreamFixture fixture;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = new StreamFixture("iceberg-writer", "--masters=1");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    fixture.close();
+  }
+
+  private static List<String> runScript(String clientName, String... arguments) {
+    String variable = "CROSSDOCK_%s_PYTHON".formatted(clientName.toUpperCase(Locale.ROOT));
+    Prerequisites.requireProgram(
+        "test -x \"$%s\"".formatted(variable), clientName + " as .ci/run does");
+    CommandResult result =
+        fixture
+            .getCluster()
+            .runClient(
+                SqlResources.readText("clients/%s_writer.py".formatted(clientName)),
+                Stream.concat(Stream.of(System.getenv(variable), "-"), Stream.of(arguments))
+                    .toArray(String[]::new));
+    assertThat(result.exitCode()).as(result.errorOutput()).isZero();
+    return result.output().lines().toList();
+  }
+
+  @Test
+  void pyIcebergWritesWithinItsGrantsAndTheColumnTypes() throws SQLException {
+    fixture.executeSql(
+        "CREATE USER writer PASSWORD 'writer+password'",
+        "CREATE SCHEMA work",
+        "CREATE SCHEMA closed",
+        "GRANT USAGE, CREATE ON SCHEMA work TO writer");
+
+    assertThat(runScript("pyiceberg")).isEmpty();
+    assertThat(fixture.queryRows("SELECT tableowner FROM pg_tables WHERE tablename = 'scans'"))
+        .containsExactly("writer");
+  }
+
+  @Test
+  void sparkCreatesChangesAndReplacesTables() throws SQLException {
+    List<String> sparkRows =
+        runScript(
+            "spark",
+            "CREATE NAMESPACE lake",
+            "CREATE TABLE lake.parcels USING iceberg PARTITIONED BY (bucket(2, id)) AS SELECT id, id * 10 AS weight, named_struct('stops', array(id, 7)) AS route FROM range(100)",
+            "INSERT INTO lake.parcels VALUES (100, 1000, NULL)",
+            "DELETE FROM lake.parcels WHERE id BETWEEN 3 AND 99",
+            "ALTER TABLE lake.parcels ADD COLUMN note string",
+            "MERGE INTO lake.parcels p USING (VALUES (2), (200) AS s(id)) ON p.id = s.id WHEN MATCHED THEN UPDATE SET note = 'matched' WHEN NOT MATCHED THEN INSERT (id, weight, route, note) VALUES (s.id, 0, NULL, 'new')",
+            "CREATE TABLE lake.totals USING iceberg AS SELECT 'old' AS label",
+            "CREATE OR REPLACE TABLE lake.totals USING iceberg AS SELECT sum(weight) AS weight FROM lake.parcels",
+            "INSERT OVERWRITE lake.totals SELECT weight + 1 FROM lake.totals",
+            "SELECT id, coalesce(route.stops[1], 0), coalesce(note, '') FROM lake.parcels ORDER BY id");
+
+    assertThat(
+            fixture.queryRows(
+                "SELECT id, coalesce((route).stops[2], 0), coalesce(note, '') FROM lake.parcels ORDER BY id"))
+        .containsExactly("0|7|", "1|7|", "2|7|matched", "100|0|", "200|0|new")
+        .isEqualTo(sparkRows);
+    assertThat(fixture.queryRows("SELECT * FROM lake.totals")).containsExactly("1031");
+  }
+
+  @Test
+  void sparkReadsTheRowsThatASinkAppendedAfterAnOldSnapshot() throws Exception {
+    fixture.createSource("scans", 1, "hub_id INTEGER");
+    fixture.executeSql(
+        "CREATE TABLE archive (hub_id integer) WITH (snapshot_retention = '1 hour')",
+        "INSERT INTO archive VALUES (-1)");
+    String snapshotId =
+        fixture.queryRows("SELECT snapshot_id FROM \"archive$snapshots\"").getFirst();
+    fixture.executeSql("CREATE SINK archiver INTO archive AS SELECT hub_id FROM scans");
+    for (int hubId = 1; hubId <= 8; hubId++) {
+      fixture.sendEvents(
+          "scans", 0, "{'ts': '2026-03-15 10:00:01', 'hub_id': %d}".formatted(hubId));
+      fixture.waitUntilCommitted("archiver");
+    }
+
+    assertThat(
+            runScript(
+                "spark",
+                "SELECT count(*), sum(hub_id) FROM public.archive WITH ('start-snapshot-id' = '%s')"
+                    .formatted(snapshotId)))
+        .containsExactly("8|36");
+  }
+
+  private static HttpResponse<String> sendRequest(
+      String path, UnaryOperator<HttpRequest.Builder> editor) throws Exception {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      URI uri =
+          URI.create(
+              fixture.getCluster().getEnvironment().get("CROSSDOCK_HTTP_URL")
+                  + "/iceberg/v1/"
+                  + path);
+      return client.send(
+          editor.apply(HttpRequest.newBuilder(uri)).build(), HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private static int getStatus(String token) throws Exception {
+    return sendRequest("namespaces", request -> request.header("Authorization", "Bearer " + token))
+        .statusCode();
+  }
+
+  @Test
+  void tokenIsValidOnlyUnchangedAndUntilThePasswordChanges() throws Exception {
+    fixture.executeSql("CREATE USER service PASSWORD 'first'");
+    String reply =
+        sendRequest(
+                "oauth/tokens",
+                request ->
+                    request.POST(
+                        HttpRequest.BodyPublishers.ofString(
+                            "grant_type=client_credentials&client_id=service&client_secret=first")))
+            .body();
+    String token = reply.replaceFirst(".*\"access_token\":\"([^\"]+)\".*", "$1");
+
+    assertThat(getStatus(token)).isEqualTo(200);
+    assertThat(getStatus(token.replaceFirst("\\.", ".9"))).isEqualTo(401);
+    fixture.executeSql("ALTER USER service PASSWORD 'second'");
+    assertThat(getStatus(token)).isEqualTo(401);
+  }
+}

@@ -1,0 +1,330 @@
+package io.crossdock.master.catalog;
+
+import static io.crossdock.sql.QualifiedName.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import io.crossdock.catalog.ExternalDefinition;
+import io.crossdock.catalog.ExternalFiles;
+import io.crossdock.catalog.ExternalUpdate;
+import io.crossdock.catalog.StagingDirectory;
+import io.crossdock.catalog.TableChange;
+import io.crossdock.catalog.TableEdit;
+import io.crossdock.master.history.AuditEvent;
+import io.crossdock.master.result.StatementResult;
+import io.crossdock.master.statement.StatementExecutor;
+import io.crossdock.master.statement.authorization.StatementAuthorizer;
+import io.crossdock.master.statement.ddl.CatalogStatements;
+import io.crossdock.master.statement.ddl.TableReplacement;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.access.AccessControl;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.Role;
+import io.crossdock.metastore.catalog.RoleOptions;
+import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.settings.SessionSettings;
+import io.crossdock.metastore.transaction.FileWrites;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.plan.table.StoredNumerics;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.Privilege;
+import io.crossdock.sql.api.SqlParser;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes one request of another engine as a SQL transaction of its user. The rows of the client's
+ * files are copied by INSERT, so every privilege, constraint and dependency check applies.
+ */
+final class ExternalCommit {
+  private final StatementServices services;
+  private final ExternalCatalog.Client client;
+  private final QualifiedName name;
+  private final String quotedName;
+  private final SqlTransaction transaction;
+  private final StatementExecutor executor;
+  private final Cancellation cancellation = new Cancellation();
+
+  /** The definitions for the audit log. */
+  private final List<String> definitions = new ArrayList<>();
+
+  ExternalCommit(StatementServices services, ExternalCatalog.Client client, QualifiedName name) {
+    this.services = services;
+    this.client = client;
+    this.name = name;
+    quotedName = quoteName(name);
+    transaction =
+        new SqlTransaction(
+            services.context(),
+            Instant.now(),
+            Role.getRole(services.context().log().readSnapshot(), client.userName()));
+    transaction.markExplicit();
+    executor = new StatementExecutor(services, transaction);
+  }
+
+  static String quoteName(QualifiedName name) {
+    return (name.schema() == null ? "" : quoteIdentifier(name.schema()) + ".")
+        + quoteIdentifier(name.name());
+  }
+
+  /** Executes a definition that has an equal in SQL. */
+  void commitSql(String sql) {
+    commitChanges(
+        () -> executeDefinition(sql, SqlParser.parseStatements(sql).getFirst().statement()));
+  }
+
+  void commitCreation(ExternalDefinition definition) {
+    commitChanges(() -> stageCreation(null, definition));
+  }
+
+  void commitUpdate(ExternalUpdate update, StagingDirectory staging) {
+    commitChanges(() -> stageUpdate(update, staging));
+  }
+
+  private void commitChanges(Runnable stager) {
+    SqlState failureState = null;
+    try (SnapshotPins.Pin _ = transaction.acquireStatementPin()) {
+      stager.run();
+      transaction.commit(cancellation);
+    } catch (RuntimeException e) {
+      QueryException failure = QueryException.from(e);
+      transaction.rollBack(failure);
+      failureState = failure.getSqlState();
+      if (failureState == SqlState.INSUFFICIENT_PRIVILEGE && definitions.isEmpty()) {
+        definitions.add("commit to " + quotedName);
+      }
+      throw e;
+    } finally {
+      cancellation.close();
+      for (String sql : definitions) {
+        services
+            .history()
+            .recordEvent(
+                AuditEvent.Kind.STATEMENT,
+                client.userName(),
+                client.address(),
+                "/* Iceberg REST */ " + sql,
+                failureState);
+      }
+    }
+  }
+
+  private StatementScope createScope() {
+    transaction.bindChanges();
+    MetadataTransaction view = transaction.refreshView();
+    return new StatementScope(
+        services,
+        view,
+        client.userName(),
+        new SessionSettings(
+            RoleOptions.getOptions(view.getSnapshot(), client.userName()).settings()),
+        transaction.getStartTime(),
+        transaction.getStartTime(),
+        _ -> {});
+  }
+
+  private void executeDefinition(String description, Statement statement) {
+    definitions.add(description);
+    executor
+        .execute(
+            new ParsedStatement(description, statement, 0), List.of(), createScope(), cancellation)
+        .close();
+  }
+
+  /** Returns the command tag. */
+  private String executeSql(String sql) {
+    try (StatementResult result =
+        executor.execute(
+            SqlParser.parseStatements(sql).getFirst(), List.of(), createScope(), cancellation)) {
+      return result.getCommandTag();
+    }
+  }
+
+  private void stageUpdate(ExternalUpdate update, StagingDirectory staging) {
+    StatementScope scope = createScope();
+    Relation table = update.createsTable() ? null : scope.getWritableTable(name);
+    if (table != null) {
+      stagePrivilegeCheck(table, Privilege.SELECT);
+    }
+    ExternalUpdate.Effect effect =
+        update.computeEffect(
+            table == null ? null : scope.loadTable(table),
+            staging,
+            services.context().tableStore());
+    ExternalFiles files = effect.files();
+    if (table != null
+        && (files.hasAddedFiles() || !files.getRemovedLocations().isEmpty())
+        && !update.replacesTable()) {
+      stageConflictCheck(
+          table, scope.transaction().getSnapshot().get(Relations.LAST_REWRITES, table.id()));
+    }
+    if (effect.base() == null || update.replacesTable()) {
+      stageCreation(effect.base(), effect.target());
+    } else {
+      stageAlteration(effect.base(), effect.target());
+    }
+    if (!files.getRemovedLocations().isEmpty()) {
+      stagePrivilegeCheck(requireNonNull(table), Privilege.DELETE);
+      if (files.hasAddedFiles()) {
+        checkRewritable(scope.loadTable(table).getColumns());
+      }
+      FileWrites.Write removal =
+          new FileWrites.Write(
+              transaction.getPreparingChangeIndex(),
+              new TableChange(
+                  List.of(), List.copyOf(files.getRemovedLocations()), List.of(), false));
+      transaction.stageChange(view ->
+          transaction
+              .getFileWrites()
+              .addWrite(view, scope.withTransaction(view).getWritableTable(name), removal));
+    }
+    if (files.hasAddedFiles()) {
+      copyRows(files, table != null && !update.replacesTable());
+    }
+    if (!files.listStagedLocations().isEmpty()) {
+      List<Garbage> garbage =
+          transaction.prepareGarbage(
+              new Garbage(files.listStagedLocations(), List.of(), List.of()),
+              createScope().getWritableTable(name));
+      transaction.stageChange(view -> garbage.forEach(entry -> entry.addTo(view)));
+    }
+  }
+
+  /**
+   * Other engines do not see the scale of each value, so their copy of an unchanged row would lose
+   * its trailing zeros.
+   */
+  private static void checkRewritable(List<TableColumn> columns) {
+    for (TableColumn column : columns) {
+      if (StoredNumerics.needsExactCopy(column.type())) {
+        throw QueryException.createUnsupported(
+            "replacing rows through the REST catalog, because column \"%s\" is a NUMERIC without a scale"
+                .formatted(column.name()));
+      }
+    }
+  }
+
+  /** Also fails if the name refers to another table by the time of the commit. */
+  private void stagePrivilegeCheck(Relation table, Privilege privilege) {
+    transaction.stageChange(view ->
+        new AccessControl(view, client.userName())
+            .checkRelation(
+                Relations.getRelation(view, table.schemaName(), table.name()), privilege));
+  }
+
+  /**
+   * The client may have read any row, so its commit counts as a row change: an append that commits
+   * during the copy is ordered after it, and another row change fails it.
+   */
+  private void stageConflictCheck(Relation table, Optional<Relations.Rewrite> lastRewrite) {
+    Relations.Rewrite rewrite = new Relations.Rewrite(UUID.randomUUID().toString());
+    transaction.stageChange(view -> {
+      if (!view.get(Relations.LAST_REWRITES, table.id()).equals(lastRewrite)) {
+        throw new QueryException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not commit to table %s: another write changed its rows".formatted(quotedName));
+      }
+      view.put(Relations.LAST_REWRITES, table.id(), rewrite);
+    });
+  }
+
+  private void stageAlteration(ExternalDefinition base, ExternalDefinition target) {
+    target.checkSupported(base);
+    List<TableEdit.ColumnEdit> edits = target.computeColumnEdits(base);
+    if (!edits.isEmpty()) {
+      executeDefinition(
+          "ALTER TABLE %s, to the columns %s".formatted(quotedName, target.listColumnNames()),
+          new Statement.AlterColumns(name, edits));
+    }
+    Map<String, String> options = target.computeChangedOptions(base);
+    if (!options.isEmpty()) {
+      executeDefinition(
+          "ALTER TABLE %s SET %s".formatted(quotedName, options),
+          new Statement.SetOptions(Statement.ObjectKind.TABLE, name, options));
+    }
+    stageComments(base.getComments(), target);
+  }
+
+  /** {@code replaced} is null unless the table takes the name of an existing one. */
+  private void stageCreation(@Nullable ExternalDefinition replaced, ExternalDefinition target) {
+    target.checkSupported(replaced);
+    definitions.add((replaced == null ? "CREATE TABLE " : "CREATE OR REPLACE TABLE ") + quotedName);
+    StatementScope scope = createScope();
+    Statement creation = new Statement.CreateTable(name, false, List.of(), Map.of());
+    transaction.stageChange(
+        view -> StatementAuthorizer.authorizeStatement(creation, scope.withTransaction(view)));
+    Relation table =
+        CatalogStatements.createTableEntry(
+            name,
+            scope,
+            directory -> target.writeEmptyTable(services.context().tableStore(), directory));
+    if (replaced == null) {
+      CatalogStatements.stageTable(table, false, scope, transaction);
+    } else {
+      TableReplacement.stageReplacement(name, table, scope, transaction);
+    }
+    stageComments(Map.of(), target);
+  }
+
+  private void stageComments(Map<String, String> before, ExternalDefinition target) {
+    Map<String, String> after = target.getComments();
+    for (String columnName : Iterables.concat(List.of(""), target.listColumnNames())) {
+      if (!Objects.equals(before.get(columnName), after.get(columnName))) {
+        executeDefinition(
+            "COMMENT ON " + quotedName,
+            new Statement.Comment(
+                Statement.ObjectKind.TABLE,
+                name,
+                Strings.emptyToNull(columnName),
+                after.get(columnName)));
+      }
+    }
+  }
+
+  /** The source table exists only within the transaction. */
+  private void copyRows(ExternalFiles files, boolean keepsEncodings) {
+    StatementScope scope = createScope();
+    QualifiedName sourceName = new QualifiedName(name.schema(), "staged_" + UUID.randomUUID());
+    String values =
+        scope.loadTable(scope.getWritableTable(name)).getColumns().stream()
+            .map(column ->
+                quoteIdentifier(column.name())
+                    + (column.type().toString().startsWith("json") ? "::" + column.type() : ""))
+            .collect(Collectors.joining(", "));
+    CatalogStatements.stageTable(
+        CatalogStatements.createTableEntry(
+            sourceName, scope, directory -> files.writeSourceTable(directory, keepsEncodings)),
+        false,
+        scope,
+        transaction);
+    String commandTag =
+        executeSql(
+            "INSERT INTO %s SELECT %s FROM %s"
+                .formatted(quotedName, values, quoteName(sourceName)));
+    if (!commandTag.equals("INSERT 0 " + files.countAddedRows())) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the added files do not have the %d rows that their manifests state"
+              .formatted(files.countAddedRows()));
+    }
+    var _ = executeSql("DROP TABLE " + quoteName(sourceName));
+  }
+}

@@ -1,0 +1,16 @@
+package io.crossdock.storage;
+
+import java.util.stream.Stream;
+
+/** Operations on the locations of a {@link BlobStore}. */
+public final class BlobLocations {
+  private BlobLocations() {}
+
+  /** Returns {@code location}, and then each directory above it, without a trailing slash. */
+  public static Stream<String> streamPrefixes(String location) {
+    return Stream.iterate(
+        location,
+        prefix -> !prefix.isEmpty(),
+        prefix -> prefix.substring(0, Math.max(0, prefix.lastIndexOf('/'))));
+  }
+}
