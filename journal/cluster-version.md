@@ -14,7 +14,7 @@ Only the chosen options were built.
 | Type tags | The class name without its package, and `@TypeTag` after a rename | An annotation on every record: hundreds of lines that repeat names. The schema test finds a forgotten one for stored types; messages have no such test |
 | The schema test | Released names must remain | Equality with a checked-in file, which every addition would have to edit. It would also find additions that lack a version check |
 
-**Limit.** The rolling upgrade is tested between two version ranges of one build, also [under load](master-changes.md#independent-runs). No format depends on the version yet.
+**Limit.** The rolling upgrade is tested between two version ranges of one build, and ran once [between two builds under load](master-changes.md#two-builds). No format depends on the version yet.
 
 **Checked once against the build of `20858241`,** with one master. Its worker was refused with both versions in the log. Its master exited on a snapshot of version 4, and on log entries
 of version 4 after a SIGKILL; this release then opened that log again. `cluster start-node` runs the cluster's own copy of the build, which made the first two attempts at this check meaningless.

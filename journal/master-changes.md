@@ -67,3 +67,41 @@ A master was replaced, every node was restarted with a wider version range, the 
 
 A drain sent 57P01 directly after a transaction's last reply. libpq treats an error in that position as a notice, so the client could not tell that a resend was safe.
 The error is now the reply to the next message, or is sent after an idle second.
+
+## Two builds
+
+The runs above set the version range by a system property. This one replaced the jars of `78967521` by those of a second clone, whose only
+change raises the maximum of `VersionRange.SUPPORTED` to 5. It therefore tests the negotiation and the procedure, but no changed message or format.
+
+A cluster of three masters, three two-core workers, one broker and local files ran, at a load average of about 20:
+
+```sh
+bin/crossdock bench mixed --preset demo --cluster-directory DIRECTORY --fault none --scale 0.2 --event-rate 5000 --query-rate 2 \
+  --history-sink true --live-query-fraction 0.1 --seed 4417 --warmup-seconds 10 --measured-seconds 180
+```
+
+Within the measurement, the cluster's `lib/cli` became a link to the second build, and each node got SIGTERM and `cluster start-node`. Its open jar in
+`/proc` and `system.node_versions` confirmed each step. The finalization was refused while one worker remained, and succeeded after it. A backup and the replacement of a master followed.
+
+| One run | Result |
+| --- | --- |
+| Upgrade of six nodes; backup of 150 MB; replacement | 46 s; 1 s; 8 s |
+| Successful statements, without `--resubmissions` | 2,899 of 2,899 |
+| Compared and right | 389 answers, 824 batch outputs, the views of 950,000 events |
+| Longest time until an event was visible | 5.3 s |
+| Analysts' p95; maximum | 0.16 s; 1.6 s |
+
+That backup was not restored.
+
+## A crash during a change
+
+`MasterChangesTest` stops masters cleanly, in one JVM. `MasterReplacementTest` now sends SIGKILL to the leader after an addition is logged and before the new master votes.
+The leader applies a logged set within 0.5 s, so the test has to suspend the change.
+
+| Option | Verdict |
+| --- | --- |
+| Kill as soon as `system.nodes` lists the master | Not built: on a busy machine the change ends first, and the test passes without testing |
+| SIGSTOP for the new master | Not built: the statement refuses a master that does not answer, and a later signal has the same race |
+| Make the revocation of the new master's witness fail | Chosen. It answers probes but rejects Raft calls, and the product needs no test hook. About 26 s |
+
+A drop has no such step, so only `MasterChangesTest` interrupts it, in the joint configuration.
