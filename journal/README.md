@@ -149,6 +149,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 ## Testing
 
 - [The black-box fault suite](fault-suite.md)
+- [An independent check of the promises](final-check.md)
 - [Streams that did not resume after a broker's pause](stall-after-broker-pause.md)
 - [Checking SQL results](sql-conformance.md)
 - [Random scripts against PostgreSQL](random-scripts.md)
