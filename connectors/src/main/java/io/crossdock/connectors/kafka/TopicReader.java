@@ -35,6 +35,7 @@ public final class TopicReader implements AutoCloseable {
   private final ChunkAssembler chunks;
   private final Thread thread;
   private volatile @Nullable String topicId;
+  private volatile int partitionCount;
   private volatile @Nullable Boolean isReachable;
 
   /**
@@ -76,7 +77,11 @@ public final class TopicReader implements AutoCloseable {
    */
   public @Nullable RecordChunk pollChunk() {
     try {
-      return chunks.pollChunk();
+      RecordChunk chunk = chunks.pollChunk();
+      if (chunk != null) {
+        chunk.setPartitionCount(partitionCount);
+      }
+      return chunk;
     } catch (RuntimeException | OutOfMemoryError | LinkageError e) {
       throw describeFailure(e);
     }
@@ -122,7 +127,7 @@ public final class TopicReader implements AutoCloseable {
         TopicFetcher fetcher =
             new TopicFetcher(source, assignment, watcher, queue, layout.registry())) {
       while (!Thread.interrupted()) {
-        int partitionCount = watcher.refreshPartitionCount();
+        partitionCount = watcher.refreshPartitionCount();
         topicId = watcher.getTopicId();
         fetcher.fetchRecords(partitionCount);
         if (assignment.stopsAtLogEnd() && fetcher.hasReachedStopOffsets()) {
