@@ -16,12 +16,9 @@
 **Fix.** `ErasedChanges` keeps those timestamps. A change that one of them can supersede goes to the error table, unless it is later than its key's stored row.
 
 **Still open.** A large erasure fills most buckets. In an independent model-run test with 5,000 erased keys in 2 partitions, 904 of 1,000 new keys with one-hour-old timestamps were rejected.
-No rule is exact for all topics: one that told a new key from an erased one would also confirm a guessed key.
+No rule is exact for all topics: one that told a new key from an erased one would also confirm a guessed key. A rule for topics that use Kafka's default partitioner is possible, but was not built.
 
 **Test.** `DeletedKeyErasureTest`.
 
-**Default partitioners.** More hash bits would accept more new keys, but would identify the erased ones. The hidden column `$partitioning` instead records that a change is in its key's default partition,
-and for which partition count and key format. Two such changes of one key share a partition, so neither needs a rejection. `KeyPartitioningTest` and `ErasureTest` test it.
-
-The first proposal omitted the format. But `1` and `{"id":1}` are one primary key with two default partitions, so the erased key would have returned silently.
-Custom partitioners, a changed partition count, Protobuf keys, JSON escapes and other key types still get the rejection.
+**Not built.** More hash bits would accept more new keys, but would identify the erased ones. A hidden column could instead record that a change is in its key's default partition,
+and for which partition count. Two such changes of one key and count share a partition, so neither needs a rejection.

@@ -34,16 +34,6 @@ public record SourceDefinition(
       new DataType.Field("$timestamp", DataType.TIMESTAMPTZ);
   public static final DataType.Field IS_DELETED = new DataType.Field("$deleted", DataType.BOOLEAN);
 
-  /**
-   * Identifies functions of the primary key that give the change's partition, or is 0 if none is
-   * known. It has a bit of {@link #PARTITIONER_MASK} for each matching partitioner. The other bits
-   * are a hash of the key's serialization format and the partition count.
-   */
-  public static final DataType.Field PARTITIONING =
-      new DataType.Field("$partitioning", DataType.BIGINT);
-
-  public static final long PARTITIONER_MASK = 3;
-
   public SourceDefinition {
     // A stored definition can lack these components.
     notNullColumns = requireNonNullElse(notNullColumns, List.of());
@@ -67,15 +57,6 @@ public record SourceDefinition(
         List.of(),
         Map.of(),
         List.of());
-  }
-
-  /**
-   * Returns true if two changes with these values of {@link #PARTITIONING} can have the same
-   * primary key only in the same partition.
-   */
-  public static boolean hasCommonPartitioner(long partitioning, long otherPartitioning) {
-    return ((partitioning ^ otherPartitioning) & ~PARTITIONER_MASK) == 0
-        && (partitioning & otherPartitioning & PARTITIONER_MASK) != 0;
   }
 
   public SourceDefinition withName(String newName) {
@@ -124,8 +105,7 @@ public record SourceDefinition(
   public List<DataType.Field> listScanColumns() {
     return primaryKey.isEmpty()
         ? columns
-        : Stream.concat(
-                columns.stream(), Stream.of(PARTITION, OFFSET, TIMESTAMP, IS_DELETED, PARTITIONING))
+        : Stream.concat(columns.stream(), Stream.of(PARTITION, OFFSET, TIMESTAMP, IS_DELETED))
             .toList();
   }
 }

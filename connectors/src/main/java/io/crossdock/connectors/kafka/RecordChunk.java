@@ -55,7 +55,6 @@ public final class RecordChunk {
   private Layout layout = new Layout(false, false, 0, SourceEncoding.parseOptions(Map.of()), null);
   private long metadataBytes;
   private int partitionId;
-  private int partitionCount;
   private LogPosition nextPosition = new LogPosition(0, -1);
   private long endOffset;
 
@@ -103,15 +102,6 @@ public final class RecordChunk {
   /** Returns -1 if the record has no timestamp. */
   long getTimestampMillis(int recordIndex) {
     return timestamps[recordIndex];
-  }
-
-  /** Returns the topic's partition count when the chunk was read, or 0 if it is unknown. */
-  int getPartitionCount() {
-    return partitionCount;
-  }
-
-  void setPartitionCount(int partitionCount) {
-    this.partitionCount = partitionCount;
   }
 
   byte @Nullable [] getKey(int recordIndex) {

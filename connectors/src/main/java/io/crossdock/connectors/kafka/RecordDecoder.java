@@ -14,7 +14,6 @@ import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.SqlState;
@@ -61,11 +60,6 @@ public final class RecordDecoder {
 
   private final List<ColumnWriter> writers = new ArrayList<>();
   private final List<FlatVector> outputs = new ArrayList<>();
-  private final KeyPartitioning partitioning;
-
-  /** The index of {@link SourceDefinition#PARTITIONING} in the outputs, or -1. */
-  private final int partitioningIndex;
-
   private final int[] recordIndexes = new int[RowBatch.MAX_ROW_COUNT];
   private int rowCount;
 
@@ -94,11 +88,6 @@ public final class RecordDecoder {
       writers.add(createWriter(column));
       outputs.add(FlatVector.create(column.type()));
     }
-    partitioning = new KeyPartitioning(source.primaryKey(), columnNames, outputs);
-    partitioningIndex =
-        source.primaryKey().isEmpty()
-            ? -1
-            : columnNames.indexOf(SourceDefinition.PARTITIONING.name());
   }
 
   public DecodedChunk decodeChunk(RecordChunk chunk) {
@@ -208,15 +197,6 @@ public final class RecordDecoder {
     for (int i = 0; i < writers.size(); i++) {
       writers.get(i).appendValue(chunk, recordIndex, isDeletion, outputs.get(i));
     }
-    if (partitioningIndex >= 0) {
-      ((LongVector) outputs.get(partitioningIndex))
-          .appendLong(
-              partitioning.computePartitioning(
-                  chunk.getKey(recordIndex),
-                  rowCount,
-                  chunk.getPartitionId(),
-                  chunk.getPartitionCount()));
-    }
     recordIndexes[rowCount++] = recordIndex;
   }
 
@@ -227,10 +207,6 @@ public final class RecordDecoder {
     if (field != null) {
       MetadataColumn metadata = createMetadataColumn(column, field);
       return (chunk, recordIndex, _, output) -> metadata.appendValue(chunk, recordIndex, output);
-    }
-    if (!isDeclared && column.equals(SourceDefinition.PARTITIONING)) {
-      // It depends on the row's primary key, so appendRow computes it after the other columns.
-      return (_, _, _, _) -> {};
     }
     if (!isDeclared) {
       return (_, _, isDeletion, output) -> ((BooleanVector) output).appendBoolean(isDeletion);

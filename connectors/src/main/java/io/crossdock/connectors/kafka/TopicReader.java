@@ -35,7 +35,6 @@ public final class TopicReader implements AutoCloseable {
   private final ChunkAssembler chunks;
   private final Thread thread;
   private volatile @Nullable String topicId;
-  private volatile int partitionCount;
   private volatile @Nullable Boolean isReachable;
 
   /**
@@ -77,11 +76,7 @@ public final class TopicReader implements AutoCloseable {
    */
   public @Nullable RecordChunk pollChunk() {
     try {
-      RecordChunk chunk = chunks.pollChunk();
-      if (chunk != null) {
-        chunk.setPartitionCount(partitionCount);
-      }
-      return chunk;
+      return chunks.pollChunk();
     } catch (RuntimeException | OutOfMemoryError | LinkageError e) {
       throw describeFailure(e);
     }
@@ -127,7 +122,7 @@ public final class TopicReader implements AutoCloseable {
         TopicFetcher fetcher =
             new TopicFetcher(source, assignment, watcher, queue, layout.registry())) {
       while (!Thread.interrupted()) {
-        partitionCount = watcher.refreshPartitionCount();
+        int partitionCount = watcher.refreshPartitionCount();
         topicId = watcher.getTopicId();
         fetcher.fetchRecords(partitionCount);
         if (assignment.stopsAtLogEnd() && fetcher.hasReachedStopOffsets()) {

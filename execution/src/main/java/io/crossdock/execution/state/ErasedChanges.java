@@ -1,6 +1,5 @@
 package io.crossdock.execution.state;
 
-import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StateKey;
 import io.crossdock.vector.ConstantVector;
@@ -12,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The latest record timestamp of the changes that erasures have removed, by origin and bucket of
+ * The latest record timestamp of the changes that erasures have removed, by partition and bucket of
  * keys. A bucket is 10 bits of a key's hash, which are too few to identify the key. Not
  * thread-safe. See journal/bugs/erased-key-returned-from-another-partition.md.
  */
@@ -20,21 +19,12 @@ final class ErasedChanges implements AutoCloseable {
   /** A bucket is narrower than the narrowest key group, so it spans at most two. */
   private static final int BUCKET_SHIFT = Long.SIZE - StateKey.HASH_SHIFT - 10;
 
-  /** The origin and the timestamp. The row's hash is in the bucket. */
+  /** The partition and the timestamp. The row's hash is in the bucket. */
   private static final RowLayout LAYOUT =
-      new RowLayout(
-          1, List.of(DataType.INTEGER, DataType.BIGINT, DataType.BIGINT), List.of(), -1, null);
-
-  /** A change's partition and its {@link SourceDefinition#PARTITIONING}. */
-  record Origin(int partitionId, long partitioning) {
-    boolean mayShareKeyAcrossPartitions(Origin other) {
-      return partitionId != other.partitionId
-          && !SourceDefinition.hasCommonPartitioner(partitioning, other.partitioning);
-    }
-  }
+      new RowLayout(1, List.of(DataType.INTEGER, DataType.BIGINT), List.of(), -1, null);
 
   private final RowStore store;
-  private final Map<Long, Map<Origin, Long>> timestampsByBucket = new HashMap<>();
+  private final Map<Long, Map<Integer, Long>> timestampsByBucket = new HashMap<>();
 
   /**
    * Adds the steps that move the stored timestamps to memory. {@link #addSaveSteps} must follow.
@@ -47,25 +37,24 @@ final class ErasedChanges implements AutoCloseable {
           for (int row : rows.getSortedRows()) {
             addChange(
                 rows.getHashes()[row],
-                new Origin(rows.getColumn(0).getInt(row), rows.getColumn(1).getLong(row)),
-                rows.getColumn(2).getLong(row));
+                rows.getColumn(0).getInt(row),
+                rows.getColumn(1).getLong(row));
           }
         });
   }
 
-  void addChange(long hash, Origin origin, long timestampMicros) {
+  void addChange(long hash, int partitionId, long timestampMicros) {
     timestampsByBucket
         .computeIfAbsent(hash >>> BUCKET_SHIFT, _ -> new HashMap<>())
-        .merge(origin, timestampMicros, Math::max);
+        .merge(partitionId, timestampMicros, Math::max);
   }
 
   /** Returns true if an erased change in another partition can be later than the given change. */
-  boolean maySupersedeChange(long hash, Origin origin, long timestampMicros) {
-    Map<Origin, Long> timestamps = timestampsByBucket.get(hash >>> BUCKET_SHIFT);
+  boolean maySupersedeChange(long hash, int partitionId, long timestampMicros) {
+    Map<Integer, Long> timestamps = timestampsByBucket.get(hash >>> BUCKET_SHIFT);
     if (timestamps != null) {
-      for (Map.Entry<Origin, Long> erased : timestamps.entrySet()) {
-        if (erased.getKey().mayShareKeyAcrossPartitions(origin)
-            && erased.getValue() >= timestampMicros) {
+      for (Map.Entry<Integer, Long> erased : timestamps.entrySet()) {
+        if (erased.getKey() != partitionId && erased.getValue() >= timestampMicros) {
           return true;
         }
       }
@@ -84,13 +73,11 @@ final class ErasedChanges implements AutoCloseable {
       long lastHash = firstHash + (1L << BUCKET_SHIFT) - 1;
       for (long hash :
           new long[] {findOwnedHash(firstHash, lastHash), findOwnedHash(lastHash, firstHash)}) {
-        timestamps.forEach((origin, timestampMicros) -> {
+        timestamps.forEach((partitionId, timestampMicros) -> {
           rows.addRows(
               RowBatch.of(
                   1,
-                  ConstantVector.of(
-                      DataType.INTEGER, new ScalarValue.LongValue(origin.partitionId()), 1),
-                  WeightedRows.createConstant(origin.partitioning(), 1),
+                  ConstantVector.of(DataType.INTEGER, new ScalarValue.LongValue(partitionId), 1),
                   WeightedRows.createConstant(timestampMicros, 1)),
               1);
           rows.getHashes()[rows.getRowCount() - 1] = hash;

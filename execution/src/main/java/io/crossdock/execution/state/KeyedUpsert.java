@@ -171,7 +171,7 @@ final class KeyedUpsert extends BufferedOperator {
         (oldRow < 0 || store.compareChanges(rows, newRow, oldRow) < 0)
             && erasedChanges.maySupersedeChange(
                 rows.getHashes()[newRow],
-                store.getOrigin(rows, newRow),
+                store.getPartitionId(rows, newRow),
                 store.getTimestamp(rows, newRow));
     for (int i = 0; i < newLastRows.getSize(); i++) {
       int row = newLastRows.getInt(i);

@@ -27,7 +27,6 @@ final class LastChangeStore extends RowStore {
   private final int partitionIndex;
   private final int timestampIndex;
   private final int isDeletedIndex;
-  private final int partitioningIndex;
   private final long firstUnreadMicros;
   private final ErasedChanges erasedChanges;
   private final int[] keyIndexes;
@@ -53,7 +52,6 @@ final class LastChangeStore extends RowStore {
     partitionIndex = names.indexOf(SourceDefinition.PARTITION.name());
     timestampIndex = names.indexOf(SourceDefinition.TIMESTAMP.name());
     isDeletedIndex = names.indexOf(SourceDefinition.IS_DELETED.name());
-    partitioningIndex = names.indexOf(SourceDefinition.PARTITIONING.name());
     incompleteKey = new WeightedRows(layout);
 
     // Only the full merge of the restore has all rows of a key.
@@ -104,7 +102,7 @@ final class LastChangeStore extends RowStore {
           if (isRetained(chunk, row, keyRows)) {
             retainedRows.add(row);
           } else {
-            erasedChanges.addChange(keyHash, getOrigin(chunk, row), getTimestamp(chunk, row));
+            erasedChanges.addChange(keyHash, getPartitionId(chunk, row), getTimestamp(chunk, row));
           }
         }
       }
@@ -150,11 +148,6 @@ final class LastChangeStore extends RowStore {
 
   int getPartitionId(WeightedRows chunk, int row) {
     return ((IntVector) chunk.getColumn(partitionIndex)).getValues()[row];
-  }
-
-  ErasedChanges.Origin getOrigin(WeightedRows chunk, int row) {
-    return new ErasedChanges.Origin(
-        getPartitionId(chunk, row), chunk.getColumn(partitioningIndex).getLong(row));
   }
 
   long getTimestamp(WeightedRows chunk, int row) {

@@ -94,32 +94,8 @@ class DeletedKeyErasureTest {
   }
 
   @Test
-  void acceptsOlderChangesOfNewKeys(@TempDir Path directory) throws IOException {
-    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
-      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
-      commitChanges(job, 0, 3000, 0, 30, true, 0b101);
-      for (int keyGroupCount : new int[] {1, 3}) {
-        view.restoreCheckpoint(keyGroupCount, false, true, TIME);
-        job.commitStep(Map.of(), TIME);
-      }
-      commitChanges(job, 3000, 4000, 1, 20, false, 0b101);
-      commitChanges(job, 4000, 5000, 1, 20, false, 0b111);
-      assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
-      assertThat(view.readErrors()).isEmpty();
-
-      // An erased key can move with another partitioner, another format, or an unknown one.
-      commitChanges(job, 0, 1000, 1, 20, false, 0b110);
-      commitChanges(job, 1000, 2000, 1, 20, false, 0b1001);
-      commitChanges(job, 2000, 3000, 1, 20, false, 0);
-      assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
-      assertThat(view.readErrors()).hasSize(3000);
-    }
-  }
-
-  @Test
   @ExpectedFailure("the view after older changes of new keys")
-  void acceptsOlderChangesOfNewKeysWithUnknownPartitioning(@TempDir Path directory)
-      throws IOException {
+  void acceptsOlderChangesOfNewKeys(@TempDir Path directory) throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
       SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
       commitChanges(job, 0, 3000, 0, 30, true);
@@ -139,18 +115,6 @@ class DeletedKeyErasureTest {
       long timestamp,
       boolean isDeleted)
       throws IOException {
-    commitChanges(job, firstKey, endKey, partitionId, timestamp, isDeleted, 0);
-  }
-
-  private static void commitChanges(
-      SimulatedJob job,
-      long firstKey,
-      long endKey,
-      long partitionId,
-      long timestamp,
-      boolean isDeleted,
-      long partitioning)
-      throws IOException {
     List<List<Object>> changes =
         LongStream.range(firstKey, endKey)
             .mapToObj(key ->
@@ -163,8 +127,7 @@ class DeletedKeyErasureTest {
                     partitionId,
                     timestamp * 10_000 + key,
                     timestamp,
-                    isDeleted,
-                    partitioning))
+                    isDeleted))
             .toList();
     job.commitStep(Map.of("upserts", changes), TIME);
   }

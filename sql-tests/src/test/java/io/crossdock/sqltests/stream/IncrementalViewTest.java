@@ -80,15 +80,13 @@ class IncrementalViewTest {
         event.add(1L);
       } else if (name.equals("upserts")) {
         event.set(1, requireNonNullElse(row.get(1), 0L));
-        // The partition, the offset, the timestamp, whether the key is deleted, and the
-        // partitioning.
+        // The partition, the offset, the timestamp and whether the key is deleted.
         event.addAll(
             List.of(
                 random.nextLong(3),
                 step * 10_000L + events.size(),
                 nowMicros + TimeUnit.SECONDS.toMicros(30 * random.nextLong(3)),
-                random.nextInt(4) == 0,
-                0L));
+                random.nextInt(4) == 0));
       }
       events.add(event);
     }

@@ -44,15 +44,11 @@ public final class KeyedSources {
             Plans.concatenate(keys, List.of(partition)),
             List.of(columnFinder.apply(SourceDefinition.OFFSET.name())),
             ids);
-    // The partition breaks all ties. The last sort key only keeps its column in a view's state.
     PlanNode last =
         selectLastRows(
             lastInPartition,
             keys,
-            List.of(
-                columnFinder.apply(SourceDefinition.TIMESTAMP.name()),
-                partition,
-                columnFinder.apply(SourceDefinition.PARTITIONING.name())),
+            List.of(columnFinder.apply(SourceDefinition.TIMESTAMP.name()), partition),
             ids);
 
     // The barrier keeps the query's expressions from failing on a deleted key.
