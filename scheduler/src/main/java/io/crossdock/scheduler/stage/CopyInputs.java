@@ -43,14 +43,7 @@ final class CopyInputs {
   /** Any worker can process a bucket that is absent. */
   private final Map<Integer, WorkerSlots> ownersByBucket = new HashMap<>();
 
-<<<<<<< HEAD
-  /**
-   * The workers with rows of each bucket: the most rows first. Among equals, avoided workers are
-   * last, and replicas follow the others.
-   */
-=======
   /** The workers with rows of each bucket: the most rows first, and replicas last among equals. */
->>>>>>> parent of 721142e6 (Keep bucketed copies usable on avoided and suspected workers)
   private final Map<Integer, List<WorkerSlots>> holdersByBucket = new HashMap<>();
 
   /** Requires an input with a {@link BucketedCopy}. */
@@ -98,15 +91,7 @@ final class CopyInputs {
               .getBuckets(worker.getWorker())
               .forEach((bucket, rowCount) ->
                   rowCounts.merge(
-<<<<<<< HEAD
-                      new Holding(
-                          bucket,
-                          worker,
-                          isAvoided,
-                          part.held.isReplica(worker.getWorker(), bucket)),
-=======
                       new Holding(bucket, worker, part.held.isReplica(worker.getWorker(), bucket)),
->>>>>>> parent of 721142e6 (Keep bucketed copies usable on avoided and suspected workers)
                       rowCount,
                       Long::sum));
         }

@@ -223,47 +223,6 @@ final class CopyInputsTest {
         .allMatch(start -> start.copyExchanges().isEmpty());
   }
 
-<<<<<<< HEAD
-  private void sendHeartbeat(SimulatedWorker worker, ClassUsage usage) {
-    scheduler.handleReport(
-        worker.identity, new Heartbeat(0, 0, 0, 0, usage, 0, false, List.of(), List.of()));
-  }
-
-  /** Requires four workers. */
-  private void slowDownFirstWorker() {
-    long elapsedNanos = 10_000_000_000L;
-    for (SimulatedWorker worker : workers) {
-      long cpuNanos = worker == workers.getFirst() ? elapsedNanos / 5 : elapsedNanos;
-      sendHeartbeat(
-          worker,
-          new ClassUsage(
-              Map.of(WorkloadClass.BATCH, cpuNanos),
-              elapsedNanos,
-              Map.of(),
-              Map.of(),
-              Map.of(),
-              Map.of()));
-    }
-    scheduler.handleTick();
-  }
-
-  /** Only a running query probes workers. */
-  private void suspectFirstWorker() {
-    RunningJob job = submitJob(BASE_FILE);
-    runTicksWithoutFirstWorker(4);
-    job.release();
-    workers.forEach(worker -> worker.inbox.clear());
-  }
-
-  private void runTicksWithoutFirstWorker(int tickCount) {
-    for (int tick = 0; tick < tickCount; tick++) {
-      workers.stream().skip(1).forEach(worker -> sendHeartbeat(worker, ClassUsage.NONE));
-      scheduler.handleTick();
-    }
-  }
-
-=======
->>>>>>> parent of 721142e6 (Keep bucketed copies usable on avoided and suspected workers)
   private static Split createSplit(String path) {
     return new Split.File(FileSplit.ofFile(path, 1000, 1000, null));
   }
