@@ -1,9 +1,9 @@
 # An independent check of the promises
 
 A model that had not written the code listed the promises from the requirements and the manual, recorded every request and response of clients
-while nodes failed, and checked that history. **It found no lost data and no wrong answer.** One client error and one slow deletion are [unexplained](#open-observations).
+while nodes failed, and checked that history. **It found no lost data and no wrong answer.** One client error and one slow deletion [remain open](#open-observations).
 
-The code was `78967521`. The checker is a Python program outside this repository, and shares no code with [the fault suite](fault-suite.md).
+The code was `78967521`, and no product code changed from there to `89126d51`. The checker is a Python program outside this repository, and shares no code with [the fault suite](fault-suite.md).
 It uses psycopg, librdkafka and PyIceberg. DuckDB or closed formulas give the expected results.
 
 ## Promises
@@ -64,12 +64,15 @@ A wrong guess: dropping a table that a materialized view reads was expected to f
 
 Both are from the Garage run, and neither was reproduced.
 
-- One psycopg `executemany` on a healthy master ended with libpq's `cannot exit pipeline mode while busy`, without a SQLSTATE, while the leader was paused.
+- One psycopg `executemany` on a healthy master ended with libpq's `cannot exit pipeline mode while busy`, without a SQLSTATE.
+  The master logged a permitted 40001 for that table 2 ms earlier, so no fault caused the failure. Other batches that reported 40001 correctly: 0.
+  Whether the client or the master's message order lost the SQLSTATE is unknown.
 - The files of the dropped schema were gone only after 395 s. On the local store, the deletion and the restore together took under 30 s.
+  The manual says normally two seconds. The number of files was not recorded.
 
 ## Not covered
 
-- Power loss, separate machines, TLS, clock skew, full disks, overload, pauses beyond a minute, and upgrades.
+- Power loss, separate machines, TLS, clock skew, full disks, overload, pauses beyond a minute, a paused Garage node, and upgrades.
 - Scale: the largest static table had 600,000 rows, and `size_estimate_factor` forced the derived data.
 - Sessions, top-N, `allowed_lateness`, `retention`, upsert sources, Avro, Protobuf, erasure, resource groups, the query history and the audit log.
 - Backups to `s3://`: the Garage cluster was copied to a directory and restored to a local warehouse.
