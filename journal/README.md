@@ -155,3 +155,4 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Checking SQL results](sql-conformance.md)
 - [Random scripts against PostgreSQL](random-scripts.md)
 - [Test tiers](test-tiers.md)
+- [Fixes that wait for a run of the whole suite](pending-fixes.md)
