@@ -1,7 +1,5 @@
 package io.crossdock.connectors.kafka;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.crossdock.execution.operator.FilterProjectOperator;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
@@ -135,9 +133,7 @@ public final class KafkaScanOperator implements SourceOperator {
     Map<Integer, LogPosition> starts = new HashMap<>();
     Map<Integer, Long> stops = new HashMap<>();
     openRanges.forEach((partitionId, range) -> {
-      // Without the epoch, a stale leader would report the start offset as out of range.
-      int leaderEpoch = range.startOffset() == 0 ? -1 : requireNonNullElse(range.leaderEpoch(), -1);
-      starts.put(partitionId, new LogPosition(range.startOffset(), leaderEpoch));
+      starts.put(partitionId, new LogPosition(range.startOffset(), -1));
       stops.put(partitionId, range.endOffset());
     });
     return new TopicReader(
