@@ -96,3 +96,23 @@ Nearly all retries belonged to q14, q15 and the nightly join, which read copies,
 The likely cause is a feedback loop, which no experiment has confirmed. About 50 workers got no scans, close to the limit of an eighth for [slow workers](slow-workers.md). An avoided worker's buckets count as lost, and with an eighth avoided,
 one bucket in 64 has lost both holders: about six here. Each missing bucket makes queries and the builder scan the table, and that load makes other workers look slow.
 The next step is to let an avoided worker keep its buckets, and run their tasks when it is the last holder. A job should also restart a scan at most once.
+
+### Causes in the scheduler
+
+The guess above was incomplete. A bucket that is missing when a job starts costs one scan and no retry, so avoidance alone cannot explain the retries.
+Four defects each have a test in `CopyInputsTest` or `CopyPolicyTest` that failed before. Their shares of the 13.1 s are unknown.
+
+| Defect | Change | Its own effect, in its test |
+| --- | --- | --- |
+| An avoided worker's buckets counted as lost. Builds precede transfers, so the leader ran 11 builds before the first transfer, and first transferred a part of the events table after 5 minutes. Until then, one avoided owner was enough | A slow worker keeps its buckets. A slow or reserved worker runs the tasks for which no other worker has as many rows | No scan instead of one |
+| A copy needed at least as many buckets as there were workers in service. With one core per worker, the end of one avoidance could discard every copy | Only the factor of 2 bounds the count | No build for the 420th worker, instead of the whole table |
+| Hedging let any worker take a suspect's pending tasks, although a busy worker had their replicas | They move to the replica first | No attempt on a worker without the bucket |
+| Each further missing bucket restarted the scan | The second scan outputs the buckets of all uncommitted tasks | Two scans for three losses, instead of three |
+
+The costs: a slow worker now delays builds, and the queries on its buckets until those have replicas. A second scan can write most of a full shuffle.
+Shuffling every bucket at the first miss would be simpler, but would make the loss of one worker cost a shuffle between all pairs.
+
+## Fifth question
+
+One machine cannot hold 420 workers, and has neither stolen CPU time nor delayed first packets. With these four changes, do the copies stay complete on 420 workers,
+does every check hold, and is p95 within 1.5 times that on 200?

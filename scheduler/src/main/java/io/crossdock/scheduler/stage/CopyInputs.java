@@ -43,7 +43,10 @@ final class CopyInputs {
   /** Any worker can process a bucket that is absent. */
   private final Map<Integer, WorkerSlots> ownersByBucket = new HashMap<>();
 
-  /** The workers with rows of each bucket: the most rows first. Among equals, avoided workers are last, and replicas follow the others. */
+  /**
+   * The workers with rows of each bucket: the most rows first. Among equals, avoided workers are
+   * last, and replicas follow the others.
+   */
   private final Map<Integer, List<WorkerSlots>> holdersByBucket = new HashMap<>();
 
   /** Requires an input with a {@link BucketedCopy}. */
@@ -89,7 +92,11 @@ final class CopyInputs {
               .getBuckets(worker.getWorker())
               .forEach((bucket, rowCount) ->
                   rowCounts.merge(
-                      new Holding(bucket, worker, isAvoided, part.held.isReplica(worker.getWorker(), bucket)),
+                      new Holding(
+                          bucket,
+                          worker,
+                          isAvoided,
+                          part.held.isReplica(worker.getWorker(), bucket)),
                       rowCount,
                       Long::sum));
         }

@@ -288,7 +288,12 @@ final class CopyInputsTest {
       sendHeartbeat(
           worker,
           new ClassUsage(
-              Map.of(WorkloadClass.BATCH, cpuNanos), elapsedNanos, Map.of(), Map.of(), Map.of(), Map.of()));
+              Map.of(WorkloadClass.BATCH, cpuNanos),
+              elapsedNanos,
+              Map.of(),
+              Map.of(),
+              Map.of(),
+              Map.of()));
     }
     scheduler.handleTick();
   }
