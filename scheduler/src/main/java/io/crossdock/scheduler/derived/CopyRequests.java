@@ -33,7 +33,7 @@ public final class CopyRequests implements CopyAdvisor {
     this.catalog = catalog;
     this.context = context;
     this.sizeFactor = sizeFactor;
-    workers = Suppliers.memoize(catalog.scheduler::listActiveBucketHolders);
+    workers = Suppliers.memoize(catalog.scheduler::listWorkersInService);
     parts = Suppliers.memoize(catalog.scheduler.getCopyInventory()::listParts);
   }
 
