@@ -109,10 +109,12 @@ Four defects each have a test in `CopyInputsTest` or `CopyPolicyTest` that faile
 | Hedging let any worker take a suspect's pending tasks, although a busy worker had their replicas | They move to the replica first | No attempt on a worker without the bucket |
 | Each further missing bucket restarted the scan | The second scan outputs the buckets of all uncommitted tasks | Two scans for three losses, instead of three |
 
-The costs: a slow worker now delays builds, and the queries on its buckets until those have replicas. A second scan can write most of a full shuffle.
+The costs: a slow worker delays builds, and the queries on its buckets until those have replicas. A second scan can write most of a full shuffle.
 Shuffling every bucket at the first miss would be simpler, but would make the loss of one worker cost a shuffle between all pairs.
 
-## Fifth question
+**Commits `721142e6` and `af1705aa` have these changes and tests. The next commit reverts them, so the defects remain.** The scheduler's stage and derived-data tests, `DerivedDataTest`, `ShuffleAvoidanceResultTest`,
+`CacheRecoveryTest`, `MixedWorkloadTest` and `AddedObjectTest` passed. Error Prone then required one pair of parentheses, which was added but not compiled.
+The fault scenarios, the slow-worker scenario and a run on separate machines have not followed.
 
-One machine cannot hold 420 workers, and has neither stolen CPU time nor delayed first packets. With these four changes, do the copies stay complete on 420 workers,
-does every check hold, and is p95 within 1.5 times that on 200?
+Four fault scenarios without worker faults logged 119 missing buckets beside 1,172 builds. Their tables change constantly, so builds probably
+replace parts that running queries have planned to read. We did not trace single parts, and the changes do not prevent such misses.
