@@ -19,5 +19,7 @@ that; the others read the first key in the select list. A `SeparateKey` now has 
 
 A cast to `name` does not truncate, as in a PostgreSQL built with a larger `NAMEDATALEN`. Identifiers can exceed 63 bytes here, so truncation would make
 `relname = $1::name` miss an existing table, and a refusal would fail that lookup. `max_identifier_length` still reports 63.
+PostgreSQL's result needs truncated identifiers too. That is possible only with an upgrade that renames stored objects with longer names, two of which can share
+their first 63 bytes. It was not built, so the [difference](../../docs/sql.md#differences-from-postgresql) stays.
 
 **Test.** `type_modifiers.slt` and `grouping_keys.slt`.

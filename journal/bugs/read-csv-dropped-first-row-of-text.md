@@ -25,4 +25,15 @@ The list of NULL markers such as `n/a` stays, because it only causes refusals: w
 `Kiel,pending` above `Ulm,5` is a header by the rule. It has the same types as `hub,gates`, so only the last option could refuse it.
 No rule on a file's bytes is right for all files: `total,pending` above `Ulm,5` is a header in a report of pending parcels, and data in a list whose total is not yet known.
 
+**Still open.** Since the same bytes can have either meaning, every detection that accepts a header also drops some file's first row.
+These options were not built:
+
+| Option | Problem |
+| --- | --- |
+| Require two typed values below the name | It refuses every file with a header and one row, and still drops `Kiel,pending` above two rows |
+| Add `pending` to the NULL markers | It is a word list again, and the next word is dropped |
+| Always require `header` | It ends the loss, but by removing detection: every call without the option fails, also in stored views and jobs |
+
+The rule stays, and the README lists the loss. No test has this file.
+
 **Test.** `CsvInferenceTest`, and `FileDetectionTest.firstRowOfTextIsNotDroppedAsHeader` and `lineThatDeclaresTheDelimiterIsNoRow`.
