@@ -6,9 +6,9 @@ A change is active only after `.ci/run` has passed with it. These are in the his
 | --- | --- | --- |
 | `5731bf0f` | [A stale Kafka leader's reply](stall-after-broker-pause.md) is no truncation | Unit tests and stream fault tests |
 | `886635b2` | A fault test that kills the leader during the addition of a master | By itself |
-| `8f49c795` | Backdated records of new keys after an erasure | Unit tests only |
+| `8f49c795` | Backdated records of new keys after an erasure. It is partial, and changes stored state without a migration | Unit tests only |
 | `c078843a` | Upgraded views whose functions ignore a `NUMERIC` scale | Unit tests only |
-| `51370de4` | Bucketed copies on avoided and suspected workers | Not on separate machines |
+| `721142e6` | Bucketed copies on avoided and suspected workers | Not on separate machines |
 
 ## Measurements of the active code
 
