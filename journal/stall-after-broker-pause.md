@@ -1,7 +1,5 @@
 # Streams that did not resume after a broker's pause
 
-**The fix below is [reverted until the whole suite has run](pending-fixes.md).**
-
 **Problem.** With seed 1, `BROKER_FAULTS` failed intermittently. A job restarted while broker 2 was paused. When that broker continued,
 a new consumer took its metadata from it, and three outputs failed permanently with 55000. No statement returned a wrong result.
 

@@ -13,6 +13,7 @@ import java.nio.channels.Channels;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -21,6 +22,8 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -44,6 +47,8 @@ public final class StubKafkaBroker implements AutoCloseable {
           12,
           ApiKeys.LIST_OFFSETS,
           5,
+          ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+          4,
           ApiKeys.FETCH,
           12);
 
@@ -52,6 +57,9 @@ public final class StubKafkaBroker implements AutoCloseable {
   private final List<SimpleRecord> records = new CopyOnWriteArrayList<>();
   private volatile Uuid topicId = Uuid.randomUuid();
   private volatile long logStartOffset;
+  private volatile int leaderEpoch = -1;
+  private volatile int maxEndOffset = Integer.MAX_VALUE;
+  private final AtomicInteger unknownEpochCount = new AtomicInteger();
 
   public StubKafkaBroker() throws IOException {
     Thread.startVirtualThread(this::acceptConnections);
@@ -81,6 +89,26 @@ public final class StubKafkaBroker implements AutoCloseable {
 
   public void deleteRecordsBefore(long offset) {
     logStartOffset = offset;
+  }
+
+  /** Replies as the leader of {@code epoch}, to which all records then belong. */
+  public void setLeader(int epoch) {
+    setLeader(epoch, Integer.MAX_VALUE);
+  }
+
+  /** Replies as a leader of {@code epoch} that lacks the records from {@code endOffset} on. */
+  public void setLeader(int epoch, int endOffset) {
+    maxEndOffset = endOffset;
+    leaderEpoch = epoch;
+  }
+
+  /** Returns the number of requests for the end of an epoch later than the leader's. */
+  public int getUnknownEpochCount() {
+    return unknownEpochCount.get();
+  }
+
+  private int getEndOffset() {
+    return Math.min(records.size(), maxEndOffset);
   }
 
   private void acceptConnections() {
@@ -122,6 +150,8 @@ public final class StubKafkaBroker implements AutoCloseable {
       case API_VERSIONS -> listApiVersions();
       case METADATA -> describeCluster();
       case LIST_OFFSETS -> listOffsets(new ListOffsetsRequestData(body, header.apiVersion()));
+      case OFFSET_FOR_LEADER_EPOCH ->
+          findEpochEnd(new OffsetForLeaderEpochRequestData(body, header.apiVersion()));
       case FETCH -> fetchRecords(new FetchRequestData(body, header.apiVersion()));
       default -> throw new UnsupportedOperationException("request " + header.apiKey());
     };
@@ -145,7 +175,9 @@ public final class StubKafkaBroker implements AutoCloseable {
             .setHost(HOST)
             .setPort(serverSocket.getLocalPort());
     var topic = new MetadataResponseData.MetadataResponseTopic().setName(TOPIC).setTopicId(topicId);
-    topic.partitions().add(new MetadataResponseData.MetadataResponsePartition());
+    topic
+        .partitions()
+        .add(new MetadataResponseData.MetadataResponsePartition().setLeaderEpoch(leaderEpoch));
     MetadataResponseData reply = new MetadataResponseData().setClusterId("stub").setControllerId(0);
     reply.brokers().add(broker);
     reply.topics().add(topic);
@@ -158,27 +190,44 @@ public final class StubKafkaBroker implements AutoCloseable {
     if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
       partition.setOffset(logStartOffset);
     } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
-      partition.setOffset(records.size());
+      partition.setOffset(getEndOffset()).setLeaderEpoch(leaderEpoch);
     }
     var topic = new ListOffsetsResponseData.ListOffsetsTopicResponse().setName(TOPIC);
     return new ListOffsetsResponseData()
         .setTopics(List.of(topic.setPartitions(List.of(partition))));
   }
 
+  private ApiMessage findEpochEnd(OffsetForLeaderEpochRequestData request) {
+    int epoch = request.topics().iterator().next().partitions().getFirst().leaderEpoch();
+    var partition = new OffsetForLeaderEpochResponseData.EpochEndOffset();
+    if (epoch <= leaderEpoch) {
+      partition.setLeaderEpoch(epoch).setEndOffset(getEndOffset());
+    } else {
+      unknownEpochCount.incrementAndGet();
+    }
+    var topic = new OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult().setTopic(TOPIC);
+    var reply = new OffsetForLeaderEpochResponseData();
+    reply.topics().add(topic.setPartitions(List.of(partition)));
+    return reply;
+  }
+
   private ApiMessage fetchRecords(FetchRequestData request) throws InterruptedException {
     long offset = request.topics().getFirst().partitions().getFirst().fetchOffset();
-    SimpleRecord[] unread = records.stream().skip(offset).toArray(SimpleRecord[]::new);
+    int endOffset = getEndOffset();
+    SimpleRecord[] unread =
+        records.stream().limit(endOffset).skip(offset).toArray(SimpleRecord[]::new);
     var partition =
         new FetchResponseData.PartitionData()
-            .setHighWatermark(records.size())
-            .setLastStableOffset(records.size())
+            .setHighWatermark(endOffset)
+            .setLastStableOffset(endOffset)
             .setRecords(MemoryRecords.EMPTY);
     if (offset < logStartOffset) {
       partition.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
     } else if (unread.length == 0) {
       Thread.sleep(request.maxWaitMs());
     } else {
-      partition.setRecords(MemoryRecords.withRecords(offset, Compression.NONE, unread));
+      partition.setRecords(
+          MemoryRecords.withRecords(offset, Compression.NONE, leaderEpoch, unread));
     }
     var topic = new FetchResponseData.FetchableTopicResponse().setTopic(TOPIC);
     return new FetchResponseData().setResponses(List.of(topic.setPartitions(List.of(partition))));

@@ -1,5 +1,7 @@
 package io.crossdock.connectors.kafka;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crossdock.execution.operator.FilterProjectOperator;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
@@ -133,7 +135,9 @@ public final class KafkaScanOperator implements SourceOperator {
     Map<Integer, LogPosition> starts = new HashMap<>();
     Map<Integer, Long> stops = new HashMap<>();
     openRanges.forEach((partitionId, range) -> {
-      starts.put(partitionId, new LogPosition(range.startOffset(), -1));
+      // Without the epoch, a stale leader would report the start offset as out of range.
+      int leaderEpoch = range.startOffset() == 0 ? -1 : requireNonNullElse(range.leaderEpoch(), -1);
+      starts.put(partitionId, new LogPosition(range.startOffset(), leaderEpoch));
       stops.put(partitionId, range.endOffset());
     });
     return new TopicReader(

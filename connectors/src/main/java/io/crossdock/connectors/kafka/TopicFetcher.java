@@ -6,6 +6,7 @@ import io.crossdock.connectors.schema.SchemaRegistry;
 import io.crossdock.kafka.BatchCollector;
 import io.crossdock.kafka.KafkaClients;
 import io.crossdock.kafka.RecordCursor;
+import io.crossdock.kafka.StaleLeaderException;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.QueryException;
@@ -40,6 +41,12 @@ import org.jspecify.annotations.Nullable;
 final class TopicFetcher implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final long PROGRESS_REPORT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final Duration STALE_LEADER_BACKOFF = Duration.ofMillis(500);
+
+  /**
+   * A reader fails with the retriable 58030 after this many, so that a stall has a visible cause.
+   */
+  private static final int MAX_STALE_LEADER_REPLIES = 60;
 
   /** The consumer reports its metadata updates only to plug-ins, such as a deserializer. */
   private static final class MetadataObserver extends ByteBufferDeserializer
@@ -67,6 +74,7 @@ final class TopicFetcher implements AutoCloseable {
   private KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
   private BatchCollector collector;
   private int knownPartitionCount;
+  private int staleLeaderReplyCount;
   private long nextReportNanos = System.nanoTime();
 
   TopicFetcher(
@@ -136,7 +144,16 @@ final class TopicFetcher implements AutoCloseable {
         reportProgress();
       }
     } catch (OffsetOutOfRangeException e) {
-      throw describeMissingOffsets(e);
+      StaleLeaderException staleLeader = StaleLeaderException.detectStaleLeader(e);
+      if (staleLeader == null) {
+        throw describeMissingOffsets(e);
+      }
+      if (++staleLeaderReplyCount >= MAX_STALE_LEADER_REPLIES) {
+        throw staleLeader;
+      }
+      Thread.sleep(STALE_LEADER_BACKOFF);
+      // This consumer would keep its metadata. A new one asks a random bootstrap server.
+      replaceConsumer();
     }
   }
 

@@ -1,7 +1,6 @@
 package io.crossdock.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -22,6 +22,7 @@ import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class TopicPublisher implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final String PROBE_KEY = "end-offset-probe";
 
   /**
    * How far a sink has published.
@@ -67,15 +69,13 @@ public final class TopicPublisher implements AutoCloseable {
     this.target = target;
     topic = KafkaSettings.getTopic(target.connection());
     progressKey = target.transactionalId().getBytes(UTF_8);
-    Map<String, Object> properties = KafkaSettings.createClientProperties(target.connection());
+    Map<String, Object> properties = createProducerProperties(target);
     properties.put("transactional.id", target.transactionalId());
-    properties.put("max.block.ms", TIMEOUT.toMillis());
-    properties.put("delivery.timeout.ms", (int) TIMEOUT.toMillis());
     properties.put("batch.size", Math.min(256 << 10, target.maxMessageBytes()));
     properties.put("max.request.size", Math.max(1 << 20, target.maxMessageBytes() + 1024));
     properties.put("linger.ms", 20);
     properties.put("compression.type", "lz4");
-    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer("read_committed")) {
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
       for (String name : List.of(topic, target.progressTopic())) {
         // A producer would make a broker create the topic, with settings that expire progress
         // records.
@@ -94,13 +94,8 @@ public final class TopicPublisher implements AutoCloseable {
   public Progress takeOver() {
     producer.initTransactions();
     TopicPartition partition = new TopicPartition(target.progressTopic(), 0);
-    long endOffset;
-    // The open transaction of another sink can hide the newest record from a reader of committed
-    // ones.
-    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer("read_uncommitted")) {
-      endOffset = requireNonNull(consumer.endOffsets(List.of(partition), TIMEOUT).get(partition));
-    }
-    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer("read_committed")) {
+    long endOffset = confirmEndOffset(partition);
+    try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
       consumer.assign(List.of(partition));
       consumer.seekToBeginning(List.of(partition));
       Progress progress = Progress.NONE;
@@ -175,9 +170,41 @@ public final class TopicPublisher implements AutoCloseable {
     var _ = producer.send(record);
   }
 
-  private KafkaConsumer<byte[], byte[]> createConsumer(String isolationLevel) {
+  /**
+   * Returns an offset after every progress record, also after those that the open transaction of
+   * another sink hides. It appends a tombstone, because a stale leader answers a request for its
+   * end offset, but cannot acknowledge a write.
+   */
+  private long confirmEndOffset(TopicPartition partition) {
+    Map<String, Object> properties = createProducerProperties(target);
+    properties.put("enable.idempotence", false);
+    KafkaProducer<byte[], byte[]> probeProducer = KafkaClients.createProducer(properties);
+    try {
+      return probeProducer
+          .send(
+              new ProducerRecord<>(
+                  partition.topic(), partition.partition(), PROBE_KEY.getBytes(UTF_8), null))
+          .get()
+          .offset();
+    } catch (ExecutionException e) {
+      throw new KafkaException(e);
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    } finally {
+      probeProducer.close(Duration.ZERO);
+    }
+  }
+
+  private static Map<String, Object> createProducerProperties(TopicTarget target) {
+    Map<String, Object> properties = KafkaSettings.createClientProperties(target.connection());
+    properties.put("acks", "all");
+    properties.put("max.block.ms", TIMEOUT.toMillis());
+    properties.put("delivery.timeout.ms", (int) TIMEOUT.toMillis());
+    return properties;
+  }
+
+  private KafkaConsumer<byte[], byte[]> createConsumer() {
     Map<String, Object> properties = KafkaSettings.createConsumerProperties(target.connection());
-    properties.put("isolation.level", isolationLevel);
     return KafkaClients.createConsumer(
         properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }

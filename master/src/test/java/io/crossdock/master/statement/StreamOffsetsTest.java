@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Offsets that Kafka cannot confirm, because it is unreachable or has no topic ids. */
+/** Offsets that Kafka cannot confirm, because it is unreachable, is stale or has no topic ids. */
 @Timeout(300)
 class StreamOffsetsTest {
   private static final String ZERO_ID = Uuid.ZERO_UUID.toString();
@@ -77,6 +77,43 @@ class StreamOffsetsTest {
   void refusesSourceWithoutTopicId(String startupMode) {
     broker.setTopicId(Uuid.ZERO_UUID);
     assertThatThrownBy(() -> createSource(startupMode)).hasMessageContaining("without topic ids");
+  }
+
+  @Test
+  void sinkContinuesAfterReplyOfStaleLeader() {
+    createPausedSinkAtEpochTwo();
+    broker.setLeader(1, 1);
+    runSql(session, "RESUME JOB ingest");
+    waitUntil(() -> broker.getUnknownEpochCount() >= 3 || !listErrors().isEmpty());
+    assertThat(listErrors()).isEmpty();
+    broker.setLeader(2);
+    appendAndAssertHistory(3, "1", "2", "3");
+  }
+
+  @Test
+  void skipDoesNotRewindToEndOfStaleLeader() {
+    createPausedSinkAtEpochTwo();
+    broker.setLeader(1, 1);
+    assertSqlState(session, "RESUME JOB ingest SKIP MISSING OFFSETS", "58030");
+    broker.setLeader(2);
+    runSql(session, "RESUME JOB ingest SKIP MISSING OFFSETS");
+    appendAndAssertHistory(3, "1", "2", "3");
+  }
+
+  @Test
+  void sinkFailsAfterTruncationByLaterLeader() {
+    createPausedSinkAtEpochTwo();
+    broker.setLeader(3, 1);
+    assertThat(resumeUntilFailure()).contains("truncated to offset 1");
+  }
+
+  private void createPausedSinkAtEpochTwo() {
+    broker.setLeader(2);
+    createSource("earliest");
+    runSql(session, CREATE_SINK);
+    broker.appendEvents(1);
+    appendAndAssertHistory(2, "1", "2");
+    runSql(session, "PAUSE JOB ingest");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.crossdock.streaming.offset;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.Maps;
@@ -137,7 +138,9 @@ public final class StartupOffsets {
           partition.partitionId(),
           (_, end) ->
               new SourceOffsets.Position(
-                  partition.endOffset(), end.leaderEpoch(), end.timeMillis()));
+                  partition.endOffset(),
+                  requireNonNullElse(partition.leaderEpoch(), end.leaderEpoch()),
+                  end.timeMillis()));
     }
     return positions;
   }
@@ -181,16 +184,27 @@ public final class StartupOffsets {
     positions.replaceAll((partitionId, position) -> {
       SourceOffsets.Position end = requireNonNull(ends.get(partitionId));
       long validOffset =
-          Math.min(end.nextOffset(), requireNonNull(rewound.get(partitionId)).nextOffset());
+          limitToEndOffset(requireNonNull(rewound.get(partitionId)), end.nextOffset());
       if (validOffset < position.nextOffset()) {
         throw new QueryException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "consumer group \"%s\" has offset %d in partition %d, but the log ends or was truncated at offset %d"
                 .formatted(groupId, position.nextOffset(), partitionId, validOffset));
       }
-      return new SourceOffsets.Position(validOffset, end.leaderEpoch(), end.timeMillis());
+      return new SourceOffsets.Position(
+          validOffset, Math.max(end.leaderEpoch(), position.leaderEpoch()), end.timeMillis());
     });
     return positions;
+  }
+
+  /**
+   * Returns the offset of a {@code rewound} position within the log. A leader has validated a
+   * position with an epoch, whereas {@code endOffset} can be a stale leader's.
+   */
+  private static long limitToEndOffset(SourceOffsets.Position rewound, long endOffset) {
+    return rewound.leaderEpoch() >= 0
+        ? rewound.nextOffset()
+        : Math.min(rewound.nextOffset(), endOffset);
   }
 
   public static boolean continuesConsumerGroup(SourceDefinition source) {
@@ -244,7 +258,7 @@ public final class StartupOffsets {
           positions.getOrDefault(
               partition.partitionId(),
               new SourceOffsets.Position(0, -1, System.currentTimeMillis()));
-      long offset = Math.clamp(position.nextOffset(), partition.startOffset(), endOffset);
+      long offset = Math.max(partition.startOffset(), limitToEndOffset(position, endOffset));
       positions.put(
           partition.partitionId(), addLeaderEpoch(position.withNextOffset(offset), partition));
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.crossdock.kafka.KafkaClients;
+import io.crossdock.kafka.StaleLeaderException;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
@@ -66,7 +67,10 @@ public final class TopicInspector {
   private final AdminClients clients;
   private final int maxAttemptCount;
 
-  /** A request that times out is repeated with a new client, up to {@code maxAttemptCount}. */
+  /**
+   * A request that times out or reaches a stale leader is repeated with a new client, up to {@code
+   * maxAttemptCount}.
+   */
   public TopicInspector(AdminClients clients, int maxAttemptCount) {
     this.clients = clients;
     this.maxAttemptCount = maxAttemptCount;
@@ -280,12 +284,13 @@ public final class TopicInspector {
           unvalidated.remove(partition);
         }
       } catch (LogTruncationException e) {
-        e.offsetOutOfRangePartitions()
-            .forEach((partition, requestedOffset) -> {
-              // Without a divergent offset, the log has no record of the position's epoch or a
-              // later one.
-              OffsetAndMetadata divergence = e.divergentOffsets().get(partition);
-              long offset = divergence == null ? requestedOffset : divergence.offset();
+        StaleLeaderException staleLeader = StaleLeaderException.detectStaleLeader(e);
+        if (staleLeader != null) {
+          throw staleLeader;
+        }
+        e.divergentOffsets()
+            .forEach((partition, divergence) -> {
+              long offset = divergence.offset();
               rewound.computeIfPresent(
                   partition.partition(), (_, position) -> position.withNextOffset(offset));
               // Otherwise the next validation would report this partition again.
@@ -413,7 +418,9 @@ public final class TopicInspector {
       try {
         return call.call(admin, KafkaSettings.getTopic(source));
       } catch (ExecutionException | KafkaException e) {
-        if (attempt == maxAttemptCount || !(Failures.unwrap(e) instanceof TimeoutException)) {
+        boolean isRetriable =
+            e instanceof StaleLeaderException || Failures.unwrap(e) instanceof TimeoutException;
+        if (attempt == maxAttemptCount || !isRetriable) {
           throw e;
         }
         // The client may keep choosing an unreachable broker.
