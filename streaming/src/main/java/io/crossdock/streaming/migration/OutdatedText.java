@@ -94,14 +94,14 @@ final class OutdatedText {
   }
 
   /**
-   * Returns {@code roots} and their operands at any depth, along types that {@code filter} accepts.
+   * Returns {@code roots} and their operands at any depth, along those that {@code filter} accepts.
    */
-  private Set<Expression> listOperands(List<Expression> roots, Predicate<DataType> filter) {
+  private Set<Expression> listOperands(List<Expression> roots, Predicate<Expression> filter) {
     Set<Expression> operands = new LinkedHashSet<>();
     Deque<Expression> pending = new ArrayDeque<>(roots);
     while (!pending.isEmpty()) {
       Expression expression = pending.pop();
-      if (expression.type().containsType(filter) && operands.add(expression)) {
+      if (filter.test(expression) && operands.add(expression)) {
         pending.addAll(
             expression instanceof Column column
                 ? definitions.getOrDefault(column, List.of())
@@ -114,8 +114,20 @@ final class OutdatedText {
   private boolean readsScale(Expression expression, Predicate<Expression> hasChangedScale) {
     return (expression.type().containsType(OutdatedText::isTextOrJson)
             || isCall(expression, "scale"))
-        && listOperands(expression.getChildren(), type -> type.kind() == TypeKind.NUMERIC).stream()
+        && !ignoresOperandScale(expression)
+        && listOperands(expression.getChildren(), OutdatedText::propagatesScale).stream()
             .anyMatch(hasChangedScale);
+  }
+
+  private static boolean propagatesScale(Expression expression) {
+    return expression.type().containsType(type -> type.kind() == TypeKind.NUMERIC)
+        && !ignoresOperandScale(expression);
+  }
+
+  /** Returns true for a call whose result has the same text for the operands 0 and 0.00. */
+  private static boolean ignoresOperandScale(Expression expression) {
+    return isCall(
+        expression, "to_char", "round", "trunc", "ceil", "ceiling", "floor", "sign", "trim_scale");
   }
 
   /** A cast of a CHAR to TEXT removes the padding, except within an array or row. */
@@ -133,7 +145,9 @@ final class OutdatedText {
   }
 
   private boolean lacksPadding(Expression value) {
-    Set<Expression> charOperands = listOperands(List.of(value), DataType::isBlankPadded);
+    Set<Expression> charOperands =
+        listOperands(
+            List.of(value), operand -> operand.type().containsType(DataType::isBlankPadded));
     return !charOperands.isEmpty()
         && charOperands.stream().noneMatch(operand -> isCall(operand, "pad_chars"));
   }

@@ -67,6 +67,25 @@ class OutdatedTextTest {
         .noneMatch(key -> analyzeGroupKey(key).dependsOnPaddingOrScale());
   }
 
+  @Test
+  void acceptsFunctionsThatIgnoreTheScale() {
+    Expression conditional = new Expression.Coalesce(List.of(AMOUNT, AMOUNT));
+    Expression rounded =
+        createCall("round", List.of(conditional, Expression.Literal.ofLong(DataType.BIGINT, 1)));
+    assertThat(
+            List.<Expression>of(
+                createCall("to_char", List.of(conditional, ofText("FM990.99"))),
+                new Expression.Cast(rounded, DataType.TEXT),
+                createCall("concat", List.of(createCall("floor", List.of(conditional))))))
+        .noneMatch(key -> analyzeGroupKey(key).dependsOnPaddingOrScale());
+    assertThat(
+            List.<Expression>of(
+                new Expression.Coalesce(List.of(rounded, rounded)),
+                createCall("+", List.of(rounded, conditional))))
+        .allMatch(value ->
+            analyzeGroupKey(new Expression.Cast(value, DataType.TEXT)).dependsOnPaddingOrScale());
+  }
+
   private static @Nullable String findFunction(String name, Expression... arguments) {
     return analyzeGroupKey(createCall(name, List.of(arguments)))
         .findCorrectedFunctionInState()
