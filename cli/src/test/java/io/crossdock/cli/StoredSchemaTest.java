@@ -13,8 +13,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** At a release, copy {@code target/stored-schema.txt} to the resources and add its test. */
+/** At a release, copy {@code target/stored-schema.txt} to the resources and add its version. */
 class StoredSchemaTest {
   /** OutputMigration and OutputUpgrade convert these components. */
   private static final Set<String> MIGRATED_LINES =
@@ -46,12 +48,15 @@ class StoredSchemaTest {
         .isEqualTo(new Stage(1, root, keys, 8, false, null, true, null));
   }
 
-  @Test
-  void keepsEveryNameAndTypeOfTheThirdRelease() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void keepsEveryNameAndTypeOfARelease(int version) throws Exception {
     Set<String> currentLines = StoredSchema.describeSchema();
     Files.write(Path.of("target/stored-schema.txt"), currentLines);
 
-    assertThat(Files.readAllLines(Path.of("src/test/resources/stored-schema-3.txt")))
+    assertThat(
+            Files.readAllLines(
+                Path.of("src/test/resources/stored-schema-%d.txt".formatted(version))))
         .isNotEmpty()
         .filteredOn(line -> !currentLines.contains(line))
         .as("released names that need a @TypeTag or a migration")

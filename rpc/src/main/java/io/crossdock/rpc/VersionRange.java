@@ -10,11 +10,14 @@ public record VersionRange(int minVersion, int maxVersion) {
   /** The first version that is negotiated and logged. */
   public static final int FIRST_NEGOTIATED_VERSION = 4;
 
-  /** Only tests set the properties, to run this build as a later release. */
+  /** The version of the release after 5caccb41. */
+  public static final int VERSION_5 = 5;
+
+  /** Only tests set the properties, to run this build as another release. */
   public static final VersionRange SUPPORTED =
       new VersionRange(
           Integer.getInteger("crossdock.test.minVersion", 4),
-          Integer.getInteger("crossdock.test.maxVersion", 4));
+          Integer.getInteger("crossdock.test.maxVersion", VERSION_5));
 
   /** Decodes the field of a greeting. Releases before version 4 send one number. */
   static VersionRange decodeRange(int field) {

@@ -28,49 +28,49 @@ class RollingUpgradeTest {
   void upgradesOneNodeAtATimeAndCanGoBackUntilTheFinalization() throws Exception {
     try (TestCluster cluster = TestCluster.start("rolling-upgrade")) {
       cluster.executeSql("CREATE TABLE steps (name TEXT)", FINALIZE);
-      assertThat(cluster.queryRows(VERSIONS)).containsExactly("4|4");
+      assertThat(cluster.queryRows(VERSIONS)).containsExactly("5|5");
 
-      replaceNode(cluster, "master-1", 5);
+      replaceNode(cluster, "master-1", 6);
       for (String name : List.of("master-2", "master-3", "worker-1", "worker-2")) {
         assertThatThrownBy(() -> cluster.executeSql(FINALIZE))
-            .hasMessageContaining("supports at most version 4");
-        replaceNode(cluster, name, 5);
+            .hasMessageContaining("supports at most version 5");
+        replaceNode(cluster, name, 6);
       }
       try (Connection connection = cluster.openConnection();
           Statement statement = connection.createStatement()) {
         statement.execute("BEGIN; " + FINALIZE);
         cluster.killNode("master-1");
       }
-      assertThat(startNode(cluster, "master-1", 4, 4).exitCode())
+      assertThat(startNode(cluster, "master-1", 5, 5).exitCode())
           .as("a downgrade after a crash during the finalization")
           .isZero();
-      replaceNode(cluster, "master-1", 5);
-      assertThat(cluster.queryRows(VERSIONS)).containsExactly("5|4");
+      replaceNode(cluster, "master-1", 6);
+      assertThat(cluster.queryRows(VERSIONS)).containsExactly("6|5");
       cluster.executeSql(FINALIZE);
-      assertThat(cluster.queryRows(VERSIONS)).containsExactly("5|5");
+      assertThat(cluster.queryRows(VERSIONS)).containsExactly("6|6");
 
       checkRefusal(
           cluster,
           "worker-2",
-          4,
+          5,
           "master-1",
-          "supports at most version 4, but the cluster has version 5");
+          "supports at most version 5, but the cluster has version 6");
       checkRefusal(
           cluster,
           "worker-2",
-          3,
+          4,
           "master-1",
-          "the peer supports cluster version 3, but this node supports versions 4 to 5");
+          "the peer supports cluster version 4, but this node supports versions 5 to 6");
       checkRefusal(
           cluster,
           "master-3",
-          4,
+          5,
           "master-3",
-          "has format version 5, but this master supports version 4");
+          "has format version 6, but this master supports version 5");
       assertThatThrownBy(() -> cluster.executeSql(FINALIZE))
           .hasMessageContaining("master-3 does not answer");
-      checkRefusal(cluster, "worker-2", 6, "worker-2", "this node supports version 6");
-      assertThat(startNode(cluster, "master-3", 4, 5).exitCode()).isZero();
+      checkRefusal(cluster, "worker-2", 7, "worker-2", "this node supports version 7");
+      assertThat(startNode(cluster, "master-3", 5, 6).exitCode()).isZero();
       assertThat(cluster.queryRows("SELECT count(*) FROM steps")).containsExactly("6");
     }
   }
@@ -81,7 +81,7 @@ class RollingUpgradeTest {
     process.destroy();
     TestCluster.waitUntil(
         name + " has exited", () -> cluster.getCommands().getNode(name).pid() == null);
-    CommandResult start = startNode(cluster, name, 4, maxVersion);
+    CommandResult start = startNode(cluster, name, 5, maxVersion);
     assertThat(start.exitCode()).as(start.errorOutput()).isZero();
     cluster.executeSql(
         "INSERT INTO steps SELECT max('%s' || i) FROM generate_series(1, 100000) t(i)"
