@@ -11,6 +11,7 @@ import io.crossdock.storage.BlobStores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,10 +48,18 @@ class SlowWarehouseTest {
     try (WarehouseOwnership ownership =
         new WarehouseOwnership(config, log, slowStore, clockNanos::get)) {
       ownership.claimWarehouse(() -> true);
+      long logIndex = log.readSnapshot().getIndex();
+      CompletableFuture<?> confirmation =
+          CompletableFuture.runAsync(
+              () -> ownership.getLease().confirmCommit(logIndex), Thread::startVirtualThread);
+      // A renewal that precedes the request can confirm the commit with the claim file instead.
+      while (!ownership.getLease().isRenewalRequested()) {
+        Thread.yield();
+      }
+
       ownership.startRenewal(_ -> {});
 
-      ownership.getLease().confirmCommit(log.readSnapshot().getIndex());
-
+      confirmation.join();
       assertThat(directory.resolve("warehouse/_owner")).isDirectoryContaining("glob:**.generation");
     }
   }
