@@ -284,6 +284,9 @@ public final class MasterServer implements AutoCloseable {
     resources.addAll(
         List.of(
             warehouseClaim,
+            // Jobs stop before the services that they use.
+            durableJobs,
+            streams,
             interruptedJobs,
             history,
             loadSampling,
@@ -294,8 +297,6 @@ public final class MasterServer implements AutoCloseable {
             uuidUpgrade,
             derivedCatalog,
             overload,
-            durableJobs,
-            streams,
             expirer,
             compactor,
             collector,

@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -179,6 +180,7 @@ public final class MasterCommand implements Callable<Integer> {
                 Duration.ofDays(queryHistoryDays),
                 Duration.ofDays(auditLogDays),
                 ldap.createDirectory(node)));
+    CompletableFuture<Integer> signalExitCode = StopSignals.installHandlers();
     PostgresServer postgresServer =
         PostgresServer.start(
             new InetSocketAddress(listenHost, sqlPort),
@@ -200,22 +202,20 @@ public final class MasterCommand implements Callable<Integer> {
             externalCatalog,
             healthSupplier);
     master.setHttpPort(httpPort);
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(() -> {
-              if (!master.getFailureFuture().isDone()) {
-                postgresServer.drainSessions(Duration.ofSeconds(drainTimeoutSeconds));
-              }
-              webServer.close();
-              externalCatalog.close();
-              postgresServer.close();
-              master.close();
-            }));
-    logger.info(
-        "{} listens on {}: SQL port {}, HTTP port {}", node.name, listenHost, sqlPort, httpPort);
-    Throwable failure = master.getFailureFuture().join();
-    logger.error("{} stops: {}", node.name, failure.getMessage());
-    return 1;
+    try (master;
+        postgresServer;
+        externalCatalog;
+        webServer) {
+      logger.info(
+          "{} listens on {}: SQL port {}, HTTP port {}", node.name, listenHost, sqlPort, httpPort);
+      CompletableFuture.anyOf(signalExitCode, master.getFailureFuture()).join();
+      if (master.getFailureFuture().isDone()) {
+        logger.error("{} stops: {}", node.name, master.getFailureFuture().join().getMessage());
+        return 1;
+      }
+      postgresServer.drainSessions(Duration.ofSeconds(drainTimeoutSeconds));
+      return signalExitCode.join();
+    }
   }
 
   private static void checkMinimum(String optionName, int value, int minimum) {

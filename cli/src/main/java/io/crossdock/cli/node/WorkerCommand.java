@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -146,17 +147,15 @@ public final class WorkerCommand implements Callable<Integer> {
             Duration.ofSeconds(warmUpSeconds));
     HeapExhaustionHandler.installHandler(worker);
     HeartbeatWatchdog.startWatchdog(worker);
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(() -> {
-              try (worker) {
-                if (!worker.getDisplacementFuture().isDone()) {
-                  worker.drain();
-                }
-              }
-            }));
-    worker.getDisplacementFuture().join();
-    return 1;
+    CompletableFuture<Integer> signalExitCode = StopSignals.installHandlers();
+    try (worker) {
+      CompletableFuture.anyOf(signalExitCode, worker.getDisplacementFuture()).join();
+      if (worker.getDisplacementFuture().isDone()) {
+        return 1;
+      }
+      worker.drain();
+      return signalExitCode.join();
+    }
   }
 
   private long computeDiskCacheBytes(long freeBytes, double fraction) {

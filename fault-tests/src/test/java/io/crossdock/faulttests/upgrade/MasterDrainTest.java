@@ -3,6 +3,7 @@ package io.crossdock.faulttests.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -44,6 +45,47 @@ class MasterDrainTest {
       assertThat(cluster.queryRows("SELECT count(*), sum(id) FROM parcels"))
           .containsExactly("200002|7");
       checkCrashDuringDrain(cluster);
+    }
+  }
+
+  /** Iceberg starts its thread pools at a master's first commit, which a JVM shutdown refuses. */
+  @Test
+  void continuesViewsAndJobsWhoseFirstCommitIsDuringTheDrain() throws Exception {
+    try (StreamFixture fixture = new StreamFixture("first-commit", "--masters=1", "--workers=1")) {
+      TestCluster cluster = fixture.getCluster();
+      fixture.createSource("scans", 1, "v INTEGER");
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW totals AS SELECT v, count(*) FROM scans GROUP BY v",
+          "CREATE TABLE parcels (id INTEGER)",
+          "CREATE JOB load SCHEDULE '0 2 29 2 *' AS INSERT INTO parcels VALUES (1)");
+      fixture.waitUntilCommitted("totals");
+      cluster.killNode("master-1");
+      cluster.startNodes("master-1");
+      try (Connection idle = cluster.openConnection();
+          Connection observer = cluster.openConnection();
+          Connection writer = cluster.openConnection()) {
+        executeSql(observer, "BEGIN; SELECT 1");
+        executeSql(writer, "BEGIN; EXECUTE JOB load");
+        cluster.signalNode("master-1", "TERM");
+        TestCluster.waitUntil("the drain has started", () -> !idle.isValid(10));
+
+        executeSql(writer, "INSERT INTO parcels VALUES (2); COMMIT");
+        fixture.sendValues("scans", 7);
+        executeSql(observer, "WAIT FOR JOB load");
+        TestCluster.waitUntil(
+            "the view has the event",
+            () -> {
+              try (Statement statement = observer.createStatement()) {
+                return statement.executeQuery("TABLE totals").next();
+              }
+            });
+      }
+      TestCluster.waitUntil(
+          "master-1 has exited", () -> cluster.getCommands().getNode("master-1").pid() == null);
+      cluster.startNodes("master-1");
+      fixture.sendValues("scans", 7);
+      fixture.waitForRows("TABLE totals", "7|2");
+      fixture.assertRows("TABLE parcels", "1", "2");
     }
   }
 

@@ -99,6 +99,7 @@ final class RunExecution {
   private volatile @Nullable RunningJob running;
   private volatile DemandQueue.@Nullable Permit demandPermit;
   private volatile @Nullable String retryReason;
+  private volatile boolean isInterrupted;
 
   RunExecution(
       StatementServices services,
@@ -142,6 +143,7 @@ final class RunExecution {
   }
 
   void interrupt() {
+    isInterrupted = true;
     cancellation.cancel(
         new QueryException(
             SqlState.ADMIN_SHUTDOWN,
@@ -404,6 +406,10 @@ final class RunExecution {
   }
 
   private void recordFailure(QueryException error) {
+    if (isInterrupted) {
+      // A stopping master closes what the run uses, which can cause any error.
+      return;
+    }
     try {
       log.update(view -> finishRun(view, error, getCounters()));
     } catch (QueryException e) {
