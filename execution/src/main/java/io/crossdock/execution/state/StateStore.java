@@ -1,5 +1,7 @@
 package io.crossdock.execution.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.execution.aggregate.AggregationTable;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.StageHead;
@@ -218,7 +220,9 @@ final class StateStore extends SortedStore {
   }
 
   private GroupChunk createChunk() {
-    return new GroupChunk(layout, subtracts());
+    // The only group of a global aggregation has a result row even if its states are zero.
+    return new GroupChunk(
+        layout, subtracts() && !requireNonNull(context.stage().findAggregation()).isGlobal());
   }
 
   private boolean subtracts() {

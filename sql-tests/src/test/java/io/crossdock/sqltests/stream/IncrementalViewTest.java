@@ -164,6 +164,9 @@ class IncrementalViewTest {
         "SELECT k, count(*) NOT IN (SELECT count(*) FROM y GROUP BY k) FROM x GROUP BY k",
         "SELECT k FROM x WHERE v > 5 OR EXISTS (SELECT FROM y WHERE y.k = x.k AND y.s = x.s)",
         "SELECT k, EXISTS (SELECT FROM y WHERE v > 3), 4 IN (SELECT k FROM y) FROM x",
+        "SELECT k, EXISTS (SELECT FROM y WHERE v < 0) FROM x",
+        "SELECT k FROM x WHERE v > 50 OR NOT EXISTS (SELECT FROM y WHERE v > 90)",
+        "SELECT k, CASE WHEN EXISTS (SELECT FROM y WHERE y.v > 90 AND x.k > 1) THEN v END FROM x",
         "SELECT x.k, x.ts, r.v FROM x LEFT JOIN LATERAL (SELECT v FROM y WHERE y.k = x.k AND y.ts <= x.ts ORDER BY y.ts DESC, v LIMIT 1) r ON true",
         "SELECT x.*, r.v AS rate FROM x, LATERAL (SELECT * FROM y WHERE y.k = x.k AND y.ts <= x.ts ORDER BY y.ts DESC LIMIT 1) r",
         "SELECT k, (SELECT v FROM y WHERE y.ts > x.ts ORDER BY y.ts, v LIMIT 1) FROM x",
@@ -202,6 +205,30 @@ class IncrementalViewTest {
             new StepTime(nowMicros, nowMicros));
         assertSameRows(view.readRows(), job.runQuery(sql), "step " + step);
         job.restoreCheckpoint();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (SELECT count(*) FROM stored), (SELECT count(*) FROM upserts)",
+        "SELECT n, avg(n) OVER () FROM (SELECT coalesce(avg(v), 0) AS n FROM stored) a"
+      })
+  void erasureKeepsTheRowOfAnEmptyAggregation(String sql, @TempDir Path directory)
+      throws IOException {
+    StepTime time = new StepTime(SimulatedJob.START_MICROS, SimulatedJob.START_MICROS);
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", sql, SimulatedJob.VIEW);
+      for (long weight : new long[] {1, -1, 1, -1}) {
+        job.commitStep(
+            Map.of("stored", List.of(TestRows.createRow(0L, 1L, "a", 5L, 0.0, weight))), time);
+        assertSameRows(view.readRows(), job.runQuery(sql), "weight " + weight);
+        job.eraseState();
+        job.commitStep(Map.of(), time);
+        job.restoreCheckpoint();
+        job.commitStep(Map.of(), time);
+        assertSameRows(view.readRows(), job.runQuery(sql), "erasure after weight " + weight);
       }
     }
   }

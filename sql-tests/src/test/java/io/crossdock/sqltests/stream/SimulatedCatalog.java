@@ -43,6 +43,7 @@ import java.util.stream.IntStream;
 final class SimulatedCatalog implements RelationResolver, ScanPlanner {
   private final Map<String, Relation> relations = new HashMap<>();
   private final Map<String, ViewInput> views = new HashMap<>();
+  private boolean isStreaming;
 
   /** Adds a source whose event time is its first timestamp. */
   void addSource(String name, List<DataType.Field> fields) {
@@ -75,6 +76,7 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
   StreamPlan planOutput(String name, String sql, StreamTarget target) {
     IdAllocator ids = new IdAllocator();
     EvaluationContext context = createContext(0).toStreamContext();
+    isStreaming = true;
     LogicalPlan logical =
         new SqlPlanner(this, context, ids).planQuery(SqlParser.parseQuery(sql), List.of());
     StreamPlan plan =
@@ -99,6 +101,7 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
       String sql, long nowMicros, Function<String, List<List<Object>>> rowsByName) {
     IdAllocator ids = new IdAllocator();
     EvaluationContext context = createContext(nowMicros);
+    isStreaming = false;
     PlanNode root =
         new SqlPlanner(this, context, ids).planQuery(SqlParser.parseQuery(sql), List.of()).root();
     return new PlanRunner(new TestContext(), 0)
@@ -144,6 +147,11 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
   }
 
   @Override
+  public boolean isStreaming() {
+    return isStreaming;
+  }
+
+  @Override
   public Relation resolveFiles(String functionName, String pattern, Map<String, String> options) {
     throw new UnsupportedOperationException();
   }
@@ -166,7 +174,8 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
             fields.stream().map(field -> TableColumn.of(field.name(), field.type())).toList()));
   }
 
-  private PlanNode insertRows(PlanNode node, Function<String, List<List<Object>>> rowsByName) {
+  /** Replaces the scans of {@code node} by the rows of their relations. */
+  PlanNode insertRows(PlanNode node, Function<String, List<List<Object>>> rowsByName) {
     if (node instanceof PlanNode.Materialize shared) {
       return Plans.selectColumns(insertRows(shared.input(), rowsByName), shared.outputs());
     }

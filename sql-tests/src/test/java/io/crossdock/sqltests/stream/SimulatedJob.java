@@ -95,7 +95,12 @@ final class SimulatedJob implements AutoCloseable {
     outputs.put(
         name,
         new SimulatedOutput(
-            spec, catalog, store, random, random.nextBoolean() ? 48 << 10 : 4 << 20));
+            spec,
+            catalog,
+            this::readRows,
+            store,
+            random,
+            random.nextBoolean() ? 48 << 10 : 4 << 20));
     newOutputNames.add(name);
     restoreCheckpoint();
     return outputs.get(name);
@@ -105,14 +110,15 @@ final class SimulatedJob implements AutoCloseable {
   void restoreCheckpoint() {
     outputs.forEach((name, output) ->
         output.restoreCheckpoint(
-            1 + random.nextInt(3),
-            outputs.values().stream()
-                .anyMatch(reader -> reader.getPlan().listViewIds().contains(name)),
-            random.nextInt(6) == 0,
-            time));
+            1 + random.nextInt(3), hasReaders(name), random.nextInt(6) == 0, time));
     if (random.nextInt(3) == 0) {
       store.deleteSegments("job", "");
     }
+  }
+
+  /** Restarts the job as an erasure does, so that the next step rewrites all state files. */
+  void eraseState() {
+    outputs.forEach((name, output) -> output.restoreCheckpoint(1, hasReaders(name), true, time));
   }
 
   /** Runs a step whose checkpoint is aborted. */
@@ -140,6 +146,11 @@ final class SimulatedJob implements AutoCloseable {
   @Override
   public void close() {
     Resources.closeAll(() -> Resources.closeAll(outputs.values()), transport, store, ioScheduler);
+  }
+
+  private boolean hasReaders(String name) {
+    return outputs.values().stream()
+        .anyMatch(reader -> reader.getPlan().listViewIds().contains(name));
   }
 
   private void runStep(Map<String, List<List<Object>>> events, StepTime endTime) {

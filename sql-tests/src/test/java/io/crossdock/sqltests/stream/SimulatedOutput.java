@@ -58,6 +58,7 @@ final class SimulatedOutput implements AutoCloseable {
   private record Delivery(int inputIndex, int keyGroup, RowBatch rows) {}
 
   private final SimulatedCatalog catalog;
+  private final Function<String, List<List<Object>>> committedRowsByName;
   private final SegmentStore store;
   private final Random random;
   private final long budgetBytes;
@@ -81,11 +82,13 @@ final class SimulatedOutput implements AutoCloseable {
   SimulatedOutput(
       OutputSpec spec,
       SimulatedCatalog catalog,
+      Function<String, List<List<Object>>> committedRowsByName,
       SegmentStore store,
       Random random,
       long budgetBytes) {
     this.spec = spec;
     this.catalog = catalog;
+    this.committedRowsByName = committedRowsByName;
     this.store = store;
     this.random = random;
     this.budgetBytes = budgetBytes;
@@ -339,7 +342,10 @@ final class SimulatedOutput implements AutoCloseable {
       return TestRows.createBatches(
           plan.getOutputTypes(),
           new PlanRunner(new TestContext(), 0)
-              .runPlan(replaceLeaf(plan, new PlanNode.Values(leaf.getOutputColumns(), rows))),
+              .runPlan(
+                  catalog.insertRows(
+                      replaceLeaf(plan, new PlanNode.Values(leaf.getOutputColumns(), rows)),
+                      committedRowsByName)),
           random);
     }
     List<RowBatch> output = new ArrayList<>();

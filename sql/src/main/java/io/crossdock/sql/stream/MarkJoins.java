@@ -55,7 +55,9 @@ final class MarkJoins {
     PlanNode rows =
         joinFlag(
             join.left(),
-            groupRightRows(join, join.keys(), List.of()),
+            join.keys().isEmpty()
+                ? countRightRows(join, join.keys(), List.of(), ids)
+                : groupRightRows(join, join.keys(), List.of()),
             join.keys(),
             new PlanNode.Assignment(isMatched, TRUE));
     List<Expression.When> cases = new ArrayList<>(List.of(new Expression.When(isMatched, TRUE)));
@@ -117,23 +119,32 @@ final class MarkJoins {
   private static PlanNode joinNullFlag(
       PlanNode rows, PlanNode.Join join, Column value, Column hasNull, IdAllocator ids) {
     List<JoinKey> correlation = join.keys().stream().filter(JoinKey::matchesNull).toList();
-    Column rowCount = ids.createColumn("count", DataType.BIGINT);
     Column valueCount = ids.createColumn("count", DataType.BIGINT);
     PlanNode counts =
-        new PlanNode.Filter(
-            groupRightRows(
-                join,
-                correlation,
-                List.of(
-                    AggregateCall.of(rowCount, "count", List.of()),
-                    AggregateCall.of(valueCount, "count", List.of(value)))),
-            SignedSums.isPositive(rowCount));
+        countRightRows(
+            join, correlation, List.of(AggregateCall.of(valueCount, "count", List.of(value))), ids);
+    Column rowCount = counts.getOutputColumns().getLast();
     return joinFlag(
         rows,
         counts,
         correlation,
         new PlanNode.Assignment(
             hasNull, new Expression.Comparison(ComparisonOperator.GREATER, rowCount, valueCount)));
+  }
+
+  /**
+   * Returns the groups that have a row, with the results of {@code calls} and then the row count.
+   * Without {@code keys}, an aggregation also has a group for an empty input.
+   */
+  private static PlanNode countRightRows(
+      PlanNode.Join join, List<JoinKey> keys, List<AggregateCall> calls, IdAllocator ids) {
+    Column rowCount = ids.createColumn("count", DataType.BIGINT);
+    return new PlanNode.Filter(
+        groupRightRows(
+            join,
+            keys,
+            Plans.concatenate(calls, List.of(AggregateCall.of(rowCount, "count", List.of())))),
+        SignedSums.isPositive(rowCount));
   }
 
   private static PlanNode groupRightRows(
