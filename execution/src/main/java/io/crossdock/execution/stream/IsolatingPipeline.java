@@ -46,6 +46,7 @@ public final class IsolatingPipeline implements AutoCloseable {
 
   private final Supplier<List<Operator>> operatorFactory;
   private final boolean canMultiplyRows;
+  private final @Nullable OriginSorter sorter;
   private final RowSelector inputSelector;
   private final RowSelector outputSelector;
   private final List<DataType> outputTypes;
@@ -65,6 +66,20 @@ public final class IsolatingPipeline implements AutoCloseable {
       List<DataType> inputTypes,
       List<DataType> outputTypes,
       boolean canMultiplyRows) {
+    this(operatorFactory, inputTypes, outputTypes, canMultiplyRows, false);
+  }
+
+  /**
+   * With {@code restoresOrder}, the last output column is {@link StreamOperators#ORIGIN_COLUMN},
+   * and the listener receives the rows in its order.
+   */
+  public IsolatingPipeline(
+      Supplier<List<Operator>> operatorFactory,
+      List<DataType> inputTypes,
+      List<DataType> outputTypes,
+      boolean canMultiplyRows,
+      boolean restoresOrder) {
+    sorter = restoresOrder ? new OriginSorter(outputTypes) : null;
     this.operatorFactory = operatorFactory;
     this.canMultiplyRows = canMultiplyRows;
     this.outputTypes = outputTypes;
@@ -115,6 +130,9 @@ public final class IsolatingPipeline implements AutoCloseable {
       processRange(batch, offset, count / 2, listener);
       processRange(batch, offset + count / 2, count - count / 2, listener);
       return;
+    }
+    if (sorter != null && count > 1) {
+      output = sorter.sortRows(output);
     }
     for (int start = 0; start < output.rowCount(); ) {
       int length = output.countRowsWithin(start, RowBatch.MAX_BYTES);

@@ -98,6 +98,14 @@ public final class StreamOperators {
                     && window.slideMicros() >= window.sizeMicros()));
   }
 
+  /**
+   * Returns true if the operators of {@code root} return their rows in the order of their input. A
+   * join returns its unmatched rows last, and {@code HOP} returns a batch once for each window.
+   */
+  public static boolean keepsRowOrder(PlanNode root) {
+    return !canMultiplyRows(root);
+  }
+
   private static PlanNode passOrigin(PlanNode node) {
     return switch (node) {
       case PlanNode.TableScan _, PlanNode.Values _ ->

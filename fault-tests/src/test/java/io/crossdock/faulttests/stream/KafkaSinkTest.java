@@ -87,6 +87,50 @@ class KafkaSinkTest {
   }
 
   @Test
+  void keepsTheOrderOfEventsThroughStatelessOperators() throws Exception {
+    fixture.createSource("steps", 1, "v INTEGER");
+    fixture.sendValues("steps", IntStream.range(0, 300).toArray());
+    fixture.executeSql("CREATE TABLE odd AS SELECT 1 AS remainder, 7 AS w");
+    List<String> inputs =
+        List.of(
+            "steps LEFT JOIN odd ON v % 2 = remainder",
+            "odd RIGHT JOIN steps ON v % 2 >= remainder",
+            "TABLE(HOP(TABLE steps, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '3' MINUTE))");
+    for (String input : inputs) {
+      SinkTopic topic = new SinkTopic(fixture, "steps_" + inputs.indexOf(input), 1);
+      String query = "SELECT v FROM " + input;
+      fixture.executeSql(topic.formatCreateSink(query));
+      assertThat(topic.readMessages())
+          .as(query)
+          .isEqualTo(
+              fixture.queryRows(query + " ORDER BY v").stream()
+                  .map("null {'v':%s}"::formatted)
+                  .toList());
+    }
+    fixture.executeSql("DROP SOURCE steps CASCADE");
+  }
+
+  @Test
+  void keepsTheOrderOfTheRowsThatAViewHasAppended() throws Exception {
+    fixture.createSource("versions", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "statuses", 1);
+    fixture.executeSql("CREATE MATERIALIZED VIEW all_versions AS SELECT v FROM versions");
+    for (int version = 0; version < 12; version++) {
+      fixture.sendValues("versions", version);
+      fixture.waitUntilCommitted("all_versions");
+      if (version == 5) {
+        fixture.executeSql(topic.formatCreateSink("SELECT v FROM all_versions"));
+        assertThat(topic.readMessages()).hasSize(6);
+        fixture.executeSql("PAUSE JOB statuses");
+      }
+    }
+    fixture.executeSql("RESUME JOB statuses");
+    assertThat(topic.readMessages())
+        .isEqualTo(IntStream.range(0, 12).mapToObj("null {'v':%d}"::formatted).toList());
+    fixture.executeSql("DROP SOURCE versions CASCADE");
+  }
+
+  @Test
   void refusesInvalidStatements() throws Exception {
     fixture.createSource("checked", 1, "v INTEGER");
     SinkTopic topic = new SinkTopic(fixture, "refused", 1);

@@ -24,12 +24,19 @@ public record ViewScan(
     this(stageId, plan, files, Map.of());
   }
 
+  /** Returns the number of workers that have a share. Only one can return the rows in an order. */
+  public int countShares(int workerCount) {
+    return Math.min(plan.findNodes(PlanNode.Sort.class).isEmpty() ? workerCount : 1, files.size());
+  }
+
   /** Returns the share of one of {@code workerCount} workers. */
   public ViewScan selectShare(int workerIndex, int workerCount) {
+    int shareCount = countShares(workerCount);
     return new ViewScan(
         stageId,
         plan,
-        IntStream.iterate(workerIndex, i -> i < files.size(), i -> i + workerCount)
+        IntStream.range(0, files.size())
+            .filter(index -> index % shareCount == workerIndex)
             .mapToObj(files::get)
             .toList(),
         selectedRows);

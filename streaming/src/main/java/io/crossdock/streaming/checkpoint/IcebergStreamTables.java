@@ -134,11 +134,15 @@ public final class IcebergStreamTables implements StreamTables {
 
   @Override
   public List<ViewScan> planViewScans(
-      StreamStage stage, @Nullable String previousLocation, String currentLocation) {
+      StreamStage stage,
+      @Nullable String previousLocation,
+      String currentLocation,
+      boolean isOrdered) {
     return ViewDifference.planScans(
         stage,
         previousLocation == null ? null : store.loadTable(previousLocation),
-        store.loadTable(currentLocation));
+        store.loadTable(currentLocation),
+        isOrdered);
   }
 
   private TableChange toTableChange(FileChanges changes) {

@@ -14,6 +14,7 @@ import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
 import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
 import io.crossdock.streaming.placement.SlowWorkerDetector.TaskTime;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -156,9 +157,15 @@ final class PendingCheckpoint {
         .getInput(progress.sourceId());
   }
 
-  /** The scanned rows of a view precede the newer ones of the source tasks. */
+  /**
+   * The scanned rows of a view precede the newer ones that the view scans itself, and those of the
+   * source tasks. A task reports an entry for its own stage and for each reader at any depth, so
+   * the scan of a reader has fewer entries than that of its view.
+   */
   List<StreamReport.AppendedFiles> getAppends() {
-    return Stream.<Acknowledgement>concat(keyGroups.stream(), sources.stream())
+    return Stream.<Acknowledgement>concat(
+            keyGroups.stream().sorted(Comparator.comparingInt(task -> task.appends().size())),
+            sources.stream())
         .flatMap(task -> task.appends().stream())
         .toList();
   }

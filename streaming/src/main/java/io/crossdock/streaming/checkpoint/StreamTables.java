@@ -63,10 +63,13 @@ public interface StreamTables {
 
   /**
    * Returns the scans that take {@code stage} from one version of its view, or from none, to
-   * another.
+   * another. With {@code isOrdered}, appended rows have the order in which the view got them.
    */
   List<ViewScan> planViewScans(
-      StreamStage stage, @Nullable String previousLocation, String currentLocation);
+      StreamStage stage,
+      @Nullable String previousLocation,
+      String currentLocation,
+      boolean isOrdered);
 
   /** See {@link SnapshotPins#acquirePin}. */
   SnapshotPins.Pin acquirePin();

@@ -6,11 +6,13 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.IcebergTable;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SortKey;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
@@ -43,7 +45,7 @@ final class ViewDifference {
 
   /** {@code previous} is null if {@code stage} has read no version. */
   static List<ViewScan> planScans(
-      StreamStage stage, @Nullable IcebergTable previous, IcebergTable current) {
+      StreamStage stage, @Nullable IcebergTable previous, IcebergTable current, boolean isOrdered) {
     Set<FileSplit> previousFiles = previous == null ? Set.of() : listFiles(previous);
     Set<FileSplit> currentFiles = listFiles(current);
     List<FileSplit> added = List.copyOf(Sets.difference(currentFiles, previousFiles));
@@ -59,7 +61,7 @@ final class ViewDifference {
             .orElse(-1);
     Stream<ViewScan> scans =
         isAppendOnly
-            ? Stream.of(difference.scanRowsAfter(sequenceNumber, added))
+            ? Stream.of(difference.scanRowsAfter(sequenceNumber, added, isOrdered))
             : Stream.of(
                 difference.scanWithWeight(1, added), difference.scanWithWeight(-1, removed));
     return scans.filter(scan -> !scan.files().isEmpty()).toList();
@@ -71,18 +73,26 @@ final class ViewDifference {
   }
 
   /** A compaction moves rows that the stage has read to new files, but keeps their lineage. */
-  private ViewScan scanRowsAfter(long sequenceNumber, List<FileSplit> files) {
+  private ViewScan scanRowsAfter(long sequenceNumber, List<FileSplit> files, boolean isOrdered) {
     PlanNode.TableScan scan = RowLineage.createScan(source, columns, ids);
     Expression isNew =
         new Expression.Comparison(
             ComparisonOperator.GREATER,
             RowLineage.createValues(scan).getLast(),
             Expression.Literal.ofLong(DataType.BIGINT, sequenceNumber));
-    return new ViewScan(
-        stage.id(),
-        PlanNode.Project.ofColumns(
-            new PlanNode.Filter(scan, isNew), scan.outputs().subList(0, columns.size())),
-        files);
+    List<Column> outputs = scan.outputs().subList(0, columns.size());
+    PlanNode rows = new PlanNode.Filter(scan, isNew);
+    if (isOrdered) {
+      // Row ids increase with each commit, and within each of its files.
+      Column rowId = ids.createColumn("row_id", DataType.BIGINT);
+      List<PlanNode.Assignment> assignments =
+          new ArrayList<>(PlanNode.Project.ofColumns(scan, outputs).assignments());
+      assignments.add(new PlanNode.Assignment(rowId, RowLineage.createValues(scan).getFirst()));
+      rows =
+          new PlanNode.Sort(
+              new PlanNode.Project(rows, assignments), List.of(SortKey.ofAscending(rowId)));
+    }
+    return new ViewScan(stage.id(), PlanNode.Project.ofColumns(rows, outputs), files);
   }
 
   private ViewScan scanWithWeight(int weight, List<FileSplit> files) {

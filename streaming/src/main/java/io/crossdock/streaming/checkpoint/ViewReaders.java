@@ -61,7 +61,10 @@ final class ViewReaders implements AutoCloseable {
     String location =
         requireNonNull(ViewCursor.ofCurrentVersion(start, viewId, false).metadataLocation());
     scannedLocations.add(location);
-    return tables.planViewScans(stage, cursor.metadataLocation(), location);
+    // A Kafka sink publishes appended rows in their order, also those of a view that it reads.
+    boolean isOrdered =
+        !output.isTableSink() && output.spec().plan().isFinal(stage) && stage.weight() == null;
+    return tables.planViewScans(stage, cursor.metadataLocation(), location, isOrdered);
   }
 
   /** Must precede the epoch's first commit, which can expire the scanned versions. */
@@ -97,7 +100,7 @@ final class ViewReaders implements AutoCloseable {
     Map<KeyGroupId, Integer> tasks = new LinkedHashMap<>();
     scansByOutput.forEach((outputId, scans) -> {
       for (ViewScan scan : scans) {
-        for (int i = 0; i < Math.min(workerCount, scan.files().size()); i++) {
+        for (int i = 0; i < scan.countShares(workerCount); i++) {
           tasks.put(new KeyGroupId(outputId, scan.stageId(), i), i);
         }
       }

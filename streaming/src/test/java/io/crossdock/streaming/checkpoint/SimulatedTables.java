@@ -140,7 +140,10 @@ final class SimulatedTables implements StreamTables {
 
   @Override
   public List<ViewScan> planViewScans(
-      StreamStage stage, @Nullable String previousLocation, String currentLocation) {
+      StreamStage stage,
+      @Nullable String previousLocation,
+      String currentLocation,
+      boolean isOrdered) {
     throw new UnsupportedOperationException("no simulated output reads a view");
   }
 

@@ -65,6 +65,7 @@ final class StagePipeline implements AutoCloseable {
   private final boolean isWeighted;
   private final boolean appendsRows;
   private final boolean canExpire;
+  private final boolean hasOriginColumn;
   private final TaskContext context;
   private final JoinTables joinTables;
   private final IsolatingPipeline operators;
@@ -91,14 +92,19 @@ final class StagePipeline implements AutoCloseable {
       }
     }
     canExpire = receivers.stream().anyMatch(receiver -> receiver.format().canExpire());
-    plan = canExpire ? StreamOperators.addOriginColumn(stage.transform()) : stage.transform();
+    // A Kafka sink publishes appended rows in their order, also those of a view that it reads.
+    boolean restoresOrder =
+        appendsRows && stage.weight() == null && !StreamOperators.keepsRowOrder(stage.transform());
+    hasOriginColumn = canExpire || restoresOrder;
+    plan = hasOriginColumn ? StreamOperators.addOriginColumn(stage.transform()) : stage.transform();
     joinTables = new JoinTables(job.getWorker(), plan, context);
     operators =
         new IsolatingPipeline(
             this::createOperators,
             StreamPlan.findLeaf(plan).getOutputTypes(),
             plan.getOutputTypes(),
-            StreamOperators.canMultiplyRows(plan));
+            StreamOperators.canMultiplyRows(plan),
+            restoresOrder);
     retainedRowSelector = new RowSelector(stage.transform().getOutputTypes());
   }
 
@@ -161,7 +167,7 @@ final class StagePipeline implements AutoCloseable {
   /** Processes the rows from {@code firstRow} on. {@link #addFlushSteps} must follow. */
   void addRows(RowBatch rows, int firstRow, ErrorHandler errorHandler) {
     RowRouter router = new RowRouter(errorHandler);
-    operators.processBatch(canExpire ? addRowIndexes(rows) : rows, firstRow, router);
+    operators.processBatch(hasOriginColumn ? addRowIndexes(rows) : rows, firstRow, router);
     router.reportExpiredRows();
   }
 
@@ -261,7 +267,7 @@ final class StagePipeline implements AutoCloseable {
 
     @Override
     public void onRows(RowBatch batch) {
-      RowBatch rows = canExpire ? batch.selectColumns(outputIndexes) : batch;
+      RowBatch rows = hasOriginColumn ? batch.selectColumns(outputIndexes) : batch;
       for (Receiver receiver : receivers) {
         receiver
             .sender()
