@@ -86,6 +86,7 @@ public final class CatalogUpgrade {
             (transaction, output, searchPath) ->
                 OutputReplanner.planOutput(output, createScope(transaction, searchPath)))
         .upgradeOutputs(log);
+    SinkTableUpgrade.unlockTables(log);
   }
 
   private static boolean isUnboundView(MetadataView metadata, Relation relation) {

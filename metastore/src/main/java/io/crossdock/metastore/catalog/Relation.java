@@ -73,7 +73,7 @@ public record Relation(
     return copyWith(name, newOwnerName, metadataLocation);
   }
 
-  public Relation withJobId(String newJobId) {
+  public Relation withJobId(@Nullable String newJobId) {
     return new Relation(
         id,
         schemaName,

@@ -113,7 +113,7 @@ public final class StreamJobs {
               Math.max(merged.nowMicros(), progress.nowMicros()),
               merged.lastCheckpoint());
       jobIds.add(spec.jobId());
-      for (String tableId : List.of(output.tableId(), output.errorTableId())) {
+      for (String tableId : output.listMaintainedTableIds()) {
         StreamCatalog.readCurrentRelation(transaction, tableId)
             .ifPresent(table -> Relations.putRelation(transaction, table.withJobId(jobId)));
       }

@@ -76,6 +76,11 @@ public record StreamOutput(
     return sinkName != null && spec.topic() == null;
   }
 
+  /** Returns the tables that have the job's id. The target of a sink is an ordinary table. */
+  public List<String> listMaintainedTableIds() {
+    return sinkName == null ? List.of(tableId, errorTableId) : List.of(errorTableId);
+  }
+
   public boolean isRunning() {
     return status == Status.RUNNING;
   }
