@@ -62,6 +62,7 @@ public final class TopicPublisher implements AutoCloseable {
   private final String topic;
   private final byte[] progressKey;
   private final KafkaProducer<byte[], byte[]> producer;
+  private final SendWindow window = new SendWindow();
   private boolean isInTransaction;
 
   /** {@code target} has decrypted options. */
@@ -121,6 +122,11 @@ public final class TopicPublisher implements AutoCloseable {
   /** A null {@code value} is a tombstone. A failed message fails the next commit. */
   public void sendMessage(byte @Nullable [] key, byte @Nullable [] value) {
     sendRecord(new ProducerRecord<>(topic, key, value));
+    if (window.addRecord((key == null ? 0L : key.length) + (value == null ? 0 : value.length))) {
+      long startNanos = System.nanoTime();
+      producer.flush();
+      window.recordFlush(Duration.ofNanos(System.nanoTime() - startNanos));
+    }
   }
 
   /** Commits the messages since the previous call, together with {@code progress}. */
@@ -128,6 +134,7 @@ public final class TopicPublisher implements AutoCloseable {
     sendRecord(
         new ProducerRecord<>(target.progressTopic(), 0, progressKey, progress.formatRecord()));
     producer.commitTransaction();
+    window.clearQueue();
     isInTransaction = false;
   }
 

@@ -1,13 +1,13 @@
 package io.crossdock.master.migration;
 
-import io.crossdock.metastore.stream.StreamCatalog;
-import io.crossdock.metastore.catalog.Relations;
-import java.util.Set;
 import io.crossdock.metadata.MetadataLog;
-import java.util.stream.Collectors;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Removes the job id that 5caccb41 gave to the target of a sink in a merge or split of jobs, and

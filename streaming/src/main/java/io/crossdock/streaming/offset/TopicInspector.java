@@ -16,6 +16,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,7 @@ public final class TopicInspector {
    * Throws 42704 unless the sink's topic exists, and creates its progress topic unless that exists.
    */
   public void prepareSink(TopicTarget target, Duration timeout) {
-    describeTopic(target.connection(), timeout);
+    TopicDescription topic = describeTopic(target.connection(), timeout);
     try {
       Map<String, String> options = new TreeMap<>(target.connection().options());
       options.put("topic", target.progressTopic());
@@ -100,10 +101,7 @@ public final class TopicInspector {
       if (e.getSqlState() != SqlState.UNDEFINED_OBJECT) {
         throw e;
       }
-      // Kafka compacts only full segments, and each new publisher reads the whole topic.
-      NewTopic progress =
-          new NewTopic(target.progressTopic(), Optional.of(1), Optional.empty())
-              .configs(Map.of("cleanup.policy", "compact", "segment.bytes", "1048576"));
+      NewTopic progress = defineProgressTopic(target.progressTopic(), topic);
       callAdmin(
           target.connection(),
           (admin, _) -> {
@@ -122,6 +120,22 @@ public final class TopicInspector {
             return progress;
           });
     }
+  }
+
+  /**
+   * Returns a progress topic that survives the loss of as many brokers as the sink's {@code topic}.
+   * With one replica there, the brokers' default is at least as safe.
+   */
+  static NewTopic defineProgressTopic(String name, TopicDescription topic) {
+    Optional<Short> replicaCount =
+        topic.partitions().stream()
+            .map(partition -> (short) partition.replicas().size())
+            // A partition has further replicas while it is reassigned.
+            .min(Comparator.naturalOrder())
+            .filter(count -> count > 1);
+    // Kafka compacts only full segments, and each new publisher reads the whole topic.
+    return new NewTopic(name, Optional.of(1), replicaCount)
+        .configs(Map.of("cleanup.policy", "compact", "segment.bytes", "1048576"));
   }
 
   TopicState inspectTopic(SourceDefinition source, Duration timeout) {

@@ -86,7 +86,7 @@ final class MessagePublisher implements AutoCloseable {
           long publishedCount =
               batch.checkpointId() == progress.checkpointId() ? progress.messageCount() : 0;
           if (batch.checkpointId() >= progress.checkpointId() && publishedCount != Long.MAX_VALUE) {
-            publishBatch(publisher, command, batch, publishedCount);
+            progress = publishBatch(publisher, command, batch, publishedCount);
           }
         }
         job.sendReport(
@@ -135,7 +135,8 @@ final class MessagePublisher implements AutoCloseable {
     }
   }
 
-  private void publishBatch(
+  /** Returns the progress after {@code batch}. */
+  private TopicPublisher.Progress publishBatch(
       TopicPublisher publisher,
       StreamCommand.PublishMessages command,
       MessageBatch batch,
@@ -162,19 +163,22 @@ final class MessagePublisher implements AutoCloseable {
           publisher.sendMessage(
               readBytes(rows.getColumn(0), row), readBytes(rows.getColumn(1), row));
           transactionBytes += rows.getRowBytes(row);
+          if (transactionBytes > MAX_TRANSACTION_BYTES
+              || System.nanoTime() - commitNanos > MAX_TRANSACTION_NANOS) {
+            publisher.commitMessages(
+                new TopicPublisher.Progress(
+                    batch.checkpointId(), getName(batch), messageCount + row + 1));
+            transactionBytes = 0;
+            commitNanos = System.nanoTime();
+          }
         }
         messageCount += rows.rowCount();
-        if (transactionBytes > MAX_TRANSACTION_BYTES
-            || (transactionBytes > 0 && System.nanoTime() - commitNanos > MAX_TRANSACTION_NANOS)) {
-          publisher.commitMessages(
-              new TopicPublisher.Progress(batch.checkpointId(), getName(batch), messageCount));
-          transactionBytes = 0;
-          commitNanos = System.nanoTime();
-        }
       }
     }
-    publisher.commitMessages(
-        new TopicPublisher.Progress(batch.checkpointId(), getName(batch), Long.MAX_VALUE));
+    TopicPublisher.Progress progress =
+        new TopicPublisher.Progress(batch.checkpointId(), getName(batch), Long.MAX_VALUE);
+    publisher.commitMessages(progress);
+    return progress;
   }
 
   /** Returns null at the end. */
