@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * often the replacement of a lost worker at peak load, do not run in the interpreter.
  */
 final class WarmUp {
-  private static final String JOB_ID = "warm-up";
+  static final String JOB_ID = "warm-up";
   private static final int ROW_COUNT = 40_000;
   private static final long CACHE_BYTES = 16 << 20;
 

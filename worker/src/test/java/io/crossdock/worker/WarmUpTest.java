@@ -39,6 +39,8 @@ class WarmUpTest {
                     null,
                     true),
                 Duration.ZERO)) {
+      // Unlike at a real start, the worker has registered, and deletes the segments of ended jobs.
+      master.liveJobs.add(WarmUp.JOB_ID);
       // The clock is read at the start, before each round and after each of a round's 5 scans.
       Ticker ticker =
           new Ticker() {

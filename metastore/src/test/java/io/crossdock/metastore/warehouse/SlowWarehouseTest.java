@@ -8,7 +8,6 @@ import io.crossdock.metadata.MasterConfig;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +21,7 @@ class SlowWarehouseTest {
   @ParameterizedTest
   @ValueSource(ints = {6, 10, 30})
   void confirmsCommitsAtAnyRequestLatency(int latencySeconds, @TempDir Path directory)
-      throws IOException {
+      throws Exception {
     AtomicLong clockNanos = new AtomicLong();
     BlobStore fastStore = BlobStores.create(null);
     BlobStore slowStore =
@@ -54,7 +53,7 @@ class SlowWarehouseTest {
               () -> ownership.getLease().confirmCommit(logIndex), Thread::startVirtualThread);
       // A renewal that precedes the request can confirm the commit with the claim file instead.
       while (!ownership.getLease().isRenewalRequested()) {
-        Thread.yield();
+        Thread.sleep(1);
       }
 
       ownership.startRenewal(_ -> {});
