@@ -548,12 +548,7 @@ final class MasterSession implements Session {
         .ifPresent(name -> {
           MetadataSnapshot snapshot = services.context().log().getLocalSnapshot();
           user.checkNotDropped(snapshot);
-          AccessControl access = new AccessControl(snapshot, user.name());
-          access.checkAssumable(name);
-          if (!ResourceGroup.resolveGroup(snapshot, name)
-              .equals(ResourceGroup.resolveGroup(snapshot, user.name()))) {
-            access.checkSuperuser("set a role of another resource group");
-          }
+          new AccessControl(snapshot, user.name()).checkRunAs(name);
         });
     return current.findRoleName().orElse(user.name());
   }

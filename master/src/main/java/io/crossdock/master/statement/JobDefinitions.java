@@ -10,6 +10,7 @@ import io.crossdock.metastore.job.CronSchedule;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobOwnership;
+import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.sql.QualifiedName;
@@ -46,8 +47,14 @@ final class JobDefinitions {
     Instant now = Instant.now();
     DurableJob job;
     if (exists) {
-      job =
-          JobStatements.getJob(scope, create.name()).withDefinition(create.sql(), scope.settings());
+      job = JobStatements.getJob(scope, create.name());
+      scope.getAccessControl().checkRunAs(job.userName());
+      if (runsNow && job.isPaused()) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "job \"%s\" is paused, so the new statements cannot run now; RESUME JOB first"
+                .formatted(job.name()));
+      }
     } else {
       JobOwnership ownership = scope.services().context().ownership();
       job =
@@ -65,9 +72,9 @@ final class JobDefinitions {
               false);
       ownership.createLease(transaction, job.jobId(), JobKind.BATCH);
     }
-    job = applyTrigger(job, create.trigger(), scope);
+    job = applyDefinition(job, create.sql(), scope.settings(), create.trigger(), scope);
     transaction.put(
-        DurableJob.KEYSPACE, job.name(), runsNow ? job.withNewRun(now, false, now) : job);
+        DurableJob.KEYSPACE, job.name(), runsNow ? job.withRequestedRun(now, false, now) : job);
   }
 
   /**
@@ -99,13 +106,13 @@ final class JobDefinitions {
   }
 
   static void alterJob(Statement.AlterJob alter, StatementScope scope) {
+    DurableJob job = JobStatements.getJob(scope, alter.name());
     scope
         .transaction()
         .put(
             DurableJob.KEYSPACE,
             alter.name(),
-            applyTrigger(
-                JobStatements.getJob(scope, alter.name()), keepTimeZone(alter, scope), scope));
+            applyDefinition(job, job.sql(), job.settings(), keepTimeZone(alter, scope), scope));
   }
 
   private static Statement.JobTrigger keepTimeZone(Statement.AlterJob alter, StatementScope scope) {
@@ -119,10 +126,20 @@ final class JobDefinitions {
         : new Statement.JobTrigger(trigger.schedule(), previous.timeZone(), null);
   }
 
-  private static DurableJob applyTrigger(
-      DurableJob job, Statement.JobTrigger trigger, StatementScope scope) {
+  private static DurableJob applyDefinition(
+      DurableJob job,
+      String sql,
+      SessionSettings settings,
+      Statement.JobTrigger trigger,
+      StatementScope scope) {
     if (trigger.predecessorName() != null) {
       DurableJob predecessor = JobStatements.getJob(scope, trigger.predecessorName());
+      if (!job.canFollow(predecessor, scope.transaction())) {
+        throw new QueryException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "role \"%s\", which owns job \"%s\", must be owner of job \"%s\""
+                .formatted(job.userName(), job.name(), predecessor.name()));
+      }
       // The write conflicts with the end of a run, or a drop, that has not seen this successor.
       scope.transaction().put(DurableJob.KEYSPACE, predecessor.name(), predecessor);
     }
@@ -139,11 +156,13 @@ final class JobDefinitions {
             ? null
             : new CronSchedule(
                 trigger.schedule(), Objects.requireNonNullElse(trigger.timeZone(), "UTC"));
-    return (trigger.timeZone() == null
-            ? job
-            : job.withDefinition(
-                job.sql(), job.settings().withValue("timezone", trigger.timeZone())))
-        .withTrigger(schedule, trigger.predecessorName(), job.isPaused(), Instant.now());
+    // The due times of the previous schedule run the previous definition.
+    return job.withTrigger(schedule, trigger.predecessorName(), job.isPaused(), Instant.now())
+        .withDefinition(
+            sql,
+            trigger.timeZone() == null
+                ? settings
+                : settings.withValue("timezone", trigger.timeZone()));
   }
 
   /**

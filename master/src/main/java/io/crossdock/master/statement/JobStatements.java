@@ -31,12 +31,7 @@ final class JobStatements {
 
   static void executeJob(Statement.ExecuteJob execute, StatementScope scope) {
     DurableJob job = getJob(scope, execute.name());
-    if (job.getUnfinishedRuns().size() >= DurableJob.MAX_UNFINISHED_RUNS) {
-      throw new QueryException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "job \"%s\" already has %d unfinished runs"
-              .formatted(job.name(), DurableJob.MAX_UNFINISHED_RUNS));
-    }
+
     Instant scheduledTime = scope.startTime();
     if (execute.scheduledTime() != null) {
       ZoneId zone =
@@ -54,7 +49,7 @@ final class JobStatements {
         .put(
             DurableJob.KEYSPACE,
             job.name(),
-            job.withNewRun(scheduledTime, execute.scheduledTime() != null, Instant.now()));
+            job.withRequestedRun(scheduledTime, execute.scheduledTime() != null, Instant.now()));
   }
 
   /**
@@ -111,7 +106,16 @@ final class JobStatements {
       }
       cancelRuns(name.name(), scope);
       for (String successorName : job.get().listSuccessorNames(scope.transaction())) {
-        if (!drop.names().contains(new QualifiedName(null, successorName))) {
+        DurableJob successor =
+            scope.transaction().get(DurableJob.KEYSPACE, successorName).orElseThrow();
+        if (!successor.canFollow(job.get(), scope.transaction())) {
+          scope
+              .transaction()
+              .put(
+                  DurableJob.KEYSPACE,
+                  successorName,
+                  successor.withTrigger(null, null, successor.isPaused(), Instant.now()));
+        } else if (!drop.names().contains(new QualifiedName(null, successorName))) {
           throw new QueryException(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
               "cannot drop job \"%s\" because job \"%s\" runs after it"

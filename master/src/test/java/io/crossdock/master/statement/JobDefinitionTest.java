@@ -107,4 +107,37 @@ class JobDefinitionTest {
             QueryException.class,
             e -> assertThat(e.getSqlState().getCode()).as(e.getMessage()).isEqualTo(expectedCode));
   }
+
+  @Test
+  void eachQueuedRunKeepsItsStatements() {
+    String submission = "CREATE OR REPLACE JOB submitted %s AS INSERT INTO loads VALUES (%d);";
+    runSql(session, "CREATE TABLE loads (day int)");
+    runSql(
+        session,
+        submission.formatted("", 1)
+            + submission.formatted("", 2)
+            + submission.formatted(RARE_SCHEDULE, 3)
+            + "EXECUTE JOB submitted;"
+            + submission.formatted("", 4)
+            + "WAIT FOR JOB submitted");
+    assertThat(runSql(session, "TABLE loads ORDER BY 1")).containsExactly("1", "2", "3", "4");
+
+    runSql(session, "PAUSE JOB submitted");
+    assertSqlState("55000", submission.formatted("", 5));
+  }
+
+  @Test
+  void successorReportsItsFailedBackfill() {
+    runSql(
+        session,
+        "CREATE JOB backfilled"
+            + RARE_SCHEDULE
+            + "AS SELECT 1; CREATE JOB successor AFTER backfilled AS SELECT 1 / (extract(day FROM scheduled_time())::int - 2)");
+    String execution = "EXECUTE JOB backfilled FOR TIMESTAMP '2026-03-0%d';";
+    runSql(session, execution.formatted(2) + execution.formatted(3) + "WAIT FOR JOB backfilled");
+    assertSqlState("22012", "WAIT FOR JOB successor");
+
+    runSql(session, "CREATE OR REPLACE JOB successor AFTER backfilled AS SELECT 1");
+    runSql(session, execution.formatted(2) + "WAIT FOR JOB backfilled; WAIT FOR JOB successor");
+  }
 }

@@ -4,6 +4,7 @@ import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.sql.Statement.Privilege;
@@ -20,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** What one role may do, in one view of the metadata. Every failed check throws 42501. */
 public final class AccessControl {
   private final MetadataView view;
+  private final String userName;
   private final boolean isSuperuser;
   private final Set<String> roleNames = new HashSet<>();
 
   /** A role that was dropped during its session may do nothing. */
   public AccessControl(MetadataView view, String userName) {
     this.view = view;
+    this.userName = userName;
     isSuperuser = view.get(Role.KEYSPACE, userName).map(Role::isSuperuser).orElse(false);
     Deque<String> pending = new ArrayDeque<>(List.of(userName));
     while (!pending.isEmpty()) {
@@ -64,6 +67,18 @@ public final class AccessControl {
       checkSuperuser("act as the superuser " + roleName);
     } else if (!canActAs(roleName)) {
       throw createDenied("must be a member of role \"%s\"".formatted(roleName));
+    }
+  }
+
+  /**
+   * Requires that the user may run statements as {@code roleName}, which also applies that role's
+   * resource group.
+   */
+  public void checkRunAs(String roleName) {
+    checkAssumable(roleName);
+    if (!ResourceGroup.resolveGroup(view, roleName)
+        .equals(ResourceGroup.resolveGroup(view, userName))) {
+      checkSuperuser("act as a role of another resource group");
     }
   }
 

@@ -6,8 +6,10 @@ import io.crossdock.metadata.CatalogObject;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.DurablePin;
 import io.crossdock.metastore.Garbage;
+import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.vector.QueryException;
@@ -58,6 +60,9 @@ public record DurableJob(
 
   private static final int RETAINED_RUN_COUNT = 100;
   private static final int MAX_FAILED_BACKFILL_COUNT = 1_000;
+
+  /** The job and all its runs are one value in a log entry. */
+  private static final int MAX_RETAINED_SQL_LENGTH = 2_000_000;
 
   @Override
   public String id() {
@@ -127,9 +132,7 @@ public record DurableJob(
    */
   public DurableJob withNewRun(Instant scheduledTime, boolean isBackfill, Instant now) {
     Set<JobRun> failedBackfills = Set.copyOf(listFailedBackfills());
-    if (isBackfill
-        && failedBackfills.size() >= MAX_FAILED_BACKFILL_COUNT
-        && failedBackfills.stream().noneMatch(run -> run.scheduledTime().equals(scheduledTime))) {
+    if (isBackfill && !acceptsBackfill(scheduledTime)) {
       throw new QueryException(
           SqlState.INSUFFICIENT_RESOURCES,
           "job \"%s\" has %d failed backfills; repeat them, or discard them with CANCEL JOB"
@@ -155,6 +158,26 @@ public record DurableJob(
     next.subList(0, Math.max(0, next.size() - RETAINED_RUN_COUNT))
         .removeIf(run -> run.state().isTerminal() && !failedBackfills.contains(run));
     return withRuns(nextDueTime, next);
+  }
+
+  private boolean acceptsBackfill(Instant scheduledTime) {
+    List<JobRun> failedBackfills = listFailedBackfills();
+    return failedBackfills.size() < MAX_FAILED_BACKFILL_COUNT
+        || failedBackfills.stream().anyMatch(run -> run.scheduledTime().equals(scheduledTime));
+  }
+
+  private boolean isQueueFull() {
+    return getUnfinishedRuns().size() >= MAX_UNFINISHED_RUNS;
+  }
+
+  /** Like {@link #withNewRun}, for a statement. Throws 53000 if too many runs are unfinished. */
+  public DurableJob withRequestedRun(Instant scheduledTime, boolean isBackfill, Instant now) {
+    if (isQueueFull()) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "job \"%s\" already has %d unfinished runs".formatted(name, MAX_UNFINISHED_RUNS));
+    }
+    return withNewRun(scheduledTime, isBackfill, now);
   }
 
   /** Returns this job with a run for its next due time, which advances. */
@@ -191,13 +214,29 @@ public record DurableJob(
         run.replacedDefinition(), new JobRun.Definition(sql, settings));
   }
 
-  /** The run that may have started keeps the previous definition. */
+  /**
+   * Each unfinished run keeps the definition with which it was queued.
+   *
+   * @throws QueryException if those definitions exceed {@link #MAX_RETAINED_SQL_LENGTH}
+   */
   public DurableJob withDefinition(String newSql, SessionSettings newSettings) {
+    if (newSql.equals(sql) && newSettings.equals(settings)) {
+      return this;
+    }
+    if (getUnfinishedRuns().stream()
+            .skip(1)
+            .mapToLong(run -> getDefinition(run).sql().length())
+            .sum()
+        > MAX_RETAINED_SQL_LENGTH) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the statements of the queued runs of job \"%s\" exceed %d characters; wait for the runs, or cancel them"
+              .formatted(name, MAX_RETAINED_SQL_LENGTH));
+    }
     List<JobRun> newRuns =
-        getUnfinishedRuns().stream()
-            .findFirst()
-            .map(run -> withRun(run.withDefinition(getDefinition(run))).runs())
-            .orElse(runs);
+        runs.stream()
+            .map(run -> run.state().isTerminal() ? run : run.withDefinition(getDefinition(run)))
+            .toList();
     return new DurableJob(
         jobId,
         name,
@@ -212,7 +251,7 @@ public record DurableJob(
         isPaused);
   }
 
-  /** An unchanged schedule keeps its missed due times. Those within a pause get no run. */
+  /** The due times up to {@code now} keep their runs. Those within a pause get none. */
   public DurableJob withTrigger(
       @Nullable CronSchedule newSchedule,
       @Nullable String newPredecessorName,
@@ -233,9 +272,30 @@ public record DurableJob(
         createdAt,
         newSchedule,
         newIsPaused ? null : dueTime,
-        runs,
+        newIsPaused || !Objects.equals(newSchedule, schedule) ? withMissedRuns(now).runs : runs,
         newPredecessorName,
         newIsPaused);
+  }
+
+  /**
+   * Queues a run for each due time up to {@code now}. One failed run reports those that do not fit.
+   */
+  private DurableJob withMissedRuns(Instant now) {
+    DurableJob job = this;
+    while (job.nextDueTime != null && !job.nextDueTime.isAfter(now)) {
+      if (job.isQueueFull()) {
+        return job.withRefusedRun(
+            job.nextDueTime,
+            false,
+            new QueryException(
+                SqlState.INSUFFICIENT_RESOURCES,
+                "the due times from %s to %s got no run, because too many earlier runs were unfinished"
+                    .formatted(job.nextDueTime, now)),
+            now);
+      }
+      job = job.withDueRun(now);
+    }
+    return job;
   }
 
   /** Returns null if no run starts by itself. */
@@ -258,21 +318,44 @@ public record DurableJob(
         .toList();
   }
 
-  private DurableJob withRunAfter(String finishedJobName, Instant scheduledTime, Instant now) {
-    if (isPaused || !finishedJobName.equals(predecessorName)) {
+  /** Returns whether the owner of this job may use {@code predecessor} as its trigger. */
+  public boolean canFollow(DurableJob predecessor, MetadataView view) {
+    return new AccessControl(view, userName).canActAs(predecessor.userName);
+  }
+
+  /** Returns this job with the run that follows {@code finished} of {@code predecessor}. */
+  private DurableJob withRunAfter(
+      DurableJob predecessor, JobRun finished, MetadataView view, Instant now) {
+    if (isPaused || !predecessor.name.equals(predecessorName)) {
       return this;
     }
-    DurableJob next = withNewRun(scheduledTime, false, now);
-    return getUnfinishedRuns().size() < MAX_UNFINISHED_RUNS
-        ? next
-        : next.withRun(
-            next.runs
-                .getLast()
-                .withOutcome(
-                    new QueryException(
-                        SqlState.INSUFFICIENT_RESOURCES, "too many earlier runs are unfinished"),
-                    JobCounters.ZERO,
-                    now));
+    Instant scheduledTime = finished.scheduledTime();
+    // This runs in the commit of the predecessor, which a refused backfill must not fail.
+    boolean isBackfill = finished.isBackfill() && acceptsBackfill(scheduledTime);
+    if (!canFollow(predecessor, view)) {
+      return withRefusedRun(
+          scheduledTime,
+          isBackfill,
+          new QueryException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "role \"%s\" must be owner of job \"%s\" to run after it"
+                  .formatted(userName, predecessor.name)),
+          now);
+    }
+    return isQueueFull()
+        ? withRefusedRun(
+            scheduledTime,
+            isBackfill,
+            new QueryException(
+                SqlState.INSUFFICIENT_RESOURCES, "too many earlier runs are unfinished"),
+            now)
+        : withNewRun(scheduledTime, isBackfill, now);
+  }
+
+  private DurableJob withRefusedRun(
+      Instant scheduledTime, boolean isBackfill, QueryException reason, Instant now) {
+    DurableJob next = withNewRun(scheduledTime, isBackfill, now);
+    return next.withRun(next.runs.getLast().withOutcome(reason, JobCounters.ZERO, now));
   }
 
   public DurableJob withRun(JobRun changed) {
@@ -319,9 +402,7 @@ public record DurableJob(
             .get(KEYSPACE, successorName)
             .ifPresent(successor ->
                 transaction.put(
-                    KEYSPACE,
-                    successorName,
-                    successor.withRunAfter(name, run.scheduledTime(), now)));
+                    KEYSPACE, successorName, successor.withRunAfter(this, run, transaction, now)));
       }
     }
     return next;

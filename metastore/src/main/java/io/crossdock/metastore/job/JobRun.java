@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param runNumber counts the job's runs from 1
  * @param epoch the last epoch that started tasks; 0 before the first
  * @param planLocation the stored {@code WritePlan}, from before the first task until the run ends
- * @param isBackfill whether the run was queued with FOR TIMESTAMP, after the last CANCEL JOB
+ * @param isBackfill whether the run, or the one that it follows, was queued with FOR TIMESTAMP,
+ *     after the last CANCEL JOB
  * @param statementIndex the number of statements that have committed, other than the last
- * @param replacedDefinition what the run executes if its job has changed since it may have started
+ * @param replacedDefinition what the run executes if its job has changed since it was queued
  */
 public record JobRun(
     long runNumber,

@@ -151,4 +151,38 @@ class DurableJobTest {
         .extracting(run -> run.scheduledTime().toString())
         .containsExactly("2026-03-28T03:00:00Z", "2026-03-29T02:00:00Z", "2026-03-30T02:00:00Z");
   }
+
+  @Test
+  void pauseAndNewScheduleKeepTheDueTimesThatHavePassed() {
+    CronSchedule minutely = new CronSchedule("* * * * *", "UTC");
+    DurableJob job =
+        new DurableJob(
+            "id",
+            "load",
+            "admin",
+            "SELECT 1",
+            SessionSettings.DEFAULTS,
+            Instant.EPOCH,
+            minutely,
+            Instant.ofEpochSecond(60),
+            List.of(),
+            null,
+            false);
+    Instant now = Instant.ofEpochSecond(130);
+    for (DurableJob changed :
+        List.of(
+            job.withTrigger(minutely, null, true, now),
+            job.withTrigger(new CronSchedule("0 * * * *", "UTC"), null, false, now),
+            job.withTrigger(null, "other", false, now))) {
+      assertThat(changed.getUnfinishedRuns())
+          .extracting(run -> run.scheduledTime().getEpochSecond())
+          .containsExactly(60L, 120L);
+    }
+    assertThat(job.withTrigger(minutely, null, false, now)).isEqualTo(job);
+
+    DurableJob overdue = job.withTrigger(minutely, null, true, Instant.ofEpochSecond(86_400));
+    assertThat(overdue.getUnfinishedRuns()).hasSize(DurableJob.MAX_UNFINISHED_RUNS);
+    assertThat(overdue.runs().getLast().error())
+        .contains("from 1970-01-01T16:41:00Z to 1970-01-02T00:00:00Z");
+  }
 }
