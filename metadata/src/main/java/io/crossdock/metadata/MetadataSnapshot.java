@@ -106,14 +106,17 @@ public final class MetadataSnapshot implements MetadataView {
   }
 
   /**
-   * Returns a snapshot for reading only, in which {@code keyspace} also has {@code valuesByKey}.
+   * Returns a snapshot for reading only, in which {@code keyspace} also has {@code valuesByKey}, as
+   * if its last log entry had written them.
    */
   public <V> MetadataSnapshot withEntries(Keyspace<V> keyspace, Map<String, V> valuesByKey) {
-    Contents current = getContents(keyspace.name());
-    SortedMap<String, Entry> entries = new TreeMap<>(current.entries());
+    if (valuesByKey.isEmpty()) {
+      return this;
+    }
+    SortedMap<String, Entry> entries = new TreeMap<>(getContents(keyspace.name()).entries());
     valuesByKey.forEach(
-        (key, value) -> entries.put(key, new Entry(current.version(), RecordCodec.encode(value))));
-    return withContents(keyspace, new Contents(current.version(), entries));
+        (key, value) -> entries.put(key, new Entry(index, RecordCodec.encode(value))));
+    return withContents(keyspace, new Contents(index, entries));
   }
 
   private MetadataSnapshot withContents(Keyspace<?> keyspace, Contents contents) {

@@ -125,7 +125,8 @@ public final class CatalogUpgrade {
             binding.operations(),
             List.copyOf(inputs),
             true,
-            binding.inputIds()));
+            binding.inputIds(),
+            binding.functions()));
   }
 
   private void bindView(MetadataTransaction transaction, Relation view) {
@@ -139,10 +140,7 @@ public final class CatalogUpgrade {
                           .withValue("search_path", requireNonNull(view.searchPath()))
                           .getSearchPath(view.ownerName())))
               .binding();
-      transaction.put(
-          ViewBinding.KEYSPACE,
-          view.id(),
-          new ViewBinding(null, List.of(), binding.inputs(), true, binding.inputIds()));
+      transaction.put(ViewBinding.KEYSPACE, view.id(), binding.withTimeZone(null));
     } catch (RuntimeException | StackOverflowError e) {
       // One invalid view or unreadable table must not keep the master from starting.
       LOGGER.warn(

@@ -45,6 +45,7 @@ import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.settings.SessionSettings;
+import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.plan.DistributedPlan;
@@ -721,9 +722,12 @@ public final class StatementExecutor {
           stageChange(
               "ALTER CLUSTER",
               scope,
-              view ->
-                  new NodeVersions(view.services().context(), view.services().masters())
-                      .finalizeUpgrade(view.transaction()));
+              view -> {
+                new NodeVersions(view.services().context(), view.services().masters())
+                    .finalizeUpgrade(view.transaction());
+                ViewDependencies.bindFunctions(view);
+                StreamCatalog.trackInputNames(view.transaction());
+              });
       case Statement.CreateSecret create ->
           stageChange("CREATE SECRET", scope, view -> SecretStatements.createSecret(create, view));
       case Statement.AlterSecret alter ->
@@ -793,7 +797,7 @@ public final class StatementExecutor {
 
   /** Returns a number that changes with any relation or privilege. */
   private static long getRelationsVersion(StatementScope scope) {
-    return Stream.of(Relations.KEYSPACE, Role.KEYSPACE, Grants.KEYSPACE)
+    return Stream.of(Relations.KEYSPACE, Relations.SCHEMAS, Role.KEYSPACE, Grants.KEYSPACE)
         .mapToLong(keyspace -> scope.transaction().getSnapshot().getVersion(keyspace.name(), null))
         .sum();
   }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** A relation that the query of a plain or materialized view names. It may have been dropped. */
 record ViewReference(QualifiedName viewName, QualifiedName inputName) {
   static Stream<ViewReference> listReferences(MetadataView metadata) {
-    RelationIndex relations = new RelationIndex(metadata.list(Relations.KEYSPACE));
+    RelationIndex relations = RelationIndex.of(metadata);
     return Stream.concat(
             metadata.list(Relations.KEYSPACE).values().stream()
                 .flatMap(relation -> listBoundInputs(relation, metadata)),

@@ -104,4 +104,75 @@ class OwnershipTest {
     runSql(admin, "ALTER SCHEMA s OWNER TO ana; DROP ROLE etl");
     runSql(ana, "DROP SCHEMA s CASCADE");
   }
+
+  @Test
+  void formerOwnerLosesAccessInRepeatableReadTransaction() {
+    runSql(admin, "CREATE SCHEMA other");
+    List<List<String>> cases =
+        List.of(
+            List.of("ALTER TABLE s.t OWNER TO etl", "TABLE s.t"),
+            List.of("ALTER TABLE s.t OWNER TO etl", "INSERT INTO s.t SELECT 2"),
+            List.of("ALTER TABLE s.t OWNER TO etl", "DELETE FROM s.t"),
+            List.of("ALTER TABLE s.t OWNER TO etl", "TABLE s.v"),
+            List.of("ALTER TABLE s.t OWNER TO etl; ALTER TABLE s.t RENAME TO u", "TABLE s.t"),
+            List.of(
+                "ALTER TABLE s.t OWNER TO etl; CREATE OR REPLACE TABLE s.t AS SELECT 2 AS id",
+                "TABLE s.t"),
+            List.of("ALTER VIEW s.v OWNER TO admin", "TABLE s.v"),
+            List.of("ALTER SCHEMA other OWNER TO etl", "CREATE TABLE other.t (id int)"));
+    for (List<String> statements : cases) {
+      runSql(
+          admin,
+          """
+          DROP TABLE IF EXISTS s.t, s.u CASCADE; CREATE TABLE s.t AS SELECT 1 AS id;
+          CREATE OR REPLACE VIEW s.v AS TABLE s.t; ALTER TABLE s.t OWNER TO ana;
+          ALTER VIEW s.v OWNER TO ana; ALTER SCHEMA other OWNER TO ana\
+          """);
+      runSql(ana, "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO s.t SELECT 3");
+      runSql(admin, statements.getFirst());
+      assertSqlState(ana, statements.getLast(), "42501");
+      runSql(ana, "ROLLBACK");
+    }
+  }
+
+  @Test
+  void memberCannotDefineWhatRunsAsSuperuser() {
+    runSql(
+        admin,
+        """
+        GRANT admin TO ana; CREATE JOB nightly SCHEDULE '0 0 29 2 *' AS SELECT 1;
+        CREATE VIEW v AS SELECT 1 AS id; CREATE TABLE t (id int);
+        CREATE MATERIALIZED VIEW deployed AS TABLE t\
+        """);
+    runSql(ana, "CREATE MATERIALIZED VIEW candidate AS TABLE t");
+    assertSqlState(ana, "CREATE OR REPLACE JOB nightly AS SELECT 2", "42501");
+    assertSqlState(ana, "CREATE OR REPLACE VIEW v AS SELECT 2 AS id", "42501");
+    assertSqlState(ana, "ALTER MATERIALIZED VIEW deployed SWAP WITH candidate", "42501");
+    runSql(ana, "EXECUTE JOB nightly; WAIT FOR JOB nightly");
+  }
+
+  @Test
+  void memberReplacesJobOnlyWithinItsResourceGroup() {
+    runSql(admin, "GRANT etl TO ana; SET ROLE etl; CREATE JOB load AS SELECT 1; RESET ROLE");
+    runSql(ana, "CREATE OR REPLACE JOB load AS SELECT 2; WAIT FOR JOB load");
+    runSql(admin, "CREATE RESOURCE GROUP small; ALTER ROLE ana RESOURCE GROUP small");
+    assertSqlState(ana, "CREATE OR REPLACE JOB load AS SELECT 3", "42501");
+  }
+
+  @Test
+  void jobOfFormerMemberNeitherFollowsNorRetainsItsPredecessor() {
+    runSql(
+        admin,
+        "GRANT etl TO ana; SET ROLE etl; CREATE JOB load SCHEDULE '0 0 29 2 *' AS SELECT 1; RESET ROLE");
+    runSql(ana, "CREATE JOB follower AFTER load AS SELECT 1");
+    assertSqlState(admin, "DROP JOB load", "2BP01");
+    runSql(admin, "REVOKE etl FROM ana");
+    runSql(admin, "SET ROLE etl; EXECUTE JOB load; WAIT FOR JOB load");
+    assertSqlState(ana, "WAIT FOR JOB follower", "42501");
+
+    runSql(admin, "DROP JOB load");
+    runSql(admin, "CREATE JOB load AS SELECT 1; WAIT FOR JOB load");
+    assertThat(runSql(ana, "SELECT count(*) FROM system.job_runs WHERE job_name = 'follower'"))
+        .containsExactly("1");
+  }
 }

@@ -181,7 +181,7 @@ class ViewBindingTest {
             transaction.put(
                 ViewBinding.KEYSPACE,
                 Relations.getRelation(transaction, "schema_" + schemaCount, "v").id(),
-                new ViewBinding("UTC", List.of(), List.of(), false, List.of())));
+                new ViewBinding("UTC", List.of(), List.of(), false, List.of(), null)));
   }
 
   @Test
@@ -220,5 +220,69 @@ class ViewBindingTest {
       runSql(session, "CREATE OR REPLACE VIEW mart.v AS TABLE hubs");
       assertSqlState(reader, "TABLE mart.v", "42501");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get_net(100)", "\"get_net\" (100)", "pg_catalog.abs(GET_NET(100))"})
+  void keepsTheSchemaOfItsFunction(String call) {
+    runSql(
+        session,
+        """
+        CREATE SCHEMA first_%1$d; CREATE FUNCTION get_net(n int) RETURNS int RETURN n - 19;
+        SET search_path = first_%1$d, schema_%1$d, last_%1$d; CREATE VIEW v AS SELECT %2$s AS n;
+        CREATE FUNCTION get_net(n int) RETURNS int RETURN 0\
+        """
+            .formatted(schemaCount, call));
+    assertThat(runSql(session, "TABLE v")).containsExactly("81");
+    runSql(session, "DROP FUNCTION schema_%d.get_net".formatted(schemaCount));
+    assertSqlState(session, "TABLE v", "42883");
+    runSql(
+        session,
+        "CREATE FUNCTION schema_%d.get_net(n int) RETURNS int RETURN 5".formatted(schemaCount));
+    assertThat(runSql(session, "TABLE v")).containsExactly("5");
+  }
+
+  @Test
+  void keepsItsFunctionAfterOwnerChange() {
+    runSql(
+        session,
+        """
+        CREATE ROLE loader SUPERUSER; CREATE ROLE finance SUPERUSER; CREATE SCHEMA loader; CREATE SCHEMA finance;
+        CREATE FUNCTION loader.get_rate() RETURNS int RETURN 19;
+        CREATE FUNCTION finance.get_rate() RETURNS int RETURN 7;
+        COMMIT; RESET search_path; SET ROLE loader; CREATE VIEW v AS SELECT get_rate() AS rate; RESET ROLE;
+        ALTER VIEW loader.v OWNER TO finance\
+        """);
+    assertThat(runSql(session, "TABLE loader.v")).containsExactly("19");
+  }
+
+  @Test
+  void cascadeDropsOnlyTheViewsThatReadTheSwappedView() {
+    runSql(
+        session,
+        """
+        CREATE MATERIALIZED VIEW totals AS TABLE hubs; CREATE MATERIALIZED VIEW totals_next AS TABLE gates;
+        CREATE VIEW dashboard AS SELECT id FROM totals; CREATE VIEW preview AS SELECT id FROM totals_next;
+        ALTER MATERIALIZED VIEW totals SWAP WITH totals_next;
+        DROP MATERIALIZED VIEW totals_next CASCADE\
+        """);
+    runSql(session, "REFRESH MATERIALIZED VIEW totals");
+    assertThat(runSql(session, "TABLE dashboard")).containsExactly("1");
+    assertSqlState(session, "DROP VIEW preview", "42P01");
+  }
+
+  @Test
+  void finalizationBindsTheFunctionsOfEarlierViews() {
+    runSql(
+        session,
+        """
+        CREATE SCHEMA first_%1$d; CREATE FUNCTION get_rate() RETURNS int RETURN 19;
+        SET search_path = first_%1$d, schema_%1$d; CREATE VIEW schema_%1$d.v AS SELECT get_rate()\
+        """
+            .formatted(schemaCount));
+    storeBindingOfFormat2();
+    runSql(session, "ALTER CLUSTER FINALIZE UPGRADE");
+    runSql(session, "CREATE FUNCTION get_rate() RETURNS int RETURN 7");
+    assertThat(runSql(session, "TABLE v")).containsExactly("19");
   }
 }

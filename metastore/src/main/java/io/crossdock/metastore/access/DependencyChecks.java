@@ -63,12 +63,17 @@ public final class DependencyChecks {
   }
 
   /**
-   * Throws 2BP01 if a running output has planned {@code view} with a query other than {@code
-   * newSql}, and the user can pause it. The output of another role must not block the owner of the
-   * view, so it fails instead.
+   * Throws 2BP01 if a running output has planned {@code view} with another meaning than {@code
+   * replacement}, and the user can pause it. The output of another role must not block the owner of
+   * the view, so it fails instead.
    */
   public static void checkViewReplaceable(
-      AccessControl access, MetadataView metadata, Relation view, String newSql) {
+      AccessControl access,
+      MetadataView metadata,
+      Relation view,
+      Relation replacement,
+      ViewBinding binding) {
+    RelationIndex relations = RelationIndex.of(metadata);
     checkReplaceable(
         access,
         metadata,
@@ -76,10 +81,14 @@ public final class DependencyChecks {
         output ->
             output.dependencies().stream()
                 .anyMatch(dependency ->
-                    (dependency.relationId().equals(view.id())
-                            || dependency.qualifiedName().equals(view.getQualifiedName()))
-                        && dependency.viewSql() != null
-                        && !newSql.equals(dependency.viewSql())));
+                    dependency.viewSql() != null
+                        && isSameRelation(relations.findRelation(dependency), view)
+                        && !PlannedViews.isEquivalent(
+                            metadata, relations, output, dependency, replacement, binding)));
+  }
+
+  private static boolean isSameRelation(Optional<Relation> found, Relation relation) {
+    return found.map(Relation::id).filter(relation.id()::equals).isPresent();
   }
 
   /** Like {@link #checkViewReplaceable}, for the new definition {@code replacement}. */
@@ -109,11 +118,14 @@ public final class DependencyChecks {
 
   /** Returns the materialized views and sinks that read or write {@code relation}. */
   public static List<QualifiedName> listDependentOutputs(MetadataView metadata, Relation relation) {
+    RelationIndex relations = RelationIndex.of(metadata);
     return metadata.list(StreamCatalog.OUTPUTS).values().stream()
         .filter(output ->
             output.joinedTableIds().containsKey(relation.getQualifiedName())
                 || output.dependencies().stream()
-                    .anyMatch(dependency -> dependency.relationId().equals(relation.id())))
+                    .anyMatch(dependency ->
+                        isSameRelation(
+                            findInput(metadata, relations, output, dependency), relation)))
         .map(output -> StreamCatalog.getOutputName(metadata, output))
         .toList();
   }
@@ -123,17 +135,12 @@ public final class DependencyChecks {
     RelationIndex relations = new RelationIndex(snapshot);
     for (StreamOutput output : outputs) {
       try {
-        output.functions().forEach(function -> checkFunction(snapshot, function));
-        List<String> viewTableIds = listViewTableIds(snapshot, output);
-        for (Dependency dependency : output.dependencies()) {
-          // An output follows a view whose changes it reads through every change of its name.
-          checkDependency(
-              snapshot,
-              viewTableIds.contains(dependency.relationId())
-                  ? relations.findById(dependency.relationId())
-                  : relations.findRelation(dependency),
-              dependency);
-        }
+        PlannedFunctions.checkDefinitions(snapshot, output);
+        PlannedFunctions.checkUsage(
+            new AccessControl(snapshot, output.ownerName()), output, output.sql());
+        output
+            .dependencies()
+            .forEach(dependency -> checkDependency(snapshot, relations, output, dependency));
       } catch (QueryException e) {
         throw new OutputFailedException(output.getId(), e.getMessage());
       }
@@ -192,10 +199,10 @@ public final class DependencyChecks {
       MetadataTransaction transaction, RelationIndex relations, StreamOutput output) {
     AccessControl access = new AccessControl(transaction, output.ownerName());
     try {
+      PlannedFunctions.checkUsage(access, output, output.sql());
       for (Dependency dependency : output.dependencies()) {
         if (dependency.roleName().equals(output.ownerName())) {
-          relations
-              .findRelation(dependency)
+          findInput(transaction, relations, output, dependency)
               .ifPresent(relation -> access.checkRelation(relation, dependency.privilege()));
         }
       }
@@ -227,36 +234,36 @@ public final class DependencyChecks {
     }
   }
 
-  /** A dropped function fails the output only when its name gets another definition. */
-  private static void checkFunction(MetadataSnapshot snapshot, StoredFunction planned) {
-    if (snapshot
-        .get(StoredFunction.KEYSPACE, StoredFunction.buildKey(planned.schemaName(), planned.name()))
-        .filter(current -> current.redefinesFunction(planned))
-        .isPresent()) {
-      throw new QueryException(
-          SqlState.UNDEFINED_FUNCTION,
-          "function %s.%s was replaced".formatted(planned.schemaName(), planned.name()));
-    }
-  }
-
   /** A dropped table fails the output only when a checkpoint needs it. */
   private static void checkDependency(
-      MetadataSnapshot snapshot, Optional<Relation> relation, Dependency dependency) {
+      MetadataSnapshot snapshot,
+      RelationIndex relations,
+      StreamOutput output,
+      Dependency dependency) {
+    Optional<Relation> relation = findInput(snapshot, relations, output, dependency);
     String viewSql = dependency.viewSql();
-    if (viewSql != null
-        && relation.map(Relation::definitionSql).filter(viewSql::equals).isEmpty()) {
-      throw new QueryException(
-          SqlState.UNDEFINED_TABLE,
-          "view %s was dropped or replaced".formatted(dependency.qualifiedName()));
+    if (viewSql != null) {
+      PlannedViews.checkView(snapshot, relations, output, dependency);
+      PlannedFunctions.checkUsage(
+          new AccessControl(snapshot, relation.orElseThrow().ownerName()), output, viewSql);
     }
     relation.ifPresent(found ->
         new AccessControl(snapshot, dependency.roleName())
             .checkRelation(found, dependency.privilege()));
   }
 
-  private static List<String> listViewTableIds(MetadataSnapshot snapshot, StreamOutput output) {
+  /** An output follows a view whose changes it reads through every change of its name. */
+  static Optional<Relation> findInput(
+      MetadataView metadata, RelationIndex relations, StreamOutput output, Dependency dependency) {
+    return dependency.kind() == Relation.Kind.MATERIALIZED_VIEW
+            && listViewTableIds(metadata, output).contains(dependency.relationId())
+        ? relations.findById(dependency.relationId())
+        : relations.findRelation(dependency);
+  }
+
+  private static List<String> listViewTableIds(MetadataView metadata, StreamOutput output) {
     return output.spec().plan().listViewIds().stream()
-        .map(viewId -> snapshot.get(StreamCatalog.OUTPUTS, viewId).orElseThrow().tableId())
+        .map(viewId -> metadata.get(StreamCatalog.OUTPUTS, viewId).orElseThrow().tableId())
         .toList();
   }
 
@@ -279,7 +286,7 @@ public final class DependencyChecks {
         .forEach((name, relationId) -> {
           // An error table is only followed by id, to an older output, so the recursion ends.
           relations
-              .findByNameOrId(name, relationId)
+              .findInput(name, relationId)
               .filter(table -> !table.isErrorTable())
               .ifPresent(check);
           relations
@@ -298,7 +305,7 @@ public final class DependencyChecks {
       StreamOutput output,
       String name,
       String relationId) {
-    if (relations.findByNameOrId(name, relationId).isEmpty()
+    if (relations.findInput(name, relationId).isEmpty()
         && output.dependencies().stream()
             .noneMatch(dependency ->
                 dependency.relationId().equals(relationId)

@@ -42,7 +42,7 @@ public record Grants(List<Grant> entries) {
     return "successor/" + relationId;
   }
 
-  private static Origin getOrigin(MetadataView view, String relationId) {
+  public static Origin getOrigin(MetadataView view, String relationId) {
     return view.get(ORIGINS, relationId).orElseGet(() -> new Origin(relationId));
   }
 

@@ -131,6 +131,10 @@ public record Relation(
 
   /** Returns a name that no other relation has. The schema is quoted if its end is ambiguous. */
   public String getQualifiedName() {
+    return formatQualifiedName(schemaName, name);
+  }
+
+  public static String formatQualifiedName(String schemaName, String name) {
     return (schemaName.contains(".") || schemaName.contains("\""))
         ? '"' + schemaName.replace("\"", "\"\"") + "\"." + name
         : schemaName + "." + name;

@@ -44,6 +44,13 @@ public final class Relations {
   public static final Keyspace<Rewrite> STARTED_REWRITES =
       new Keyspace<>("started_rewrites", Rewrite.class);
 
+  /** The relation that has last lost a name by a rename or a drop; null if none has yet. */
+  public record LastHolder(@Nullable String relationId) {}
+
+  /** By qualified name, only for the names that streams read. */
+  public static final Keyspace<LastHolder> LAST_HOLDERS =
+      new Keyspace<>("last_name_holders", LastHolder.class);
+
   private Relations() {}
 
   public static Optional<Relation> findRelation(MetadataView view, String schemaName, String name) {
@@ -110,7 +117,7 @@ public final class Relations {
 
   /** Like {@link #dropRelation}, but leaves the files. */
   public static void removeRelation(MetadataTransaction transaction, Relation relation) {
-    transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
+    releaseName(transaction, relation);
     transaction.remove(Grants.KEYSPACE, relation.id());
     transaction.remove(Grants.ORIGINS, relation.id());
     transaction.remove(Comments.KEYSPACE, relation.id());
@@ -125,7 +132,14 @@ public final class Relations {
       MetadataTransaction transaction, Relation relation, String newName) {
     checkNameAvailable(transaction, relation.schemaName(), newName);
     putRelation(transaction, relation.withName(newName));
+    releaseName(transaction, relation);
+  }
+
+  private static void releaseName(MetadataTransaction transaction, Relation relation) {
     transaction.remove(KEYSPACE, buildKey(relation.schemaName(), relation.name()));
+    if (transaction.get(LAST_HOLDERS, relation.getQualifiedName()).isPresent()) {
+      transaction.put(LAST_HOLDERS, relation.getQualifiedName(), new LastHolder(relation.id()));
+    }
   }
 
   /** An identifier cannot contain NUL, so the key is unambiguous. */

@@ -5,6 +5,7 @@ import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.sql.FunctionDefinition;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.api.SqlParser;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,5 +37,19 @@ public record StoredFunction(
         .stream()
             .flatMap(schemaName -> view.get(KEYSPACE, buildKey(schemaName, name.name())).stream())
             .findFirst();
+  }
+
+  /** Returns the functions of {@code searchPath} that {@code sql} calls without a schema. */
+  public static List<QualifiedName> resolveCalls(
+      MetadataView view, String sql, List<String> searchPath) {
+    return SqlParser.listCalledNames(sql).stream()
+        .filter(name -> name.schema() == null)
+        .flatMap(name -> findFunction(view, name, searchPath).stream())
+        .map(StoredFunction::getQualifiedName)
+        .toList();
+  }
+
+  public QualifiedName getQualifiedName() {
+    return new QualifiedName(schemaName, name);
   }
 }

@@ -14,9 +14,10 @@ public final class ColumnUsers {
   /** Returns a stream that reads {@code column} or, with {@code includesWriters}, writes it. */
   public static Optional<QualifiedName> findStream(
       MetadataView view, Relation table, TableColumn column, boolean includesWriters) {
+    RelationIndex relations = RelationIndex.of(view);
     return view.list(StreamCatalog.OUTPUTS).values().stream()
         .filter(output ->
-            readsColumn(output, table, column)
+            readsColumn(relations, output, table, column)
                 || (includesWriters && writesColumn(output, table, column)))
         .findFirst()
         .map(output -> StreamCatalog.getOutputName(view, output));
@@ -28,12 +29,15 @@ public final class ColumnUsers {
             .anyMatch(written -> written.fieldId() == column.fieldId());
   }
 
-  private static boolean readsColumn(StreamOutput output, Relation table, TableColumn column) {
+  private static boolean readsColumn(
+      RelationIndex relations, StreamOutput output, Relation table, TableColumn column) {
     return output.spec().plan().listAllTableScans().stream()
         .filter(scan ->
-            scan.source() instanceof ScanSource.IcebergTable source
-                && (source.name().equals(table.getQualifiedName())
-                    || table.id().equals(output.joinedTableIds().get(source.name()))))
+            scan.source() instanceof ScanSource.IcebergTable
+                && output
+                    .findScannedTable(relations, scan)
+                    .filter(scanned -> scanned.id().equals(table.id()))
+                    .isPresent())
         .flatMap(scan -> scan.columns().stream())
         .anyMatch(scanned -> scanned.source().name().equals(column.name()));
   }

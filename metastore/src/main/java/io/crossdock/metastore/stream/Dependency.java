@@ -1,6 +1,7 @@
 package io.crossdock.metastore.stream;
 
 import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.ViewBinding;
 import io.crossdock.sql.Statement.Privilege;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param viewSql the query of a plain view, which the output's plan contains; otherwise null
  * @param isDirect whether the output's own statement names the relation, and not a plain view; null
  *     if that was not recorded
+ * @param viewSignature what {@code viewSql} meant; null before format 5
  */
 public record Dependency(
     String relationId,
@@ -20,10 +22,17 @@ public record Dependency(
     String roleName,
     Privilege privilege,
     @Nullable String viewSql,
-    @Nullable Boolean isDirect) {
+    @Nullable Boolean isDirect,
+    ViewBinding.@Nullable Signature viewSignature) {
+  public Dependency withViewSignature(ViewBinding.Signature signature) {
+    return new Dependency(
+        relationId, qualifiedName, kind, roleName, privilege, viewSql, isDirect, signature);
+  }
+
   /** Returns this dependency as a direct one of {@code ownerName}. */
   Dependency withOwnerName(String ownerName) {
-    return new Dependency(relationId, qualifiedName, kind, ownerName, privilege, viewSql, true);
+    return new Dependency(
+        relationId, qualifiedName, kind, ownerName, privilege, viewSql, true, viewSignature);
   }
 
   public static Dependency of(Relation relation, String roleName, Privilege privilege) {
@@ -39,6 +48,7 @@ public record Dependency(
         roleName,
         privilege,
         relation.kind() == Relation.Kind.VIEW ? relation.definitionSql() : null,
-        isDirect);
+        isDirect,
+        null);
   }
 }

@@ -1,5 +1,7 @@
 package io.crossdock.metastore.stream;
 
+import com.google.common.collect.Sets;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
@@ -11,6 +13,7 @@ import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.protocol.stream.RangeManifest;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.QualifiedName;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -187,12 +190,6 @@ public final class StreamCatalog {
         .findFirst();
   }
 
-  public static Optional<Relation> findRelationByName(MetadataView view, String qualifiedName) {
-    return view.list(Relations.KEYSPACE).values().stream()
-        .filter(relation -> relation.getQualifiedName().equals(qualifiedName))
-        .findFirst();
-  }
-
   /** Like {@link #findRelationById}, but conflicts only with changes to that relation. */
   public static Optional<Relation> readRelationById(
       MetadataTransaction transaction, String relationId) {
@@ -207,6 +204,40 @@ public final class StreamCatalog {
     return readRelationById(transaction, relationId)
         .filter(relation -> relation.id().equals(relationId))
         .or(() -> findRelationById(transaction, relationId));
+  }
+
+  /** Makes the names that outputs read the keys of {@link Relations#LAST_HOLDERS}. */
+  public static void trackInputNames(MetadataTransaction transaction) {
+    if (ClusterVersion.getVersion(transaction) < VersionRange.VERSION_5) {
+      return;
+    }
+    Set<String> inputNames = new HashSet<>();
+    for (StreamOutput output : transaction.list(OUTPUTS).values()) {
+      inputNames.addAll(output.joinedTableIds().keySet());
+      output.dependencies().forEach(dependency -> inputNames.add(dependency.qualifiedName()));
+    }
+    // Keys are added and removed only here, so the condition on the outputs covers them.
+    Set<String> trackedNames = transaction.listWithoutCondition(Relations.LAST_HOLDERS).keySet();
+    Sets.difference(trackedNames, inputNames)
+        .forEach(name -> transaction.remove(Relations.LAST_HOLDERS, name));
+    Sets.difference(inputNames, trackedNames)
+        .forEach(
+            name -> transaction.put(Relations.LAST_HOLDERS, name, new Relations.LastHolder(null)));
+  }
+
+  /**
+   * Renames the {@code table} of {@code view}. If one of its own inputs reads the old name, that
+   * input could not use the view, and returns to the previous holder of the name.
+   */
+  public static void renameView(
+      MetadataTransaction transaction, StreamOutput view, Relation table, String newName) {
+    String oldName = table.getQualifiedName();
+    Optional<Relations.LastHolder> previous = transaction.get(Relations.LAST_HOLDERS, oldName);
+    Relations.renameRelation(transaction, table, newName);
+    if (listWithAncestors(transaction, view).stream()
+        .anyMatch(input -> input.joinedTableIds().containsKey(oldName))) {
+      previous.ifPresent(holder -> transaction.put(Relations.LAST_HOLDERS, oldName, holder));
+    }
   }
 
   public static QualifiedName getOutputName(MetadataView view, StreamOutput output) {

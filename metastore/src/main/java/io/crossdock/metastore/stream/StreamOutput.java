@@ -3,6 +3,7 @@ package io.crossdock.metastore.stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Streams;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.plan.PlanNode;
@@ -69,7 +70,7 @@ public record StreamOutput(
   /** Returns the table that {@code scan} of the plan reads now. */
   public Optional<Relation> findScannedTable(RelationIndex relations, PlanNode.TableScan scan) {
     String name = ((ScanSource.IcebergTable) scan.source()).name();
-    return relations.findByNameOrId(name, requireNonNull(joinedTableIds.get(name)));
+    return relations.findInput(name, requireNonNull(joinedTableIds.get(name)));
   }
 
   public boolean isTableSink() {
@@ -139,10 +140,13 @@ public record StreamOutput(
         error);
   }
 
-  /** Returns whether the query, or a plain view within it, calls {@code current_user}. */
+  /**
+   * Returns whether the query, or a plain view or function within it, calls {@code current_user}.
+   */
   public boolean usesCurrentUser() {
-    return Stream.concat(
+    return Streams.concat(
             Stream.of(sql),
+            functions.stream().map(function -> function.definition().body()),
             dependencies.stream().flatMap(dependency -> Stream.ofNullable(dependency.viewSql())))
         .anyMatch(SqlParser::usesCurrentUser);
   }

@@ -1,5 +1,6 @@
 package io.crossdock.metastore.transaction;
 
+import com.google.common.collect.Maps;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.catalog.Grants;
@@ -13,13 +14,14 @@ import io.crossdock.vector.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The snapshot of a REPEATABLE READ transaction, and the pin that protects its files. */
 record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements AutoCloseable {
   /**
-   * Returns what a statement reads. Roles and grants are always those of {@code latest}, so that a
-   * revocation applies at once.
+   * Returns what a statement reads. Roles, grants and owners are always those of {@code latest}, so
+   * that a revocation applies at once.
    */
   MetadataSnapshot combineWith(MetadataSnapshot latest) {
     return latest
@@ -28,7 +30,47 @@ record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements
         .withKeyspaceOf(snapshot, Relations.LAST_REWRITES)
         .withKeyspaceOf(snapshot, ReplacedTables.KEYSPACE)
         .withKeyspaceOf(snapshot, ViewBinding.KEYSPACE)
-        .withEntries(Grants.KEYSPACE, deriveGrants(latest));
+        .withEntries(Grants.KEYSPACE, deriveGrants(latest))
+        .withEntries(Relations.KEYSPACE, deriveRelationOwners(latest))
+        .withEntries(Relations.SCHEMAS, deriveSchemaOwners(latest));
+  }
+
+  /**
+   * Returns the relations of the snapshot that have another owner in {@code latest}, with that
+   * owner. A replaced table has the owner of its successor, and a swapped view that of its name.
+   */
+  private Map<String, Relation> deriveRelationOwners(MetadataSnapshot latest) {
+    Map<String, String> ownerNamesById = new HashMap<>();
+    Map<Grants.Origin, String> ownerNamesByOrigin = new HashMap<>();
+    for (Relation current : latest.list(Relations.KEYSPACE).values()) {
+      ownerNamesById.put(current.id(), current.ownerName());
+      ownerNamesByOrigin.put(Grants.getOrigin(latest, current.id()), current.ownerName());
+      ReplacedTables.listEntries(latest, current)
+          .forEach(entry -> ownerNamesById.put(entry.table().id(), current.ownerName()));
+    }
+    Map<String, Relation> changed = new HashMap<>();
+    snapshot
+        .list(Relations.KEYSPACE)
+        .forEach((key, old) -> {
+          String ownerName = ownerNamesById.getOrDefault(old.id(), old.ownerName());
+          if (!ownerName.equals(old.ownerName())
+              && !old.ownerName()
+                  .equals(ownerNamesByOrigin.get(Grants.getOrigin(snapshot, old.id())))) {
+            changed.put(key, old.withOwnerName(ownerName));
+          }
+        });
+    return changed;
+  }
+
+  /** Like {@link #deriveRelationOwners}, for schemas. */
+  private Map<String, Relations.Schema> deriveSchemaOwners(MetadataSnapshot latest) {
+    return Maps.filterValues(
+        latest.list(Relations.SCHEMAS),
+        current ->
+            snapshot
+                .get(Relations.SCHEMAS, current.name())
+                .filter(old -> Objects.equals(old.id(), current.id()) && !old.equals(current))
+                .isPresent());
   }
 
   /**

@@ -7,6 +7,7 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.parser.TextParser;
 import java.util.List;
+import java.util.Set;
 
 /** Checks the syntax of SQL text. Every method throws {@code QueryException} for invalid text. */
 public final class SqlParser {
@@ -30,6 +31,13 @@ public final class SqlParser {
   /** Returns whether {@code text} calls {@code current_user} or one of its synonyms. */
   public static boolean usesCurrentUser(String text) {
     return TextParser.usesCurrentUser(text);
+  }
+
+  /**
+   * Returns each name that precedes a parenthesis in {@code text}, and so every called function.
+   */
+  public static Set<QualifiedName> listCalledNames(String text) {
+    return TextParser.listCalledNames(text);
   }
 
   /** Parses a list of column names and types that a string holds. */

@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses function calls: those with keywords among their arguments, aggregates and windows. */
 final class FunctionParser {
-  private static final Set<String> FUNCTION_SCHEMAS =
-      Set.of("pg_catalog", "information_schema", "system");
+  static final Set<String> FUNCTION_SCHEMAS = Set.of("pg_catalog", "information_schema", "system");
   private static final Set<String> WINDOW_CLAUSE_KEYWORDS =
       Set.of("partition", "rows", "range", "groups");
 

@@ -10,6 +10,7 @@ import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.RowChange;
 import io.crossdock.sql.syntax.SyntaxNodes;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -54,6 +55,26 @@ public final class TextParser {
       isLabel = token.matches("as") || token.matches(".");
     }
     return false;
+  }
+
+  public static Set<QualifiedName> listCalledNames(String text) {
+    Set<QualifiedName> names = new LinkedHashSet<>();
+    String schemaName = null;
+    for (SqlToken token = Lexer.tokenize(text);
+        token.category != Category.END;
+        token = token.getNext()) {
+      if (token.getNext().matches("(")
+          && (token.isIdentifier() || token.category == Category.RESERVED_WORD)) {
+        names.add(new QualifiedName(schemaName, token.image));
+      }
+      if (!token.matches(".")) {
+        schemaName =
+            token.getNext().matches(".") && !FunctionParser.FUNCTION_SCHEMAS.contains(token.image)
+                ? token.image
+                : null;
+      }
+    }
+    return names;
   }
 
   public static String redactLiterals(String text, boolean hidesOptions) {

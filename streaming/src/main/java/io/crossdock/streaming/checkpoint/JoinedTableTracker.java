@@ -115,7 +115,6 @@ final class JoinedTableTracker implements AutoCloseable {
     if (!(scan.source() instanceof ScanSource.IcebergTable table)) {
       return Optional.empty();
     }
-    return index.findByNameOrId(
-        table.name(), requireNonNull(output.joinedTableIds().get(table.name())));
+    return index.findInput(table.name(), requireNonNull(output.joinedTableIds().get(table.name())));
   }
 }

@@ -255,6 +255,7 @@ public final class OutputUpgrade {
                     output.ownerName(),
                     Privilege.SELECT,
                     null,
+                    null,
                     null)));
   }
 

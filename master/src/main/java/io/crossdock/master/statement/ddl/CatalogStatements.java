@@ -185,10 +185,12 @@ public final class CatalogStatements {
             scope.settings().getValue("search_path"),
             columnNames);
 
+    ViewBinding binding = ViewDependencies.adoptPlannedTimeZone(view, resolved.binding(), scope);
     replaced.ifPresent(existing -> {
       existing.checkKind(Relation.Kind.VIEW);
+      scope.getAccessControl().checkAssumable(existing.ownerName());
       DependencyChecks.checkViewReplaceable(
-          scope.getAccessControl(), scope.transaction(), existing, create.query().sql());
+          scope.getAccessControl(), scope.transaction(), existing, view, binding);
       scope
           .transaction()
           .get(Grants.KEYSPACE, existing.id())
@@ -202,7 +204,7 @@ public final class CatalogStatements {
     } else {
       Relations.createRelation(scope.transaction(), view);
     }
-    scope.transaction().put(ViewBinding.KEYSPACE, view.id(), resolved.binding());
+    scope.transaction().put(ViewBinding.KEYSPACE, view.id(), binding);
   }
 
   public static void createSchema(Statement.CreateSchema create, StatementScope scope) {

@@ -4,14 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.crossdock.master.statement.query.BoundView;
 import io.crossdock.master.statement.query.CatalogResolver;
 import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.metadata.ClusterVersion;
+import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.DependencyChecks;
+import io.crossdock.metastore.access.PlannedViews;
+import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.catalog.ViewBinding;
+import io.crossdock.metastore.stream.RelationIndex;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
@@ -58,7 +67,58 @@ public final class ViewDependencies {
                         .stream())
                 .map(Relation::id)
                 .distinct()
-                .toList()));
+                .toList(),
+            ClusterVersion.getVersion(scope.transaction()) < VersionRange.VERSION_5
+                ? null
+                : resolveFunctions(query.sql(), scope)));
+  }
+
+  private static List<QualifiedName> resolveFunctions(String sql, StatementScope scope) {
+    return StoredFunction.resolveCalls(
+        scope.transaction(), sql, scope.settings().getSearchPath(scope.userName()));
+  }
+
+  /** Binds the views of earlier formats to the functions that they call now. */
+  public static void bindFunctions(StatementScope scope) {
+    MetadataTransaction transaction = scope.transaction();
+    // Every new view writes a binding, and listing the relations would conflict with checkpoints.
+    RelationIndex relations = new RelationIndex(transaction);
+    transaction
+        .list(ViewBinding.KEYSPACE)
+        .forEach((viewId, binding) -> {
+          if (binding.functions() == null) {
+            Relation view = relations.findById(viewId).orElseThrow();
+            List<QualifiedName> functions =
+                resolveFunctions(requireNonNull(view.definitionSql()), scope.enterView(view));
+            if (!functions.isEmpty()) {
+              transaction.put(ViewBinding.KEYSPACE, viewId, binding.withFunctions(functions));
+            }
+          }
+        });
+  }
+
+  /**
+   * Returns {@code binding} with the time zone in which a stream has planned the same text, if no
+   * literal depends on the zone. The stream can then continue with {@code view}.
+   */
+  static ViewBinding adoptPlannedTimeZone(
+      Relation view, ViewBinding binding, StatementScope scope) {
+    Function<ViewBinding, List<PlanNode>> planner =
+        candidate -> BoundView.of(view, candidate).listPlans(scope);
+    return PlannedViews.listTimeZones(scope.transaction(), requireNonNull(view.definitionSql()))
+        .stream()
+        .map(binding::withTimeZone)
+        .filter(candidate -> {
+          try {
+            return candidate.equals(binding)
+                || planner.apply(candidate).equals(planner.apply(binding));
+          } catch (QueryException _) {
+            // The owner of a replaced view can lack a privilege of the statement's user.
+            return false;
+          }
+        })
+        .findFirst()
+        .orElse(binding);
   }
 
   /** Without RESTRICT or CASCADE the views remain, and read the next relation of the same name. */
@@ -94,6 +154,7 @@ public final class ViewDependencies {
         // dbt renames a model, drops it, and assumes that its views are gone, as in PostgreSQL.
         viewsByInputId.get(relation.id()).stream()
             .filter(view -> view.ownerName().equals(relation.ownerName()))
+            .filter(view -> !readsSuccessor(view, relation, scope))
             .forEach(views::add);
       }
       for (Relation view : views) {
@@ -103,6 +164,20 @@ public final class ViewDependencies {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether {@code view} has moved from {@code relation} to the source or the swapped view
+   * that has taken its name.
+   */
+  private static boolean readsSuccessor(Relation view, Relation relation, StatementScope scope) {
+    MetadataTransaction transaction = scope.transaction();
+    return (relation.kind() == Relation.Kind.SOURCE
+            || transaction.get(Grants.ORIGINS, relation.id()).isPresent())
+        && findInputs(view, scope).stream()
+            .allMatch(input ->
+                Relations.findRelation(transaction, input.schemaName(), input.writtenName().name())
+                    .isPresent());
   }
 
   /** Returns the views whose text names {@code relation}. */

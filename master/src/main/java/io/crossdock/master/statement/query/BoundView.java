@@ -6,6 +6,7 @@ import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.ViewBinding;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.ParsedQuery;
@@ -50,12 +51,12 @@ public record BoundView(
   public record Description(Columns columns, List<ViewBinding.Input> resolvedInputs) {}
 
   public static BoundView of(Relation view, MetadataView metadata) {
+    return of(view, metadata.get(ViewBinding.KEYSPACE, view.id()).orElse(null));
+  }
+
+  public static BoundView of(Relation view, @Nullable ViewBinding binding) {
     return new BoundView(
-        view,
-        metadata.get(ViewBinding.KEYSPACE, view.id()).orElse(null),
-        requireNonNull(view.viewColumnNames()),
-        MissingColumnPolicy.CHECK,
-        false);
+        view, binding, requireNonNull(view.viewColumnNames()), MissingColumnPolicy.CHECK, false);
   }
 
   BoundView withColumnNames(List<String> names) {
@@ -90,12 +91,25 @@ public record BoundView(
                 PlanEvaluator.createDescribing(
                     plan -> inputs.addAll(Optimizer.listReadColumns(plan)))));
     CatalogResolver viewResolver = resolver.createViewResolver(this);
-    QualifiedName name = resolver.addInternalScan(toPlannerView(viewResolver));
-    LogicalPlan plan =
-        new SqlPlanner(resolver, scope.getEvaluationContext(), new IdAllocator())
-            .planQuery(new ParsedQuery("SELECT * FROM " + name), List.of());
+    LogicalPlan plan = planQuery(resolver, viewResolver, scope);
     inputs.addAll(Optimizer.listReadColumns(plan.root()));
     return new Description(new Columns(plan.fields(), inputs), viewResolver.getResolvedInputs());
+  }
+
+  /** Returns the plan of the view, preceded by those of the queries that its planning would run. */
+  public List<PlanNode> listPlans(StatementScope scope) {
+    List<PlanNode> plans = new ArrayList<>();
+    CatalogResolver resolver =
+        new CatalogResolver(scope.withPlanEvaluator(PlanEvaluator.createDescribing(plans::add)));
+    plans.add(planQuery(resolver, resolver.createViewResolver(this), scope).root());
+    return plans;
+  }
+
+  private LogicalPlan planQuery(
+      CatalogResolver resolver, CatalogResolver viewResolver, StatementScope scope) {
+    QualifiedName name = resolver.addInternalScan(toPlannerView(viewResolver));
+    return new SqlPlanner(resolver, scope.getEvaluationContext(), new IdAllocator())
+        .planQuery(new ParsedQuery("SELECT * FROM " + name), List.of());
   }
 
   /**

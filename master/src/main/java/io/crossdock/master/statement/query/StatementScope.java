@@ -13,6 +13,7 @@ import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.catalog.TemporarySchema;
+import io.crossdock.metastore.catalog.ViewBinding;
 import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.metastore.transaction.TableCommit;
@@ -29,6 +30,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param scheduledTime the result of {@code scheduled_time()}
  * @param planEvaluator null if the planner must refuse a construct that needs a query's rows
  * @param temporaryAccess null without temporary tables, and within a view
+ * @param boundFunctions within a view, its {@link ViewBinding#functions}; otherwise null
  */
 public record StatementScope(
     StatementServices services,
@@ -52,7 +55,8 @@ public record StatementScope(
     Consumer<String> noticeSink,
     @Nullable PlanEvaluator planEvaluator,
     @Nullable TemporaryAccess temporaryAccess,
-    FileListings fileListings)
+    FileListings fileListings,
+    @Nullable List<QualifiedName> boundFunctions)
     implements StatementContext {
 
   /** The session's temporary schema, and whether the statement may use it. */
@@ -77,7 +81,8 @@ public record StatementScope(
         noticeSink,
         null,
         null,
-        new FileListings(services.context().tableStore()));
+        new FileListings(services.context().tableStore()),
+        null);
   }
 
   public StatementScope withStatementTime(Instant time) {
@@ -92,7 +97,8 @@ public record StatementScope(
         noticeSink,
         planEvaluator,
         temporaryAccess,
-        fileListings);
+        fileListings,
+        boundFunctions);
   }
 
   public StatementScope withPlanEvaluator(PlanEvaluator evaluator) {
@@ -107,7 +113,8 @@ public record StatementScope(
         noticeSink,
         evaluator,
         temporaryAccess,
-        fileListings);
+        fileListings,
+        boundFunctions);
   }
 
   public StatementScope withTemporaryAccess(@Nullable TemporaryAccess access) {
@@ -122,7 +129,8 @@ public record StatementScope(
         noticeSink,
         planEvaluator,
         access,
-        fileListings);
+        fileListings,
+        boundFunctions);
   }
 
   /** Returns the scope for applying this statement again to {@code view}, without notices. */
@@ -146,7 +154,8 @@ public record StatementScope(
         noticeSink,
         null,
         temporaryAccess,
-        fileListings);
+        fileListings,
+        boundFunctions);
   }
 
   /** Returns the scope of a view's query: its owner's privileges and its own search path. */
@@ -162,7 +171,8 @@ public record StatementScope(
         noticeSink,
         planEvaluator,
         null,
-        fileListings);
+        fileListings,
+        transaction.get(ViewBinding.KEYSPACE, view.id()).map(ViewBinding::functions).orElse(null));
   }
 
   /** See {@link Role#id}. */
@@ -256,7 +266,15 @@ public record StatementScope(
   }
 
   public Optional<StoredFunction> findFunction(QualifiedName name) {
-    return StoredFunction.findFunction(transaction, name, settings.getSearchPath(userName));
+    return StoredFunction.findFunction(
+        transaction,
+        name,
+        boundFunctions == null
+            ? settings.getSearchPath(userName)
+            : boundFunctions.stream()
+                .filter(function -> function.name().equals(name.name()))
+                .map(function -> requireNonNull(function.schema()))
+                .toList());
   }
 
   /** Returns a table that statements may write, or throws. */

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.master.statement.query.ReadListener;
 import io.crossdock.master.statement.query.StatementContext;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.StoredFunction;
+import io.crossdock.metastore.catalog.ViewBinding;
 import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StartupOptions;
@@ -27,6 +29,7 @@ import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.sql.QualifiedName;
@@ -41,6 +44,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +67,9 @@ final class OutputCreator {
   private final Set<Dependency> dependencies = new LinkedHashSet<>();
   private final Set<StoredFunction> functions = new LinkedHashSet<>();
   private final Map<String, String> joinedTableIds = new TreeMap<>();
+
+  /** The relations that the planner has resolved, by the qualified names that its scans have. */
+  private final Map<String, Relation> resolvedRelations = new HashMap<>();
 
   /** The role with whose privileges the output runs. A replaced sink keeps it. */
   private String ownerName;
@@ -94,6 +101,7 @@ final class OutputCreator {
   }
 
   private void addReadDependency(Relation relation, Optional<String> viewOwnerName) {
+    resolvedRelations.put(relation.getQualifiedName(), relation);
     addDependency(
         relation, viewOwnerName.orElse(ownerName), Privilege.SELECT, viewOwnerName.isEmpty());
   }
@@ -101,7 +109,14 @@ final class OutputCreator {
   private void addDependency(
       Relation relation, String roleName, Privilege privilege, boolean isDirect) {
     new AccessControl(transaction, roleName).checkRelation(relation, privilege);
-    dependencies.add(Dependency.of(relation, roleName, privilege, isDirect));
+    Dependency dependency = Dependency.of(relation, roleName, privilege, isDirect);
+    dependencies.add(
+        transaction
+            .get(ViewBinding.KEYSPACE, relation.id())
+            .filter(_ -> ClusterVersion.getVersion(transaction) >= VersionRange.VERSION_5)
+            .map(binding -> binding.buildSignature(context.getEvaluationContext().timeZone()))
+            .map(dependency::withViewSignature)
+            .orElse(dependency));
   }
 
   static String getErrorTableName(String outputName) {
@@ -198,6 +213,7 @@ final class OutputCreator {
   /** Returns a sink with the id, and so the offsets, of {@code previous}. */
   StreamOutput replaceSink(
       StreamOutput previous, Statement.CreateSink statement, Relation table, Relation errorTable) {
+    new AccessControl(transaction, ownerName).checkAssumable(errorTable.ownerName());
     ownerName = errorTable.ownerName();
     StreamPlan plan = planSink(statement, table);
     for (StreamPlan checked : List.of(previous.spec().plan(), plan)) {
@@ -418,10 +434,6 @@ final class OutputCreator {
   }
 
   private Relation findRelation(String qualifiedName) {
-    // Listing the transaction would conflict with every checkpoint, so it serves only for a table
-    // that it created.
-    return StreamCatalog.findRelationByName(transaction.getSnapshot(), qualifiedName)
-        .or(() -> StreamCatalog.findRelationByName(transaction, qualifiedName))
-        .orElseThrow();
+    return requireNonNull(resolvedRelations.get(qualifiedName));
   }
 }

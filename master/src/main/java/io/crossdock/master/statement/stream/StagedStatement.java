@@ -2,6 +2,7 @@ package io.crossdock.master.statement.stream;
 
 import io.crossdock.master.statement.dml.CopiedTables;
 import io.crossdock.master.statement.query.StatementContext;
+import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.TopicTarget;
@@ -54,7 +55,9 @@ public final class StagedStatement {
    * @return the command tag
    */
   public String stageStatement(ParsedStatement statement, StatementContext context) {
-    return new StreamStatements(master, this, context).stageStatement(statement);
+    String commandTag = new StreamStatements(master, this, context).stageStatement(statement);
+    StreamCatalog.trackInputNames(context.getTransaction());
+    return commandTag;
   }
 
   /** Returns the id of the source or output that the statement creates. */

@@ -398,6 +398,8 @@ final class StreamStatements {
     Grants.swapGrants(transaction, view.tableId(), other.tableId());
     Grants.swapGrants(transaction, view.errorTableId(), other.errorTableId());
     if (!view.ownerName().equals(other.ownerName())) {
+      createAccessControl().checkAssumable(view.ownerName());
+      createAccessControl().checkAssumable(other.ownerName());
       // One view can join the other, so all tables change their owner before the first check.
       changeTableOwners(view, other.ownerName());
       changeTableOwners(other, view.ownerName());
@@ -430,7 +432,7 @@ final class StreamStatements {
   /** A coordinator finds tables by id, so it is not affected. */
   private void renameTables(StreamOutput output, String newName) {
     if (output.sinkName() == null) {
-      Relations.renameRelation(transaction, getTable(output.tableId()), newName);
+      StreamCatalog.renameView(transaction, output, getTable(output.tableId()), newName);
     }
     Relations.renameRelation(
         transaction, getTable(output.errorTableId()), OutputCreator.getErrorTableName(newName));
