@@ -152,6 +152,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The black-box fault suite](fault-suite.md)
 - [An independent check of the promises](final-check.md)
 - [Streams that did not resume after a broker's pause](stall-after-broker-pause.md)
+- [Idle partitions and the watermark](idle-partitions.md)
 - [Checking SQL results](sql-conformance.md)
 - [Random scripts against PostgreSQL](random-scripts.md)
 - [Test tiers](test-tiers.md)

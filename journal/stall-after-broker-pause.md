@@ -22,20 +22,34 @@ if the consumer already has metadata, and a new consumer has none.
 `StaleLeaderException` makes that decision for workers and masters. A reader waits 500 ms and continues with a new consumer. After 60 such replies
 it fails with 58030, so the job restarts and shows the cause. A master repeats its request, and then fails the statement with 58030.
 
-**The cost.** A Kafka cluster that is restored with its topic ids and lower epochs looks like a stale leader. Its streams now retry instead of failing with 55000.
-If both its epoch and its log reach the stored position between two attempts, the loss is not detected.
+That alone was wrong for a Kafka cluster that is [restored with lower epochs](bugs/restored-kafka-looked-like-stale-leader.md), which gives the same reply.
 
-## Other replies of a stale leader
+## Confirming a leader
 
-| Reply | Consequence | Change |
+The first fix assumed that only a write can confirm a leader, and left the end offsets of queries unconfirmed.
+
+| Option | Assessment |
+| --- | --- |
+| Write a record with `acks=all` | Exact, and used for a sink's progress topic. A source has no permission to write |
+| Ask the controller through `describeMetadataQuorum` | Needs a permission on the cluster, and KRaft |
+| Repeat the request with new clients | Each picks a random broker, so it only lowers the probability |
+| **Ask the partition's replicas for their metadata** | Needs only the permission to describe the topic, but Kafka's internal `NetworkClient` |
+
+A new leader comes from the in-sync replicas, and each replica that has one of its records knows its epoch. `LeaderClient` takes the latest epoch that any replica
+reports, once a majority of the in-sync ones have replied and the others have had 300 ms more. It then asks that leader, with that epoch.
+The result is wrong only if that majority is stale and the new leader, which acknowledges records without them, is unreachable.
+
+**The cost.** With two in-sync replicas, a statement waits until Kafka has fenced a lost one. Without a controller quorum, it fails.
+
+| Reply of a stale broker | Consequence | Change |
 | --- | --- | --- |
-| The end offset, for `SKIP MISSING OFFSETS` | The output was rewound, and repeated events | The end offset limits only positions without an epoch |
-| The end offset, for `group_offsets` | A false 55000 | The same |
-| The epoch, for `latest` or `group_offsets` | An offset of the current leader was stored with the older epoch, which later proves a false truncation | The epoch is at least that of the offset's own reply |
+| An offset or epoch, for a query, a startup mode, a new output or `SKIP MISSING OFFSETS` | Omitted or repeated events, or a false 55000 | `LeaderClient` |
+| The partition count, for the same statements | Omitted partitions | `LeaderClient` includes those that any replica reports |
+| An empty fetch | An idle partition, and so late events | [The watermark waits](idle-partitions.md) for `LeaderClient` |
 | `OFFSET_OUT_OF_RANGE`, for a query's split | A false 55000 | The scan starts with the split's epoch, so the consumer validates it first |
 | The end of a Kafka sink's progress topic | Older progress: repeated messages, or a permanent failure | The end is the offset of a tombstone that is written with `acks=all` |
-| The end offset, for a query or `latest` | The range ends, or the source starts, at an earlier offset | None. Only a write can confirm a leader, and a source has no permission to write |
-| The id of a topic that was created again during the pause | A false 55000, until `RESUME JOB` | None |
+| The id of a topic that was created again during the pause | A false 55000, or records of the former topic | The replicas must confirm another id, and a consumer with one is replaced |
+| The end offset, for `system.source_offsets` | Too small a lag | None |
+| A consumer group's offsets, from its former coordinator | An earlier start, if the group committed during the pause | None |
 
-**Tests.** In `StreamOffsetsTest`, `StubKafkaBroker` returns to an older epoch and a shorter log. The tests of the reader and of `SKIP MISSING OFFSETS` failed before the change.
-The table's other rows come from reading the code, and have no test with a stale leader.
+**Tests.** In `StreamOffsetsTest`, two `StubKafkaBroker`s report different leaders. `BROKER_FAULTS` resumes a real broker that cannot reach the controllers.

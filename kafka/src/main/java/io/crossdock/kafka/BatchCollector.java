@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.internals.CompletedFetch;
 import org.apache.kafka.clients.consumer.internals.ConsumerMetadata;
@@ -23,6 +24,7 @@ import org.apache.kafka.clients.consumer.internals.FetchConfig;
 import org.apache.kafka.clients.consumer.internals.FetchMetricsManager;
 import org.apache.kafka.clients.consumer.internals.SubscriptionState;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.CloseableIterator;
@@ -36,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer> {
   private final Map<TopicPartition, List<RecordBatch>> batchesByPartition = new HashMap<>();
+  private final ConsumerMetadata metadata;
 
   @SuppressWarnings("unchecked")
   private BatchCollector(Object original) {
@@ -47,6 +50,7 @@ public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer>
         (Deserializers<ByteBuffer, ByteBuffer>) readFieldPath(original, "deserializers"),
         (FetchMetricsManager) readFieldPath(original, "metricsManager"),
         Time.SYSTEM);
+    metadata = (ConsumerMetadata) readFieldPath(original, "metadata");
   }
 
   /** Replaces the collector of a {@code consumer} that has not polled yet. */
@@ -55,6 +59,11 @@ public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer>
     BatchCollector collector = new BatchCollector(readFieldPath(fetcher, "fetchCollector"));
     writeField(fetcher, "fetchCollector", collector);
     return collector;
+  }
+
+  /** Returns the id by which the consumer fetches {@code topic}, if it knows one. */
+  public Optional<String> findTopicId(String topic) {
+    return Optional.ofNullable(metadata.topicIds().get(topic)).map(Uuid::toString);
   }
 
   /** Returns the size of the batches that have not been taken. */

@@ -9,20 +9,31 @@ import java.net.InetAddress;
 import java.nio.channels.SelectionKey;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.HostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.KafkaAdminClient;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.ChannelMetadataRegistry;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.Selectable;
+import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.security.authenticator.SaslClientAuthenticator;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
  * Creates clients that close a connection to a server of another protocol. Kafka's own take the
@@ -111,6 +122,38 @@ public final class KafkaClients {
         new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     limitFirstReplies(readFieldPath(producer, "sender", "client", "selector"));
     return producer;
+  }
+
+  /** Returns a client that connects only to the brokers that its caller names. */
+  static NetworkClient createNetworkClient(Map<String, Object> properties, Metrics metrics) {
+    AdminClientConfig config = new AdminClientConfig(properties);
+    LogContext logContext = new LogContext();
+    return new NetworkClient(
+        new Selector(
+            config.getLong(AdminClientConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG),
+            metrics,
+            Time.SYSTEM,
+            "leader-client",
+            new BoundedChannelBuilder(
+                ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext)),
+            logContext),
+        new ManualMetadataUpdater(),
+        config.getString(AdminClientConfig.CLIENT_ID_CONFIG),
+        1,
+        config.getLong(AdminClientConfig.RECONNECT_BACKOFF_MS_CONFIG),
+        config.getLong(AdminClientConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG),
+        Selectable.USE_DEFAULT_BUFFER_SIZE,
+        Selectable.USE_DEFAULT_BUFFER_SIZE,
+        config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG),
+        config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
+        config.getLong(AdminClientConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
+        Time.SYSTEM,
+        true,
+        new ApiVersions(),
+        logContext,
+        MetadataRecoveryStrategy.NONE,
+        BootstrapConfiguration.DISABLED,
+        false);
   }
 
   private static void limitFirstReplies(Object selector) {

@@ -13,10 +13,17 @@ import org.jspecify.annotations.Nullable;
  * that it was replaced. A new consumer can succeed. See journal/stall-after-broker-pause.md.
  */
 public final class StaleLeaderException extends KafkaException {
+  private final transient Set<TopicPartition> partitions;
+
   private StaleLeaderException(Set<TopicPartition> partitions) {
     super(
         "the leader of %s has an older leader epoch than the requested offset: the broker is stale, or Kafka was restored from a backup"
             .formatted(partitions));
+    this.partitions = Set.copyOf(partitions);
+  }
+
+  public Set<TopicPartition> getPartitions() {
+    return partitions;
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -54,15 +55,50 @@ public final class StubKafkaBroker implements AutoCloseable {
 
   private final ServerSocket serverSocket =
       new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-  private final List<SimpleRecord> records = new CopyOnWriteArrayList<>();
+  private final List<SimpleRecord> records;
+
+  /** All brokers of the cluster, by id. */
+  private final List<StubKafkaBroker> replicas;
+
+  private volatile int leaderId;
   private volatile Uuid topicId = Uuid.randomUuid();
   private volatile long logStartOffset;
   private volatile int leaderEpoch = -1;
+  private volatile int epochStartOffset = Integer.MAX_VALUE;
   private volatile int maxEndOffset = Integer.MAX_VALUE;
   private final AtomicInteger unknownEpochCount = new AtomicInteger();
+  private final AtomicInteger fetchCount = new AtomicInteger();
 
   public StubKafkaBroker() throws IOException {
+    this(new CopyOnWriteArrayList<>(), new CopyOnWriteArrayList<>());
+  }
+
+  private StubKafkaBroker(List<SimpleRecord> records, List<StubKafkaBroker> replicas)
+      throws IOException {
+    this.records = records;
+    this.replicas = replicas;
+    replicas.add(this);
     Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  /**
+   * Adds an in-sync replica that reports itself as the leader of the next epoch. This broker
+   * continues to report itself as the leader, without the records that are appended from now on.
+   */
+  public StubKafkaBroker startNextLeader() throws IOException {
+    StubKafkaBroker next = new StubKafkaBroker(records, replicas);
+    next.leaderId = replicas.indexOf(next);
+    next.topicId = topicId;
+    next.leaderEpoch = leaderEpoch + 1;
+    maxEndOffset = records.size();
+    return next;
+  }
+
+  /** Makes a stale broker report what {@code leader} reports. */
+  public void followLeader(StubKafkaBroker leader) {
+    leaderId = leader.leaderId;
+    topicId = leader.topicId;
+    setLeader(leader.leaderEpoch);
   }
 
   /** Returns the required options of {@code CREATE SOURCE}. */
@@ -87,6 +123,10 @@ public final class StubKafkaBroker implements AutoCloseable {
     records.add(new SimpleRecord(0, json.getBytes(UTF_8)));
   }
 
+  public void truncateLog(int endOffset) {
+    records.subList(endOffset, records.size()).clear();
+  }
+
   public void deleteRecordsBefore(long offset) {
     logStartOffset = offset;
   }
@@ -102,9 +142,18 @@ public final class StubKafkaBroker implements AutoCloseable {
     leaderEpoch = epoch;
   }
 
+  /** Makes {@code offset} the end of the epochs before the leader's. */
+  public void setEpochStartOffset(int offset) {
+    epochStartOffset = offset;
+  }
+
   /** Returns the number of requests for the end of an epoch later than the leader's. */
   public int getUnknownEpochCount() {
     return unknownEpochCount.get();
+  }
+
+  public int getFetchCount() {
+    return fetchCount.get();
   }
 
   private int getEndOffset() {
@@ -170,16 +219,26 @@ public final class StubKafkaBroker implements AutoCloseable {
   }
 
   private ApiMessage describeCluster() {
-    var broker =
-        new MetadataResponseData.MetadataResponseBroker()
-            .setHost(HOST)
-            .setPort(serverSocket.getLocalPort());
+    MetadataResponseData reply = new MetadataResponseData().setClusterId("stub").setControllerId(0);
+    List<Integer> replicaIds = IntStream.range(0, replicas.size()).boxed().toList();
+    for (int id : replicaIds) {
+      reply
+          .brokers()
+          .add(
+              new MetadataResponseData.MetadataResponseBroker()
+                  .setNodeId(id)
+                  .setHost(HOST)
+                  .setPort(replicas.get(id).serverSocket.getLocalPort()));
+    }
     var topic = new MetadataResponseData.MetadataResponseTopic().setName(TOPIC).setTopicId(topicId);
     topic
         .partitions()
-        .add(new MetadataResponseData.MetadataResponsePartition().setLeaderEpoch(leaderEpoch));
-    MetadataResponseData reply = new MetadataResponseData().setClusterId("stub").setControllerId(0);
-    reply.brokers().add(broker);
+        .add(
+            new MetadataResponseData.MetadataResponsePartition()
+                .setLeaderId(leaderId)
+                .setLeaderEpoch(leaderEpoch)
+                .setReplicaNodes(replicaIds)
+                .setIsrNodes(replicaIds));
     reply.topics().add(topic);
     return reply;
   }
@@ -201,7 +260,10 @@ public final class StubKafkaBroker implements AutoCloseable {
     int epoch = request.topics().iterator().next().partitions().getFirst().leaderEpoch();
     var partition = new OffsetForLeaderEpochResponseData.EpochEndOffset();
     if (epoch <= leaderEpoch) {
-      partition.setLeaderEpoch(epoch).setEndOffset(getEndOffset());
+      partition
+          .setLeaderEpoch(epoch)
+          .setEndOffset(
+              epoch < leaderEpoch ? Math.min(epochStartOffset, getEndOffset()) : getEndOffset());
     } else {
       unknownEpochCount.incrementAndGet();
     }
@@ -212,6 +274,7 @@ public final class StubKafkaBroker implements AutoCloseable {
   }
 
   private ApiMessage fetchRecords(FetchRequestData request) throws InterruptedException {
+    fetchCount.incrementAndGet();
     long offset = request.topics().getFirst().partitions().getFirst().fetchOffset();
     int endOffset = getEndOffset();
     SimpleRecord[] unread =

@@ -23,6 +23,7 @@ public sealed interface WorkerMessage {
    * @param isDraining true after SIGTERM: the worker should get no new tasks
    * @param stalledAttempts the stalled attempts of all masters
    * @param startedTasks the started attempts of all masters
+   * @param epochMillis the worker's clock, or 0 if the worker has an earlier release
    */
   record Heartbeat(
       long memoryUsedBytes,
@@ -33,7 +34,8 @@ public sealed interface WorkerMessage {
       int taskCount,
       boolean isDraining,
       List<StalledAttempt> stalledAttempts,
-      List<MasterMessage.RunningTask> startedTasks)
+      List<MasterMessage.RunningTask> startedTasks,
+      long epochMillis)
       implements WorkerMessage {
     public Heartbeat {
       startedTasks = Objects.requireNonNullElse(startedTasks, List.of());

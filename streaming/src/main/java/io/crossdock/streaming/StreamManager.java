@@ -31,6 +31,7 @@ import io.crossdock.streaming.offset.GroupOffsetPublisher;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicIdRecorder;
 import io.crossdock.streaming.offset.TopicInspector;
+import io.crossdock.streaming.placement.ClusterClock;
 import io.crossdock.streaming.placement.JobHistory;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -38,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
@@ -53,6 +55,7 @@ import java.util.concurrent.TimeUnit;
 public final class StreamManager implements StreamService {
   private static final Duration GROUP_OFFSET_INTERVAL = Duration.ofSeconds(2);
   private static final Duration TOPIC_ID_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration CLOCK_INTERVAL = Duration.ofSeconds(1);
   private static final long SPLIT_OFFSET_COUNT = 1_000_000;
 
   /** Together, the attempts of a statement outlast the replacement of a silent broker. */
@@ -77,6 +80,8 @@ public final class StreamManager implements StreamService {
   private final PeriodicTask groupOffsetTask = new PeriodicTask();
   private final PeriodicTask clientEvictionTask = new PeriodicTask();
   private final PeriodicTask topicIdTask = new PeriodicTask();
+  private final PeriodicTask clockTask = new PeriodicTask();
+  private final ClusterClock clock = new ClusterClock();
   private volatile boolean closed;
 
   private StreamManager(MasterContext context) {
@@ -100,6 +105,9 @@ public final class StreamManager implements StreamService {
 
   public static StreamService start(MasterContext context) {
     StreamManager manager = new StreamManager(context);
+    // The clock must also see the steps that precede the first job.
+    manager.clockTask.start(
+        "stream-clock", CLOCK_INTERVAL, manager.new ClusterEnvironment()::getConfirmedMillis);
     context
         .transport()
         .registerHandler(
@@ -172,6 +180,7 @@ public final class StreamManager implements StreamService {
     eventQueues.values().forEach(queue -> queue.add(new CheckpointCoordinator.LeaseLost()));
     groupOffsetTask.close();
     topicIdTask.close();
+    clockTask.close();
     clientEvictionTask.close();
     adminClients.close();
   }
@@ -228,6 +237,12 @@ public final class StreamManager implements StreamService {
     @Override
     public long getEpochMillis() {
       return System.currentTimeMillis();
+    }
+
+    @Override
+    public OptionalLong getConfirmedMillis() {
+      return clock.getConfirmedMillis(
+          getEpochMillis(), getMonotonicMillis(), context.membership().listWorkerClocks());
     }
 
     @Override

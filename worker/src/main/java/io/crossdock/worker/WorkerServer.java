@@ -386,7 +386,8 @@ public final class WorkerServer implements AutoCloseable {
             tasks.listStartedAttempts().stream()
                 .map(attempt ->
                     new MasterMessage.RunningTask(attempt.getId(), false, attempt.getMetrics()))
-                .toList());
+                .toList(),
+            System.currentTimeMillis());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
     derivedData.reportEntries(listMasters());
     heartbeatCount.incrementAndGet();

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -47,6 +48,9 @@ final class TopicFetcher implements AutoCloseable {
    * A reader fails with the retriable 58030 after this many, so that a stall has a visible cause.
    */
   private static final int MAX_STALE_LEADER_REPLIES = 60;
+
+  /** The replicas can take a moment to learn the epoch that one of them has reported. */
+  private static final int MAX_OLDER_EPOCH_CONFIRMATIONS = 5;
 
   /** The consumer reports its metadata updates only to plug-ins, such as a deserializer. */
   private static final class MetadataObserver extends ByteBufferDeserializer
@@ -75,6 +79,7 @@ final class TopicFetcher implements AutoCloseable {
   private BatchCollector collector;
   private int knownPartitionCount;
   private int staleLeaderReplyCount;
+  private int olderEpochCount;
   private long nextReportNanos = System.nanoTime();
 
   TopicFetcher(
@@ -126,6 +131,10 @@ final class TopicFetcher implements AutoCloseable {
       // The consumer fetches by topic id, and changes to another id only with a metadata update.
       if (!records.nextOffsets().isEmpty() && metadataObserver.isUpdated.getAndSet(false)) {
         watcher.verifyTopicId();
+        if (fetchesOtherTopic()) {
+          retryWithNewConsumer();
+          return;
+        }
       }
 
       for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : records.nextOffsets().entrySet()) {
@@ -145,16 +154,49 @@ final class TopicFetcher implements AutoCloseable {
       }
     } catch (OffsetOutOfRangeException e) {
       StaleLeaderException staleLeader = StaleLeaderException.detectStaleLeader(e);
-      if (staleLeader == null) {
+      if (staleLeader == null && !fetchesOtherTopic()) {
         throw describeMissingOffsets(e);
       }
-      if (++staleLeaderReplyCount >= MAX_STALE_LEADER_REPLIES) {
-        throw staleLeader;
+      if (staleLeader != null) {
+        checkStaleLeader(staleLeader);
       }
-      Thread.sleep(STALE_LEADER_BACKOFF);
-      // This consumer would keep its metadata. A new one asks a random bootstrap server.
-      replaceConsumer();
+      retryWithNewConsumer();
     }
+  }
+
+  /** Throws if the replicas confirm the older epoch, or if such replies have lasted too long. */
+  private void checkStaleLeader(StaleLeaderException failure) throws InterruptedException {
+    Map<Integer, String> problems = new TreeMap<>();
+    for (TopicPartition partition : failure.getPartitions()) {
+      LogPosition position = requireNonNull(positions.get(partition));
+      watcher
+          .findCommittedEnd(partition.partition())
+          .flatMap(ListOffsetsResultInfo::leaderEpoch)
+          .filter(epoch -> epoch < position.leaderEpoch())
+          .ifPresent(epoch ->
+              problems.put(
+                  partition.partition(),
+                  "the log has returned to leader epoch %d, as after a restore of Kafka, but offsets up to %d had been read in epoch %d"
+                      .formatted(epoch, position.nextOffset() - 1, position.leaderEpoch())));
+    }
+    olderEpochCount = problems.isEmpty() ? 0 : olderEpochCount + 1;
+    if (olderEpochCount >= MAX_OLDER_EPOCH_CONFIRMATIONS) {
+      throw new MissingOffsetsException(topic, problems, failure);
+    }
+    if (++staleLeaderReplyCount >= MAX_STALE_LEADER_REPLIES) {
+      throw failure;
+    }
+  }
+
+  /** Either the consumer's broker is stale, or the watcher will find the topic created again. */
+  private boolean fetchesOtherTopic() {
+    return collector.findTopicId(topic).filter(id -> !id.equals(watcher.getTopicId())).isPresent();
+  }
+
+  /** A consumer would keep a stale broker's metadata. A new one asks a random bootstrap server. */
+  private void retryWithNewConsumer() throws InterruptedException {
+    Thread.sleep(STALE_LEADER_BACKOFF);
+    replaceConsumer();
   }
 
   /** This thread can wait for the registry, which the decoder's thread cannot. */

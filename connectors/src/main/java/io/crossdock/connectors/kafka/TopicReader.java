@@ -1,12 +1,16 @@
 package io.crossdock.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +37,9 @@ public final class TopicReader implements AutoCloseable {
   private final SourceDefinition source;
   private final RecordChunk.Layout layout;
   private final ChunkAssembler chunks;
+  private final EndOffsetMonitor endOffsetMonitor;
   private final Thread thread;
+  private volatile @Nullable TopicDescription description;
   private volatile @Nullable String topicId;
   private volatile @Nullable Boolean isReachable;
 
@@ -59,6 +65,7 @@ public final class TopicReader implements AutoCloseable {
     this.source = source;
     layout = RecordChunk.Layout.ofSource(source);
     chunks = new ChunkAssembler(queue, layout);
+    endOffsetMonitor = new EndOffsetMonitor(source, () -> requireNonNull(description));
     thread =
         Thread.ofPlatform()
             .daemon()
@@ -97,6 +104,24 @@ public final class TopicReader implements AutoCloseable {
     return topicId;
   }
 
+  /** Returns 0 until Kafka has described the topic. */
+  public int getPartitionCount() {
+    TopicDescription current = description;
+    return current == null ? 0 : current.partitions().size();
+  }
+
+  /** Sets the partitions whose ends are confirmed repeatedly, once the topic is described. */
+  public void monitorEndOffsets(Set<Integer> partitionIds) {
+    if (description != null) {
+      endOffsetMonitor.setPartitionIds(partitionIds);
+    }
+  }
+
+  /** Returns the latest result of {@link #monitorEndOffsets}. */
+  public ConfirmedEnds getConfirmedEnds() {
+    return endOffsetMonitor.getConfirmedEnds();
+  }
+
   /** Returns null if a chunk or a failure is ready, and otherwise a future that completes then. */
   public @Nullable CompletableFuture<?> getBlockingFuture() {
     return chunks.hasUnfinishedRecords() ? null : queue.getBlockingFuture();
@@ -113,6 +138,7 @@ public final class TopicReader implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+    endOffsetMonitor.close();
     chunks.close();
   }
 
@@ -124,6 +150,7 @@ public final class TopicReader implements AutoCloseable {
       while (!Thread.interrupted()) {
         int partitionCount = watcher.refreshPartitionCount();
         topicId = watcher.getTopicId();
+        description = watcher.getDescription();
         fetcher.fetchRecords(partitionCount);
         if (assignment.stopsAtLogEnd() && fetcher.hasReachedStopOffsets()) {
           queue.publishEnd();

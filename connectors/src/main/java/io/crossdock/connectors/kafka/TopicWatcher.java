@@ -3,6 +3,8 @@ package io.crossdock.connectors.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.kafka.KafkaClients;
+import io.crossdock.kafka.LeaderClient;
+import io.crossdock.kafka.LeaderClient.OffsetQuery;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
@@ -13,11 +15,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
@@ -31,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Follows a topic's partition count, and detects that it was deleted or created again. */
 final class TopicWatcher implements AutoCloseable {
   private static final long REFRESH_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   // A broker that has just started may not know the topic or its id yet.
   private static final int MAX_UNKNOWN_TOPIC_REPLIES = 10;
@@ -40,6 +45,7 @@ final class TopicWatcher implements AutoCloseable {
   private final Consumer<Boolean> replyListener;
   private Admin admin;
   private @Nullable String topicId;
+  private @Nullable TopicDescription latestDescription;
   private @Nullable KafkaFuture<TopicDescription> request;
   private @Nullable KafkaFuture<?> leaderProbe;
   private boolean reachesLeaders = true;
@@ -55,7 +61,7 @@ final class TopicWatcher implements AutoCloseable {
       SourceDefinition source, @Nullable String expectedTopicId, Consumer<Boolean> replyListener) {
     this.replyListener = replyListener;
     properties = KafkaSettings.createClientProperties(source);
-    properties.put("default.api.timeout.ms", 5_000);
+    properties.put("default.api.timeout.ms", (int) TIMEOUT.toMillis());
     admin = KafkaClients.createAdmin(properties);
     topic = KafkaSettings.getTopic(source);
     topicId = expectedTopicId;
@@ -86,6 +92,11 @@ final class TopicWatcher implements AutoCloseable {
 
   @Nullable String getTopicId() {
     return topicId;
+  }
+
+  /** Returns the latest description that had the topic's id. */
+  @Nullable TopicDescription getDescription() {
+    return latestDescription;
   }
 
   @Override
@@ -140,12 +151,17 @@ final class TopicWatcher implements AutoCloseable {
       if (topicId != null
           && !topicId.equals(SourceOffsets.ZERO_TOPIC_ID)
           && !topicId.equals(currentId)) {
+        if (!isConfirmed(description)) {
+          replaceAdmin();
+          return false;
+        }
         throw new QueryException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "topic \"%s\" was deleted and created again: its id is %s, but the offsets belong to %s"
                 .formatted(topic, currentId, topicId));
       }
       topicId = currentId;
+      latestDescription = description;
       partitionCount = Math.max(partitionCount, description.partitions().size());
       unknownTopicCount = 0;
       return true;
@@ -163,12 +179,39 @@ final class TopicWatcher implements AutoCloseable {
       }
       if (e.getCause() instanceof TimeoutException) {
         replyListener.accept(false);
-        // The client may keep choosing an unreachable broker. A new one starts with a random one.
-        admin.close(Duration.ZERO);
-        admin = KafkaClients.createAdmin(properties);
-        request = null;
+        replaceAdmin();
       }
       return false;
     }
+  }
+
+  /** A stale broker describes the topic that it knew before that was created again. */
+  private boolean isConfirmed(TopicDescription description) throws InterruptedException {
+    return findOffset(description, 0, OffsetQuery.LOG_START).isPresent();
+  }
+
+  /** Returns the end of the committed records, unless no confirmed leader replies in time. */
+  Optional<ListOffsetsResultInfo> findCommittedEnd(int partitionId) throws InterruptedException {
+    return findOffset(requireNonNull(latestDescription), partitionId, OffsetQuery.COMMITTED_END);
+  }
+
+  private Optional<ListOffsetsResultInfo> findOffset(
+      TopicDescription description, int partitionId, OffsetQuery query)
+      throws InterruptedException {
+    try (LeaderClient leaders = new LeaderClient(properties)) {
+      return Optional.ofNullable(
+          leaders
+              .listOffsets(description, id -> id == partitionId, query, TIMEOUT)
+              .get(partitionId));
+    } catch (TimeoutException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** A client may keep choosing an unreachable or stale broker. A new one picks at random. */
+  private void replaceAdmin() {
+    admin.close(Duration.ZERO);
+    admin = KafkaClients.createAdmin(properties);
+    request = null;
   }
 }

@@ -36,14 +36,25 @@ public record BoundedFormat(ChannelFormat format, TimeBound bound) implements Ch
         format.canExpire()
             ? format.findExpiredRows(rows, nowMicros, watermarkMicros)
             : new BitSet();
-    long firstMicros = bound.getFirstAcceptedMicros(nowMicros, watermarkMicros);
+    expiredRows.or(findRowsBefore(rows, bound.getFirstAcceptedMicros(nowMicros, watermarkMicros)));
+    return expiredRows;
+  }
+
+  @Override
+  public BitSet findLateRows(RowBatch rows, long watermarkMicros) {
+    // A bound that follows the clock accepts every time at the lowest clock value.
+    return findRowsBefore(rows, bound.getFirstAcceptedMicros(Long.MIN_VALUE, watermarkMicros));
+  }
+
+  private BitSet findRowsBefore(RowBatch rows, long firstMicros) {
+    BitSet earlierRows = new BitSet();
     ColumnVector times = rows.getColumn(bound.timeIndex());
     for (int row = 0; row < rows.rowCount(); row++) {
       if (times.getLong(row) < firstMicros) {
-        expiredRows.set(row);
+        earlierRows.set(row);
       }
     }
-    return expiredRows;
+    return earlierRows;
   }
 
   @Override

@@ -28,6 +28,14 @@ public interface ChannelFormat {
     return new BitSet();
   }
 
+  /**
+   * Returns those of the expired rows that would change a final result. That result stays visible,
+   * so no other row of the same event may have an effect either.
+   */
+  default BitSet findLateRows(RowBatch rows, long watermarkMicros) {
+    return new BitSet();
+  }
+
   default String getExpiryReason() {
     return "the event's windows are older than the view's retention";
   }

@@ -38,6 +38,12 @@ public final class IsolatingPipeline implements AutoCloseable {
 
   /** Receives the outcome of the rows of a batch. */
   public interface Listener {
+    /**
+     * Receives all the output of some input rows, before {@link #onRows} receives it in parts.
+     * {@code rows} can exceed the limits of a batch, and is valid only during the call.
+     */
+    default void onWholeOutput(RowBatch rows) {}
+
     /** {@code rows} is valid only during the call. */
     void onRows(RowBatch rows);
 
@@ -134,6 +140,7 @@ public final class IsolatingPipeline implements AutoCloseable {
     if (sorter != null && count > 1) {
       output = sorter.sortRows(output);
     }
+    listener.onWholeOutput(output);
     for (int start = 0; start < output.rowCount(); ) {
       int length = output.countRowsWithin(start, RowBatch.MAX_BYTES);
       listener.onRows(outputSelector.selectRange(output, start, length));

@@ -41,7 +41,7 @@ public record ClusterTables(
     MasterConfig config, RaftMetadataLog log, MasterGroup masters, WorkerRegistry workers) {
   private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(2);
   private static final Heartbeat EMPTY_HEARTBEAT =
-      new Heartbeat(0, 0, 0, 0, ClassUsage.NONE, 0, false, List.of(), List.of());
+      new Heartbeat(0, 0, 0, 0, ClassUsage.NONE, 0, false, List.of(), List.of(), 0);
 
   enum NodeState {
     RUNNING,

@@ -13,11 +13,14 @@ import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -80,24 +83,50 @@ class StreamOffsetsTest {
   }
 
   @Test
-  void sinkContinuesAfterReplyOfStaleLeader() {
+  void sinkContinuesAfterReplyOfStaleLeader() throws IOException {
     createPausedSinkAtEpochTwo();
-    broker.setLeader(1, 1);
-    runSql(session, "RESUME JOB ingest");
-    waitUntil(() -> broker.getUnknownEpochCount() >= 3 || !listErrors().isEmpty());
-    assertThat(listErrors()).isEmpty();
-    broker.setLeader(2);
-    appendAndAssertHistory(3, "1", "2", "3");
+    broker.setLeader(1);
+    try (StubKafkaBroker leader = broker.startNextLeader()) {
+      broker.setLeader(1, 1);
+      runSql(session, "RESUME JOB ingest");
+      // A consumer can also learn of the new leader before it asks the stale one.
+      waitUntil(() ->
+          broker.getUnknownEpochCount() >= 8
+              || leader.getFetchCount() > 0
+              || !listErrors().isEmpty());
+      assertThat(listErrors()).isEmpty();
+      broker.followLeader(leader);
+      appendAndAssertHistory(3, "1", "2", "3");
+    }
   }
 
   @Test
-  void skipDoesNotRewindToEndOfStaleLeader() {
+  void skipDoesNotRewindToEndOfStaleLeader() throws IOException {
     createPausedSinkAtEpochTwo();
-    broker.setLeader(1, 1);
-    assertSqlState(session, "RESUME JOB ingest SKIP MISSING OFFSETS", "58030");
-    broker.setLeader(2);
+    broker.setLeader(1);
+    try (StubKafkaBroker leader = broker.startNextLeader()) {
+      broker.setLeader(1, 1);
+      try {
+        runSql(session, "RESUME JOB ingest SKIP MISSING OFFSETS");
+      } catch (QueryException e) {
+        assertThat(e.getSqlState()).isEqualTo(SqlState.IO_ERROR);
+      }
+      broker.followLeader(leader);
+      runSql(session, "PAUSE JOB ingest; RESUME JOB ingest SKIP MISSING OFFSETS");
+      appendAndAssertHistory(3, "1", "2", "3");
+    }
+  }
+
+  @Test
+  void sinkFailsAfterRestoreOfKafkaAndSkipsToCurrentEpoch() {
+    createPausedSinkAtEpochTwo();
+    broker.setLeader(1);
+    broker.truncateLog(1);
+    broker.setEpochStartOffset(1);
+    broker.appendEvents(3, 4);
+    assertThat(resumeUntilFailure()).contains("returned to leader epoch 1");
     runSql(session, "RESUME JOB ingest SKIP MISSING OFFSETS");
-    appendAndAssertHistory(3, "1", "2", "3");
+    appendAndAssertHistory(5, "1", "2", "3", "4", "5");
   }
 
   @Test
@@ -105,6 +134,58 @@ class StreamOffsetsTest {
     createPausedSinkAtEpochTwo();
     broker.setLeader(3, 1);
     assertThat(resumeUntilFailure()).contains("truncated to offset 1");
+  }
+
+  @Test
+  void latestSourceStartsAtEndOfCurrentLeader() throws IOException {
+    broker.setLeader(1);
+    broker.appendEvents(1);
+    try (StubKafkaBroker leader = broker.startNextLeader()) {
+      leader.appendEvents(2);
+      for (int index = 0; index < 10; index++) {
+        runSql(session, "DROP SOURCE IF EXISTS events");
+        createSource("latest");
+        assertThat(cluster.getLog("master-1").readSnapshot().list(SOURCES).values())
+            .singleElement()
+            .satisfies(source -> assertThat(source.options()).containsValue("0:2"));
+      }
+    }
+  }
+
+  @Test
+  void queryReadsToEndOfCurrentLeader() throws IOException {
+    broker.setLeader(1);
+    broker.appendEvents(1);
+    createSource("earliest");
+    try (StubKafkaBroker leader = broker.startNextLeader()) {
+      leader.appendEvents(2);
+      int fetchCount = broker.getFetchCount() + leader.getFetchCount();
+      CompletableFuture<List<String>> rows =
+          CompletableFuture.supplyAsync(() -> runSql(session, "TABLE events"));
+      // The end offset is fixed before the first fetch.
+      waitUntil(() -> broker.getFetchCount() + leader.getFetchCount() > fetchCount);
+      broker.followLeader(leader);
+      assertThat(rows.join()).containsExactly("1", "2");
+    }
+  }
+
+  @Test
+  void sinkIgnoresTopicIdOfStaleBroker() throws IOException {
+    broker.setLeader(1);
+    createSource("earliest");
+    runSql(session, CREATE_SINK);
+    appendAndAssertHistory(1, "1");
+    runSql(session, "PAUSE JOB ingest");
+    try (StubKafkaBroker leader = broker.startNextLeader()) {
+      broker.setTopicId(Uuid.randomUuid());
+      runSql(session, "RESUME JOB ingest");
+      int checkpointCount = runSql(session, "TABLE system.checkpoints").size();
+      waitUntil(() ->
+          runSql(session, "TABLE system.checkpoints").size() > checkpointCount + 20
+              || !listErrors().isEmpty());
+      broker.followLeader(leader);
+      appendAndAssertHistory(2, "1", "2");
+    }
   }
 
   private void createPausedSinkAtEpochTwo() {

@@ -74,7 +74,7 @@ public final class StreamCatalog {
   public static final Keyspace<UncommittedRewrite> REWRITES =
       new Keyspace<>("stream_rewrites", UncommittedRewrite.class);
 
-  /** By output id. */
+  /** By output id; its highest event time has the key {@link #buildEventTimeKey}. */
   public static final Keyspace<Watermark> WATERMARKS =
       new Keyspace<>("stream_watermarks", Watermark.class);
 
@@ -87,6 +87,10 @@ public final class StreamCatalog {
       new Keyspace<>("stream_pack_prefixes", PackPrefix.class);
 
   private StreamCatalog() {}
+
+  public static String buildEventTimeKey(String outputId) {
+    return outputId + "/event_time";
+  }
 
   public static String buildStateKey(String outputId, String name) {
     return outputId + "/" + name;

@@ -32,6 +32,10 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
     public Position withNextOffset(long offset) {
       return offset == nextOffset ? this : new Position(offset, -1, timeMillis);
     }
+
+    public Position withLeaderEpoch(int epoch) {
+      return new Position(nextOffset, epoch, timeMillis);
+    }
   }
 
   /**

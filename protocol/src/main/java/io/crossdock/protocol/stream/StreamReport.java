@@ -51,11 +51,17 @@ public sealed interface StreamReport {
   /**
    * The progress of one output in the task's partitions of one source.
    *
-   * @param watermarkMicros the lowest watermark of the partitions that had events in the interval
-   *     or have unread ones, or {@link Long#MAX_VALUE} if there are none
+   * @param watermarkMicros the lowest watermark of these partitions, or {@link Long#MAX_VALUE} if
+   *     there are none or the source has no watermark
+   * @param highestEventMicros the highest event time of these partitions; null if the source has no
+   *     watermark, or the worker has an earlier release
    */
   record OutputProgress(
-      String outputId, String sourceId, SourceOffsets offsets, long watermarkMicros) {}
+      String outputId,
+      String sourceId,
+      SourceOffsets offsets,
+      long watermarkMicros,
+      @Nullable Long highestEventMicros) {}
 
   /** What one stage of one task has appended in an interval. */
   record AppendedFiles(

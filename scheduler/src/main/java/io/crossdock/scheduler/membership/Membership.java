@@ -21,6 +21,12 @@ public interface Membership {
   /** Returns the live workers in name order. */
   List<LiveWorker> getLiveWorkers();
 
+  /**
+   * Returns the epoch milliseconds in the latest heartbeat of each live worker that has sent one. A
+   * worker of an earlier release reports 0.
+   */
+  List<Long> listWorkerClocks();
+
   /** Adds a listener, which first receives {@code onWorkerJoined} for each live worker. */
   void addListener(Listener listener);
 }

@@ -83,6 +83,14 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   }
 
   @Override
+  public List<Long> listWorkerClocks() {
+    return byConnection.values().stream()
+        .flatMap(registration -> Stream.ofNullable(registration.heartbeat))
+        .map(Heartbeat::epochMillis)
+        .toList();
+  }
+
+  @Override
   public synchronized void addListener(Listener listener) {
     listeners.add(listener);
     liveWorkers.forEach(listener::onWorkerJoined);

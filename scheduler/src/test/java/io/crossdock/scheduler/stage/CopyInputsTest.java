@@ -177,7 +177,7 @@ final class CopyInputsTest {
       workers.forEach(worker ->
           scheduler.handleReport(
               worker.identity,
-              new Heartbeat(0, 0, 0, 0, ClassUsage.NONE, 0, false, List.of(), List.of())));
+              new Heartbeat(0, 0, 0, 0, ClassUsage.NONE, 0, false, List.of(), List.of(), 0)));
       scheduler.handleTick();
     }
     assertThat(workers.get(1).inbox).noneMatch(StartTasks.class::isInstance);

@@ -71,7 +71,7 @@ final class QuerySchedulerTest {
           cluster.sendReport(
               worker,
               new WorkerMessage.Heartbeat(
-                  0, 0, 0, 1, ClassUsage.NONE, 1, false, stalls, List.of()));
+                  0, 0, 0, 1, ClassUsage.NONE, 1, false, stalls, List.of(), 0));
         }
       }
       cluster.scheduler.handleTick();

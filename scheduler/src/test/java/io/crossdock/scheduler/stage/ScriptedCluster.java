@@ -141,6 +141,7 @@ final class ScriptedCluster {
   }
 
   void reportFullDisk(LiveWorker worker) {
-    sendReport(worker, new Heartbeat(0, 0, 1, 1, ClassUsage.NONE, 0, false, List.of(), List.of()));
+    sendReport(
+        worker, new Heartbeat(0, 0, 1, 1, ClassUsage.NONE, 0, false, List.of(), List.of(), 0));
   }
 }

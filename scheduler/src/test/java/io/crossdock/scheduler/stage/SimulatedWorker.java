@@ -206,7 +206,8 @@ final class SimulatedWorker extends StubWorker {
             running.size(),
             false,
             stalled,
-            List.of()));
+            List.of(),
+            0));
   }
 
   long countRunningAttempts(String jobId) {

@@ -40,7 +40,8 @@ class StreamLoadTest {
               0,
               false,
               List.of(),
-              List.of()));
+              List.of(),
+              0));
     }
     return load.isBusy();
   }

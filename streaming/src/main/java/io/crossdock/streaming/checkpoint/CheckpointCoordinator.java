@@ -19,7 +19,7 @@ import io.crossdock.streaming.placement.PackPolicy;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * ending the epoch, so that the next coordinator restores the last completed one.
  *
  * <pre>
- * STARTING -> RUNNING       the restart delay has passed and a worker is alive
+ * STARTING -> RUNNING       the restart delay has passed and a worker has reported its clock
  * STARTING -> IDLE          no output is running
  * RUNNING -> CHECKPOINTING  the interval has passed, or a source task requests a barrier
  * CHECKPOINTING -> RUNNING  every task has acknowledged, and the log entry has committed
@@ -82,6 +82,9 @@ public final class CheckpointCoordinator {
 
     long getEpochMillis();
 
+    /** See {@link io.crossdock.streaming.placement.ClusterClock#getConfirmedMillis}. */
+    OptionalLong getConfirmedMillis();
+
     List<NodeAddress> getLiveWorkers();
 
     /** Returns true if the worker is alive, but waits for its tasks to move so that it can exit. */
@@ -104,11 +107,13 @@ public final class CheckpointCoordinator {
   private long deadlineMillis;
   private CheckpointLog.@Nullable EpochStart start;
   private @Nullable Deployment deployment;
-  private CheckpointInterval interval =
-      new CheckpointInterval(0, 0, Map.of(), Map.of(), List.of(), Map.of());
+  private CheckpointInterval interval = CheckpointInterval.EMPTY;
   private @Nullable PendingCheckpoint pending;
 
   private long nextTriggerMillis;
+
+  /** The highest confirmed time of this epoch, or 0. */
+  private long confirmedMillis;
 
   public CheckpointCoordinator(
       JobLease lease,
@@ -210,6 +215,7 @@ public final class CheckpointCoordinator {
       start = checkpointLog.beginEpoch(history.getSmallOutputs());
     }
     List<NodeAddress> usableWorkers = getUsableWorkers();
+    updateConfirmedTime();
     if (start.outputs().isEmpty() && start.publications().isEmpty()) {
       releaseOtherWorkers(List.of());
       transitionTo(
@@ -217,7 +223,7 @@ public final class CheckpointCoordinator {
           start.snapshot().list(StreamCatalog.FAILED_JOINS).isEmpty()
               ? Long.MAX_VALUE
               : environment.getMonotonicMillis());
-    } else if (usableWorkers.isEmpty()) {
+    } else if (usableWorkers.isEmpty() || confirmedMillis == 0) {
       deadlineMillis = environment.getMonotonicMillis() + RETRY_DELAY_MILLIS;
     } else {
       deployTasks(start, usableWorkers);
@@ -233,11 +239,8 @@ public final class CheckpointCoordinator {
     List<NodeAddress> workers = current.workers();
     history
         .getRetentionClock()
-        .restoreValue(
-            TimeUnit.MICROSECONDS.toMillis(epochStart.progress().nowMicros()),
-            environment.getMonotonicMillis());
-    interval =
-        current.buildInterval(log, epochStart.progress().nextCheckpointId(), readRetentionMicros());
+        .restoreValue(epochStart.progress(), confirmedMillis, environment.getMonotonicMillis());
+    startInterval(epochStart.progress().nextCheckpointId());
     current
         .buildCommands(job, epochStart, interval, checkpointLog.getWorkerPackPrefix())
         .forEach(command -> environment.sendCommand(workers.get(command.workerIndex()), command));
@@ -264,6 +267,20 @@ public final class CheckpointCoordinator {
         .forEach(worker -> environment.sendCommand(worker, stop));
   }
 
+  private void updateConfirmedTime() {
+    confirmedMillis = Math.max(confirmedMillis, environment.getConfirmedMillis().orElse(0));
+  }
+
+  private void startInterval(long checkpointId) {
+    interval =
+        getDeployment()
+            .buildInterval(
+                log,
+                checkpointId,
+                Math.max(interval.nowMicros(), readRetentionMicros()),
+                TimeUnit.MILLISECONDS.toMicros(confirmedMillis));
+  }
+
   private long readRetentionMicros() {
     return TimeUnit.MILLISECONDS.toMicros(
         history
@@ -276,13 +293,12 @@ public final class CheckpointCoordinator {
     nextTriggerMillis = environment.getMonotonicMillis() + current.intervalMillis();
     long startMillis = environment.getEpochMillis();
     long checkpointId = interval.checkpointId();
-    interval =
-        current.buildInterval(
-            log, checkpointId + 1, Math.max(interval.nowMicros(), readRetentionMicros()));
+    updateConfirmedTime();
+    startInterval(checkpointId + 1);
     pending =
         new PendingCheckpoint(
             checkpointId,
-            interval.nowMicros(),
+            interval,
             startMillis,
             current.workers().size(),
             current.keyGroupWorkers(),

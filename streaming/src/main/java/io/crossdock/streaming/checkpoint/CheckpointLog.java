@@ -265,7 +265,7 @@ final class CheckpointLog {
           new JobProgress(
               checkpoint.getId() + 1,
               previous.nextCompactionId() + (compaction == null ? 0 : 1),
-              checkpoint.getNowMicros(),
+              checkpoint.getNextInterval().nowMicros(),
               summary.get()));
     });
   }

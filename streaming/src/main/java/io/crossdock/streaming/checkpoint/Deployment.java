@@ -98,12 +98,15 @@ record Deployment(
     return deployment;
   }
 
-  CheckpointInterval buildInterval(MetadataLog log, long checkpointId, long nowMicros) {
+  CheckpointInterval buildInterval(
+      MetadataLog log, long checkpointId, long retentionMicros, long confirmedMicros) {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
     return new CheckpointInterval(
         checkpointId,
-        nowMicros,
-        Watermarks.readTimes(log.getLocalSnapshot(), StreamCatalog.HIGHEST_CLOCKS, outputs),
-        Watermarks.readTimes(log.getLocalSnapshot(), StreamCatalog.WATERMARKS, outputs),
+        retentionMicros,
+        Watermarks.readClocks(snapshot, outputs, retentionMicros, confirmedMicros),
+        Watermarks.readWatermarks(snapshot, outputs),
+        Watermarks.readHighestEventTimes(snapshot, outputs),
         joinedTables.findChangedTables(checkpointId),
         tableReaders.planInterval(log, checkpointId, rewrites.getOutputIds()));
   }

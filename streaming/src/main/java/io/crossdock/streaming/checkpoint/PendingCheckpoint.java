@@ -7,6 +7,7 @@ import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.StreamReport.Acknowledgement;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingCheckpoint {
 
   private final long id;
-  private final long nowMicros;
+  private final CheckpointInterval nextInterval;
   private final long startMillis;
   private final Map<KeyGroupId, Integer> keyGroupWorkers;
   private final Set<Integer> pendingSources = new TreeSet<>();
@@ -46,14 +47,14 @@ final class PendingCheckpoint {
   /** {@code keyGroupWorkers} has the worker index of each key group. */
   PendingCheckpoint(
       long id,
-      long nowMicros,
+      CheckpointInterval nextInterval,
       long startMillis,
       int workerCount,
       Map<KeyGroupId, Integer> keyGroupWorkers,
       Set<String> rewritingOutputIds) {
     this.id = id;
     this.keyGroupWorkers = keyGroupWorkers;
-    this.nowMicros = nowMicros;
+    this.nextInterval = nextInterval;
     this.startMillis = startMillis;
     IntStream.range(0, workerCount).forEach(pendingSources::add);
     pendingKeyGroupWorkers = new HashMap<>(keyGroupWorkers);
@@ -146,9 +147,9 @@ final class PendingCheckpoint {
         .toList();
   }
 
-  /** Returns the time up to which this checkpoint has expired windows. */
-  long getNowMicros() {
-    return nowMicros;
+  /** Returns the interval whose clocks this checkpoint has applied to the state. */
+  CheckpointInterval getNextInterval() {
+    return nextInterval;
   }
 
   static SourceInput findInput(MetadataView view, StreamReport.OutputProgress progress) {

@@ -15,55 +15,102 @@ import io.crossdock.protocol.stream.StreamReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
- * The logged watermark of each output: the lowest of its partitions that are not idle, and of the
- * views that it reads. It never decreases. Neither does the clock of an output with a time filter,
- * which has discarded the rows that its threshold has passed.
+ * The logged times of each output, none of which decreases: its watermark, its highest event time,
+ * and the clock of an output with a time filter, which has discarded the rows that its threshold
+ * has passed.
  */
 final class Watermarks {
   private Watermarks() {}
 
-  /** Returns the times of {@code keyspace} by output id. */
-  static Map<String, Long> readTimes(
-      MetadataView view, Keyspace<Watermark> keyspace, List<StreamOutput> outputs) {
-    Map<String, Long> watermarks = new HashMap<>();
-    for (StreamOutput output : outputs) {
-      view.get(keyspace, output.getId())
-          .ifPresent(watermark -> watermarks.put(output.getId(), watermark.micros()));
-    }
-    return watermarks;
+  static Map<String, Long> readWatermarks(MetadataView view, List<StreamOutput> outputs) {
+    return readTimes(view, StreamCatalog.WATERMARKS, outputs, UnaryOperator.identity());
   }
 
-  /** Advances the watermarks of the {@code outputs} that took part in {@code checkpoint}. */
+  static Map<String, Long> readHighestEventTimes(MetadataView view, List<StreamOutput> outputs) {
+    return readTimes(view, StreamCatalog.WATERMARKS, outputs, StreamCatalog::buildEventTimeKey);
+  }
+
+  /**
+   * Returns the clocks that can exceed {@code retentionMicros}. An output without a retention
+   * deletes no events, so it follows {@code confirmedMicros} without waiting for Kafka's
+   * timestamps.
+   */
+  static Map<String, Long> readClocks(
+      MetadataView view, List<StreamOutput> outputs, long retentionMicros, long confirmedMicros) {
+    Map<String, Long> clocks =
+        readTimes(view, StreamCatalog.HIGHEST_CLOCKS, outputs, UnaryOperator.identity());
+    if (confirmedMicros > retentionMicros) {
+      outputs.stream()
+          .filter(output -> output.spec().retentionMicros() == 0)
+          .forEach(output -> clocks.merge(output.getId(), confirmedMicros, Math::max));
+    }
+    return clocks;
+  }
+
+  /** Returns the times of {@code keyspace} by output id. */
+  private static Map<String, Long> readTimes(
+      MetadataView view,
+      Keyspace<Watermark> keyspace,
+      List<StreamOutput> outputs,
+      UnaryOperator<String> keyBuilder) {
+    Map<String, Long> times = new HashMap<>();
+    for (StreamOutput output : outputs) {
+      view.get(keyspace, keyBuilder.apply(output.getId()))
+          .ifPresent(time -> times.put(output.getId(), time.micros()));
+    }
+    return times;
+  }
+
+  /** Advances the times of the {@code outputs} that took part in {@code checkpoint}. */
   static void writeWatermarks(
       MetadataTransaction transaction, List<StreamOutput> outputs, PendingCheckpoint checkpoint) {
-    Map<String, Long> reported = new HashMap<>();
+    Map<String, Long> watermarks = new HashMap<>();
+    Map<String, Long> eventTimes = new HashMap<>();
     for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
-      source
-          .outputs()
-          .forEach(progress ->
-              reported.merge(progress.outputId(), progress.watermarkMicros(), Math::min));
-    }
-    MetadataSnapshot snapshot = transaction.getSnapshot();
-    for (StreamOutput output : outputs) {
-      long micros = reported.getOrDefault(output.getId(), Long.MAX_VALUE);
-      for (String viewId : output.spec().plan().listViewIds()) {
-        micros =
-            ViewCursor.findCursor(snapshot, output.getId(), viewId).isPresent()
-                ? Long.MIN_VALUE
-                : Math.min(micros, getTime(snapshot, StreamCatalog.WATERMARKS, viewId));
+      for (StreamReport.OutputProgress progress : source.outputs()) {
+        watermarks.merge(progress.outputId(), progress.watermarkMicros(), Math::min);
+        if (progress.highestEventMicros() != null) {
+          eventTimes.merge(progress.outputId(), progress.highestEventMicros(), Math::max);
+        }
       }
-      // One event with a time far in the future must not make all others late.
-      long limited = Math.min(micros, checkpoint.getNowMicros());
+    }
+    eventTimes.forEach((outputId, micros) ->
+        advanceTime(
+            transaction,
+            StreamCatalog.WATERMARKS,
+            StreamCatalog.buildEventTimeKey(outputId),
+            micros));
+    for (StreamOutput output : outputs) {
+      long nowMicros = checkpoint.getNextInterval().getNowMicros(output.getId());
+      long micros =
+          output.spec().plan().listSources().stream()
+                  .anyMatch(source -> source.eventTimeColumn() != null)
+              ? watermarks.getOrDefault(output.getId(), Long.MAX_VALUE)
+              : findViewWatermark(transaction.getSnapshot(), output);
       if (micros != Long.MAX_VALUE) {
-        advanceTime(transaction, StreamCatalog.WATERMARKS, output.getId(), limited);
+        advanceTime(
+            transaction, StreamCatalog.WATERMARKS, output.getId(), Math.min(micros, nowMicros));
       }
       if (output.spec().plan().stages().stream().anyMatch(Watermarks::filtersByClock)) {
-        advanceTime(
-            transaction, StreamCatalog.HIGHEST_CLOCKS, output.getId(), checkpoint.getNowMicros());
+        advanceTime(transaction, StreamCatalog.HIGHEST_CLOCKS, output.getId(), nowMicros);
       }
     }
+  }
+
+  /**
+   * Returns the lowest watermark of the views that {@code output} reads. No lateness applies to the
+   * rows of a view, so this only selects the state that leaves the local disks.
+   */
+  private static long findViewWatermark(MetadataSnapshot snapshot, StreamOutput output) {
+    return output.spec().plan().listViewIds().stream()
+        .mapToLong(viewId ->
+            ViewCursor.findCursor(snapshot, output.getId(), viewId).isPresent()
+                ? Long.MIN_VALUE
+                : getTime(snapshot, StreamCatalog.WATERMARKS, viewId))
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   private static boolean filtersByClock(StreamStage stage) {
@@ -72,13 +119,13 @@ final class Watermarks {
   }
 
   private static void advanceTime(
-      MetadataTransaction transaction, Keyspace<Watermark> keyspace, String outputId, long micros) {
-    if (micros > getTime(transaction.getSnapshot(), keyspace, outputId)) {
-      transaction.put(keyspace, outputId, new Watermark(micros));
+      MetadataTransaction transaction, Keyspace<Watermark> keyspace, String key, long micros) {
+    if (micros > getTime(transaction.getSnapshot(), keyspace, key)) {
+      transaction.put(keyspace, key, new Watermark(micros));
     }
   }
 
-  private static long getTime(MetadataView view, Keyspace<Watermark> keyspace, String outputId) {
-    return view.get(keyspace, outputId).map(Watermark::micros).orElse(Long.MIN_VALUE);
+  private static long getTime(MetadataView view, Keyspace<Watermark> keyspace, String key) {
+    return view.get(keyspace, key).map(Watermark::micros).orElse(Long.MIN_VALUE);
   }
 }

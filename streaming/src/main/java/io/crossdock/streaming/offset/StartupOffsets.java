@@ -1,7 +1,6 @@
 package io.crossdock.streaming.offset;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.Maps;
@@ -138,9 +137,7 @@ public final class StartupOffsets {
           partition.partitionId(),
           (_, end) ->
               new SourceOffsets.Position(
-                  partition.endOffset(),
-                  requireNonNullElse(partition.leaderEpoch(), end.leaderEpoch()),
-                  end.timeMillis()));
+                  partition.endOffset(), end.leaderEpoch(), end.timeMillis()));
     }
     return positions;
   }
@@ -179,32 +176,26 @@ public final class StartupOffsets {
         topics.readGroupOffsets(source, groupId, TIMEOUT);
     Map<Integer, SourceOffsets.Position> ends = topics.readHighWatermarks(source, topic, TIMEOUT);
     positions.keySet().retainAll(ends.keySet());
+    // A later epoch than the leader's belongs to another cluster, from which the group was copied.
+    positions.replaceAll((partitionId, position) ->
+        position.leaderEpoch() > requireNonNull(ends.get(partitionId)).leaderEpoch()
+            ? position.withLeaderEpoch(-1)
+            : position);
     Map<Integer, SourceOffsets.Position> rewound =
         topics.rewindTruncatedPositions(source, positions, TIMEOUT);
     positions.replaceAll((partitionId, position) -> {
       SourceOffsets.Position end = requireNonNull(ends.get(partitionId));
       long validOffset =
-          limitToEndOffset(requireNonNull(rewound.get(partitionId)), end.nextOffset());
+          Math.min(end.nextOffset(), requireNonNull(rewound.get(partitionId)).nextOffset());
       if (validOffset < position.nextOffset()) {
         throw new QueryException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "consumer group \"%s\" has offset %d in partition %d, but the log ends or was truncated at offset %d"
                 .formatted(groupId, position.nextOffset(), partitionId, validOffset));
       }
-      return new SourceOffsets.Position(
-          validOffset, Math.max(end.leaderEpoch(), position.leaderEpoch()), end.timeMillis());
+      return new SourceOffsets.Position(validOffset, end.leaderEpoch(), end.timeMillis());
     });
     return positions;
-  }
-
-  /**
-   * Returns the offset of a {@code rewound} position within the log. A leader has validated a
-   * position with an epoch, whereas {@code endOffset} can be a stale leader's.
-   */
-  private static long limitToEndOffset(SourceOffsets.Position rewound, long endOffset) {
-    return rewound.leaderEpoch() >= 0
-        ? rewound.nextOffset()
-        : Math.min(rewound.nextOffset(), endOffset);
   }
 
   public static boolean continuesConsumerGroup(SourceDefinition source) {
@@ -237,7 +228,7 @@ public final class StartupOffsets {
     Integer leaderEpoch = partition.leaderEpoch();
     return position.leaderEpoch() >= 0 || position.nextOffset() == 0 || leaderEpoch == null
         ? position
-        : new SourceOffsets.Position(position.nextOffset(), leaderEpoch, position.timeMillis());
+        : position.withLeaderEpoch(leaderEpoch);
   }
 
   /**
@@ -248,17 +239,26 @@ public final class StartupOffsets {
       SourceDefinition source, SourceOffsets offsets, TopicInspector topics) {
     TopicInspector.TopicState topic = topics.inspectTopic(source, TIMEOUT);
     Map<Integer, SourceOffsets.Position> positions = findValidPositions(source, offsets, topic);
+    Map<Integer, SourceOffsets.Position> ends = topics.readHighWatermarks(source, topic, TIMEOUT);
+    // After a restore of Kafka, the records of the current epoch are new. They count as truncated
+    // for a position of the epoch before it.
+    ends.forEach((partitionId, end) ->
+        positions.computeIfPresent(
+            partitionId,
+            (_, position) ->
+                end.leaderEpoch() >= 0 && position.leaderEpoch() > end.leaderEpoch()
+                    ? position.withLeaderEpoch(end.leaderEpoch() - 1)
+                    : position));
     if (!positions.isEmpty()) {
       positions.putAll(topics.rewindTruncatedPositions(source, positions, TIMEOUT));
     }
-    Map<Integer, SourceOffsets.Position> ends = topics.readHighWatermarks(source, topic, TIMEOUT);
     for (Split.Kafka partition : topic.partitions()) {
       long endOffset = requireNonNull(ends.get(partition.partitionId())).nextOffset();
       SourceOffsets.Position position =
           positions.getOrDefault(
               partition.partitionId(),
               new SourceOffsets.Position(0, -1, System.currentTimeMillis()));
-      long offset = Math.max(partition.startOffset(), limitToEndOffset(position, endOffset));
+      long offset = Math.clamp(position.nextOffset(), partition.startOffset(), endOffset);
       positions.put(
           partition.partitionId(), addLeaderEpoch(position.withNextOffset(offset), partition));
     }

@@ -2,8 +2,9 @@ package io.crossdock.streaming.offset;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
 import io.crossdock.kafka.KafkaClients;
+import io.crossdock.kafka.LeaderClient;
+import io.crossdock.kafka.LeaderClient.OffsetQuery;
 import io.crossdock.kafka.StaleLeaderException;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.plan.SourceDefinition;
@@ -15,24 +16,26 @@ import io.crossdock.rpc.Failures;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -61,6 +64,10 @@ public final class TopicInspector {
 
   private interface AdminCall<T> {
     T call(Admin admin, String topic) throws ExecutionException, InterruptedException;
+  }
+
+  private interface LeaderCall<T> {
+    T call(LeaderClient leaders, TopicDescription description) throws InterruptedException;
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TopicInspector.class);
@@ -139,30 +146,32 @@ public final class TopicInspector {
   }
 
   TopicState inspectTopic(SourceDefinition source, Duration timeout) {
-    TopicDescription description = describeTopic(source, timeout);
-    List<Integer> partitionIds = listPartitionIds(description);
-    Map<Integer, Long> starts = listOffsets(source, partitionIds, OffsetSpec.earliest(), timeout);
-    Map<Integer, SourceOffsets.Position> ends =
-        listPositions(
-            source, partitionIds, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED, timeout);
-    return new TopicState(
-        description.topicId().toString(),
-        partitionIds.stream()
-            .map(id -> {
-              SourceOffsets.Position end = requireNonNull(ends.get(id));
-              return new Split.Kafka(
-                  description.topicId().toString(),
-                  id,
-                  requireNonNull(starts.get(id)),
-                  end.nextOffset(),
-                  end.leaderEpoch() < 0 ? null : end.leaderEpoch());
-            })
-            .toList());
+    return callLeaders(
+        source,
+        timeout,
+        (leaders, description) -> {
+          Map<Integer, ListOffsetsResultInfo> starts =
+              leaders.listOffsets(description, _ -> true, OffsetQuery.LOG_START, timeout);
+          String topicId = description.topicId().toString();
+          List<Split.Kafka> partitions = new ArrayList<>();
+          leaders
+              .listOffsets(description, starts::containsKey, OffsetQuery.COMMITTED_END, timeout)
+              .forEach((partitionId, end) ->
+                  partitions.add(
+                      new Split.Kafka(
+                          topicId,
+                          partitionId,
+                          requireNonNull(starts.get(partitionId)).offset(),
+                          end.offset(),
+                          end.leaderEpoch().orElse(null))));
+          return new TopicState(topicId, partitions);
+        });
   }
 
   /**
    * Returns, for each key of {@code sources}, the end of the committed records, or no position
-   * after an error. All requests are concurrent, so their timeouts do not add up.
+   * after an error. All requests are concurrent, so their timeouts do not add up. A stale leader
+   * can report an earlier end, so the result serves only for monitoring.
    */
   public Map<String, SourceOffsets> readEndOffsets(
       Map<String, SourceDefinition> sources, Duration timeout) {
@@ -177,14 +186,18 @@ public final class TopicInspector {
   private SourceOffsets tryReadEndOffsets(SourceDefinition source, Duration timeout) {
     try {
       TopicDescription description = describeTopic(source, timeout);
-      return new SourceOffsets(
-          description.topicId().toString(),
-          listPositions(
-              source,
-              listPartitionIds(description),
-              OffsetSpec.latest(),
-              IsolationLevel.READ_COMMITTED,
-              timeout));
+      Map<TopicPartition, OffsetSpec> request = new HashMap<>();
+      for (TopicPartitionInfo partition : description.partitions()) {
+        request.put(
+            new TopicPartition(description.name(), partition.partition()), OffsetSpec.latest());
+      }
+      ListOffsetsOptions options =
+          new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs((int) timeout.toMillis());
+      Map<Integer, SourceOffsets.Position> ends = new TreeMap<>();
+      callAdmin(source, (admin, _) -> admin.listOffsets(request, options).all().get())
+          .forEach((partition, end) ->
+              ends.put(partition.partition(), createPosition(end.offset(), end.leaderEpoch())));
+      return new SourceOffsets(description.topicId().toString(), ends);
     } catch (QueryException e) {
       LOGGER.debug("The end offsets of source {} are unknown", source.name(), e);
       return SourceOffsets.UNRESOLVED;
@@ -197,8 +210,7 @@ public final class TopicInspector {
     return listPositions(
         source,
         topic.partitions().stream().map(Split.Kafka::partitionId).toList(),
-        OffsetSpec.latest(),
-        IsolationLevel.READ_UNCOMMITTED,
+        OffsetQuery.HIGH_WATERMARK,
         timeout);
   }
 
@@ -215,8 +227,7 @@ public final class TopicInspector {
         listPositions(
             source,
             partitionIds,
-            OffsetSpec.forTimestamp(epochMillis),
-            IsolationLevel.READ_UNCOMMITTED,
+            new OffsetQuery(epochMillis, IsolationLevel.READ_UNCOMMITTED),
             timeout);
     positions.values().removeIf(position -> position.nextOffset() < 0);
     return positions;
@@ -337,31 +348,18 @@ public final class TopicInspector {
   }
 
   private TopicDescription describeTopic(SourceDefinition source, Duration timeout) {
-    return callAdmin(
-        source,
-        (admin, topic) ->
-            requireNonNull(
-                admin
-                    .describeTopics(
-                        List.of(topic),
-                        new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis()))
-                    .allTopicNames()
-                    .get()
-                    .get(topic)));
+    return callAdmin(source, (admin, topic) -> describeTopic(admin, topic, timeout));
   }
 
-  private static List<Integer> listPartitionIds(TopicDescription description) {
-    return description.partitions().stream().map(TopicPartitionInfo::partition).toList();
-  }
-
-  private Map<Integer, Long> listOffsets(
-      SourceDefinition source,
-      Collection<Integer> partitionIds,
-      OffsetSpec spec,
-      Duration timeout) {
-    return Maps.transformValues(
-        listPositions(source, partitionIds, spec, IsolationLevel.READ_COMMITTED, timeout),
-        SourceOffsets.Position::nextOffset);
+  private static TopicDescription describeTopic(Admin admin, String topic, Duration timeout)
+      throws ExecutionException, InterruptedException {
+    return requireNonNull(
+        admin
+            .describeTopics(
+                List.of(topic), new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis()))
+            .allTopicNames()
+            .get()
+            .get(topic));
   }
 
   private static SourceOffsets.Position createPosition(long offset, Optional<Integer> leaderEpoch) {
@@ -371,24 +369,32 @@ public final class TopicInspector {
   private Map<Integer, SourceOffsets.Position> listPositions(
       SourceDefinition source,
       Collection<Integer> partitionIds,
-      OffsetSpec spec,
-      IsolationLevel isolationLevel,
+      OffsetQuery query,
       Duration timeout) {
+    Set<Integer> selectedIds = Set.copyOf(partitionIds);
+    Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
+    callLeaders(
+            source,
+            timeout,
+            (leaders, description) ->
+                leaders.listOffsets(description, selectedIds::contains, query, timeout))
+        .forEach(
+            (id, info) -> positions.put(id, createPosition(info.offset(), info.leaderEpoch())));
+    return positions;
+  }
+
+  /** Each attempt describes the topic again, because a stale broker can report a former topic. */
+  private <T> T callLeaders(SourceDefinition source, Duration timeout, LeaderCall<T> call) {
     return callAdmin(
         source,
         (admin, topic) -> {
-          Map<Integer, SourceOffsets.Position> offsets = new TreeMap<>();
-          admin
-              .listOffsets(
-                  partitionIds.stream()
-                      .collect(Collectors.toMap(id -> new TopicPartition(topic, id), _ -> spec)),
-                  new ListOffsetsOptions(isolationLevel).timeoutMs((int) timeout.toMillis()))
-              .all()
-              .get()
-              .forEach((partition, info) ->
-                  offsets.put(
-                      partition.partition(), createPosition(info.offset(), info.leaderEpoch())));
-          return offsets;
+          TopicDescription description = describeTopic(admin, topic, timeout);
+          try (LeaderClient leaders =
+              new LeaderClient(
+                  KafkaSettings.createClientProperties(
+                      clients.getCipher().decryptOptions(source)))) {
+            return call.call(leaders, description);
+          }
         });
   }
 

@@ -1,27 +1,21 @@
 package io.crossdock.streaming.placement;
 
+import io.crossdock.metastore.stream.CheckpointSummary;
+import io.crossdock.metastore.stream.JobProgress;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
- * The clock by which a job's views expire their windows. It follows the wall clock, but adopts a
- * large step only once that has lasted, because expiry cannot be undone, and a step forward only as
- * far as the timestamps of Kafka's records confirm it. Until then it advances with the monotonic
- * clock. Thread-safe.
+ * The clock by which a job's views expire their windows. Expiry cannot be undone, so it is a {@link
+ * SteadyClock} that steps forward only as far as the timestamps of Kafka's records confirm.
+ * Thread-safe.
  */
 public final class RetentionClock {
-  private static final long MAX_STEP_MILLIS = Duration.ofMinutes(1).toMillis();
-  private static final long CONFIRMATION_MILLIS = Duration.ofMinutes(5).toMillis();
+  /** A longer downtime counts as a step, because all nodes can have started with a wrong date. */
+  private static final long MAX_DOWNTIME_MILLIS = Duration.ofDays(1).toMillis();
 
-  private long valueMillis;
+  private final SteadyClock clock = new SteadyClock();
   private long highestValueMillis;
-
-  /** The monotonic time of {@link #valueMillis}. */
-  private long readMillis;
-
-  /** How far the wall clock was ahead at the monotonic time {@link #stepStartMillis}, and since. */
-  private long stepMillis;
-
-  private long stepStartMillis;
 
   /** The timestamp of a record that was read by the monotonic time {@link #kafkaReadMillis}. */
   private long kafkaMillis;
@@ -33,36 +27,39 @@ public final class RetentionClock {
     kafkaReadMillis = monotonicMillis;
   }
 
-  /** Continues at the value of the last checkpoint, if another master has advanced the clock. */
-  public synchronized void restoreValue(long storedMillis, long monotonicMillis) {
+  /**
+   * Starts the clock of a new job, or continues one that another master has advanced.
+   *
+   * @param confirmedMillis see {@link ClusterClock#getConfirmedMillis}
+   */
+  public synchronized void restoreValue(
+      JobProgress progress, long confirmedMillis, long monotonicMillis) {
+    long storedMillis = TimeUnit.MICROSECONDS.toMillis(progress.nowMicros());
     if (storedMillis > highestValueMillis) {
-      setValue(storedMillis, monotonicMillis);
+      highestValueMillis = storedMillis;
+      clock.setValue(
+          storedMillis + getDowntimeMillis(progress, storedMillis, confirmedMillis),
+          monotonicMillis);
+    } else if (highestValueMillis == 0) {
+      clock.setValue(confirmedMillis, monotonicMillis);
     }
+  }
+
+  /** A step that the last checkpoint had seen and not adopted is no part of the downtime. */
+  private static long getDowntimeMillis(
+      JobProgress progress, long storedMillis, long confirmedMillis) {
+    CheckpointSummary checkpoint = progress.lastCheckpoint();
+    long lastWallMillis = checkpoint == null ? 0 : checkpoint.endMillis() - checkpoint.durationMs();
+    long downtimeMillis = confirmedMillis - Math.max(storedMillis, lastWallMillis);
+    return downtimeMillis > MAX_DOWNTIME_MILLIS ? 0 : Math.max(0, downtimeMillis);
   }
 
   /** Returns a value below the previous one only after a lasting step back. */
   public synchronized long advanceClock(long wallMillis, long monotonicMillis) {
-    long expectedMillis =
-        valueMillis == 0 ? wallMillis : valueMillis + monotonicMillis - readMillis;
-    long differenceMillis = wallMillis - expectedMillis;
-    if (Math.abs(differenceMillis) <= MAX_STEP_MILLIS) {
-      stepMillis = 0;
-      setValue(Math.max(valueMillis, wallMillis), monotonicMillis);
-      return valueMillis;
-    }
-    if (Math.abs(differenceMillis - stepMillis) > MAX_STEP_MILLIS) {
-      stepMillis = differenceMillis;
-      stepStartMillis = monotonicMillis;
-    }
-    boolean isConfirmed = monotonicMillis - stepStartMillis >= CONFIRMATION_MILLIS;
-    long limitMillis = Math.max(expectedMillis, kafkaMillis + monotonicMillis - kafkaReadMillis);
-    setValue(isConfirmed ? Math.min(wallMillis, limitMillis) : expectedMillis, monotonicMillis);
+    long valueMillis =
+        clock.advanceClock(
+            wallMillis, monotonicMillis, kafkaMillis + monotonicMillis - kafkaReadMillis);
+    highestValueMillis = Math.max(highestValueMillis, valueMillis);
     return valueMillis;
-  }
-
-  private void setValue(long millis, long monotonicMillis) {
-    valueMillis = millis;
-    highestValueMillis = Math.max(highestValueMillis, millis);
-    readMillis = monotonicMillis;
   }
 }

@@ -19,6 +19,7 @@ import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.streaming.placement.ClusterClock;
 import io.crossdock.streaming.placement.JobHistory;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -29,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,7 @@ class CheckpointCoordinatorTest {
   private final Queue<StreamReport> reports = new ArrayDeque<>();
   private final List<Long> restoredViewClocks = new ArrayList<>();
   private JobHistory history = new JobHistory();
+  private ClusterClock clusterClock = new ClusterClock();
   private long nowMillis;
   private Duration clockOffset = Duration.ZERO;
   private Duration kafkaClockOffset = Duration.ZERO;
@@ -177,6 +180,41 @@ class CheckpointCoordinatorTest {
   }
 
   @Test
+  void retentionIncludesDowntime() {
+    kafkaClockOffset = Duration.ofDays(-1);
+    runFor(Duration.ofMinutes(1));
+    restartMasterAfter(Duration.ofHours(12));
+    runFor(Duration.ofSeconds(10));
+    assertRetentionClockOffset(Duration.ZERO);
+  }
+
+  @Test
+  void onlyOutputWithoutRetentionAdoptsLongDowntimeAtOnce() {
+    runFor(Duration.ofMinutes(1));
+    restartMasterAfter(Duration.ofDays(30));
+    long restartMicros = (START_MILLIS + nowMillis) * 1000;
+    runFor(Duration.ofSeconds(10));
+    assertThat(restoredViewClocks.getLast()).isEqualTo(restartMicros);
+    assertRetentionClockOffset(Duration.ofDays(-30));
+    runFor(Duration.ofMinutes(6));
+    assertRetentionClockOffset(Duration.ZERO);
+  }
+
+  @Test
+  void newJobIgnoresMasterClockThatWorkersContradict() {
+    clockOffset = Duration.ofDays(30);
+    runFor(Duration.ofSeconds(10));
+    assertRetentionClockOffset(Duration.ZERO);
+    assertThat(restoredViewClocks).containsExactly(START_MILLIS * 1000);
+  }
+
+  private void restartMasterAfter(Duration downtime) {
+    nowMillis += downtime.toMillis();
+    history = new JobHistory();
+    clusterClock = new ClusterClock();
+  }
+
+  @Test
   void clockOfTimeFilterNeverGoesBack() {
     Column time = new Column(0, "time", DataType.TIMESTAMPTZ);
     KeyedFunction filter =
@@ -294,6 +332,12 @@ class CheckpointCoordinatorTest {
     @Override
     public long getEpochMillis() {
       return START_MILLIS + nowMillis + clockOffset.toMillis();
+    }
+
+    @Override
+    public OptionalLong getConfirmedMillis() {
+      return clusterClock.getConfirmedMillis(
+          getEpochMillis(), nowMillis, List.of(START_MILLIS + nowMillis));
     }
 
     @Override

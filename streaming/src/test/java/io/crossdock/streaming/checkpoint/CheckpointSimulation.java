@@ -42,6 +42,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
@@ -413,6 +414,11 @@ final class CheckpointSimulation {
     @Override
     public long getEpochMillis() {
       return nowMillis;
+    }
+
+    @Override
+    public OptionalLong getConfirmedMillis() {
+      return OptionalLong.of(nowMillis);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.crossdock.streaming.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.KeyGroupId;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +15,7 @@ class PendingCheckpointTest {
     PendingCheckpoint checkpoint =
         new PendingCheckpoint(
             1,
-            0,
+            CheckpointInterval.EMPTY,
             0,
             3,
             Map.of(blocked, 2, new KeyGroupId("view", 1, 1), 0, new KeyGroupId("view", 1, 2), 1),
@@ -31,7 +32,7 @@ class PendingCheckpointTest {
     PendingCheckpoint checkpoint =
         new PendingCheckpoint(
             1,
-            0,
+            CheckpointInterval.EMPTY,
             0,
             0,
             Map.of(new KeyGroupId("view", 1, 0), 2, new KeyGroupId("view", 2, 0), 1),

@@ -162,7 +162,8 @@ final class SimulatedWorkers {
                   tables.writeFile(
                       spec.getSourceDirectory(spec.table().directory(), checkpointId), eventIds));
       results.add(
-          new StreamReport.OutputProgress(spec.outputId(), spec.jobId(), offsets, Long.MAX_VALUE));
+          new StreamReport.OutputProgress(
+              spec.outputId(), spec.jobId(), offsets, Long.MAX_VALUE, null));
       appends.add(new StreamReport.AppendedFiles(spec.outputId(), files, List.of()));
     }
     tasks.master.accept(

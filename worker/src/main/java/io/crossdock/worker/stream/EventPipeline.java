@@ -2,7 +2,10 @@ package io.crossdock.worker.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import io.crossdock.connectors.json.JsonDecoder;
+import io.crossdock.connectors.kafka.ConfirmedEnds;
 import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.PlanNode;
@@ -13,11 +16,14 @@ import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
+import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** What a source task does with the events of one source for one output. Not thread-safe. */
 final class EventPipeline implements AutoCloseable {
@@ -32,18 +38,28 @@ final class EventPipeline implements AutoCloseable {
   private final PipelineGroup stages;
   private final List<Scan> scans = new ArrayList<>();
 
+  // These give the output's current time, which does not depend on this worker's wall clock.
+  private final Stopwatch intervalTimer = Stopwatch.createStarted();
+  private long intervalStartMicros;
+
   EventPipeline(
       DeployedJob job, StreamTask task, StreamCommand.OutputState output, String sourceId) {
     this.sourceId = sourceId;
     OutputSpec spec = output.spec();
     outputId = spec.outputId();
+    intervalStartMicros = job.getDeploy().interval().getNowMicros(outputId);
     source = spec.plan().listSources().get(spec.sourceIds().indexOf(sourceId));
     offsets =
         new OffsetTracker(
             KafkaSettings.getTopic(source),
             requireNonNull(output.offsets().get(sourceId)),
             partitionId -> job.isLocalPartition(sourceId, partitionId));
-    watermarks = new WatermarkTracker(source);
+    watermarks =
+        new WatermarkTracker(
+            source.watermarkDelayMicros(),
+            partitionId -> job.isLocalPartition(sourceId, partitionId),
+            partitionId -> offsets.getPosition(partitionId).nextOffset(),
+            Ticker.systemTicker());
     stages = new PipelineGroup(job, task);
     for (StreamStage stage : spec.plan().listStages(StageHead.SourceEvents.class)) {
       if (StreamPlan.getSource(stage).equals(source)) {
@@ -87,13 +103,27 @@ final class EventPipeline implements AutoCloseable {
     return offsets.getReadPosition();
   }
 
-  /** Returns the progress at a barrier. */
-  StreamReport.OutputProgress takeProgress() {
+  /** Returns the progress at the barrier that precedes the interval {@code next}. */
+  StreamReport.OutputProgress takeProgress(
+      CheckpointInterval next, int partitionCount, ConfirmedEnds ends) {
+    if (source.eventTimeColumn() == null) {
+      return new StreamReport.OutputProgress(
+          outputId, sourceId, getOffsets(), Long.MAX_VALUE, null);
+    }
+    watermarks.advanceIdlePartitions(partitionCount, next.getHighestEventMicros(outputId), ends);
+    intervalStartMicros = next.getNowMicros(outputId);
+    intervalTimer.reset().start();
     return new StreamReport.OutputProgress(
         outputId,
         sourceId,
         getOffsets(),
-        watermarks.takeWatermarkMicros(offsets.getUnreadPartitionIds()));
+        watermarks.getWatermarkMicros(intervalStartMicros),
+        Math.min(intervalStartMicros, watermarks.getHighestEventMicros()));
+  }
+
+  /** See {@link WatermarkTracker#getIdleCandidateIds}. */
+  Set<Integer> getIdleCandidateIds() {
+    return watermarks.getIdleCandidateIds();
   }
 
   PipelineGroup getStages() {
@@ -116,8 +146,13 @@ final class EventPipeline implements AutoCloseable {
     while (firstRow < events.rows().rowCount() && events.recordIndexes()[firstRow] < firstRecord) {
       firstRow++;
     }
-    if (firstRow < events.rows().rowCount()) {
-      watermarks.addEvents(events);
+    if (source.eventTimeColumn() != null) {
+      watermarks.addEvents(
+          events.chunk().getPartitionId(),
+          events.rows().getColumn(events.columnNames().indexOf(source.eventTimeColumn())),
+          firstRow,
+          events.chunk().getNextPosition().nextOffset() < events.chunk().getEndOffset(),
+          intervalStartMicros + intervalTimer.elapsed(TimeUnit.MICROSECONDS));
     }
     BitSet failedRows = new BitSet();
     StagePipeline.ErrorHandler errorHandler =

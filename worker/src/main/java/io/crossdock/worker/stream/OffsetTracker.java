@@ -2,7 +2,6 @@ package io.crossdock.worker.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.connectors.kafka.RecordChunk;
@@ -38,7 +37,6 @@ final class OffsetTracker {
 
   private final Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
   private final Set<Integer> exhaustedPartitions = new HashSet<>();
-  private final Set<Integer> partitionsWithKnownEnd = new HashSet<>();
   private final String topic;
   private @Nullable String topicId;
 
@@ -72,9 +70,6 @@ final class OffsetTracker {
               "the log was truncated below offset %d and written again".formatted(firstOffset)),
           null);
     }
-    if (chunk.getEndOffset() >= 0) {
-      partitionsWithKnownEnd.add(chunk.getPartitionId());
-    }
     LogPosition next = chunk.getNextPosition();
     if (next.nextOffset() >= firstOffset) {
       topicId = chunkTopicId;
@@ -102,12 +97,6 @@ final class OffsetTracker {
     return position == null
         ? new LogPosition(0, -1)
         : new LogPosition(position.nextOffset(), position.leaderEpoch());
-  }
-
-  /** Returns the partitions that are not known to have been read to their end. */
-  Set<Integer> getUnreadPartitionIds() {
-    return Sets.difference(
-        positions.keySet(), Sets.intersection(exhaustedPartitions, partitionsWithKnownEnd));
   }
 
   ReadPosition getReadPosition() {

@@ -11,12 +11,16 @@ import io.crossdock.execution.operator.Resources;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.protocol.stream.CheckpointInterval;
+import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -124,6 +128,19 @@ final class SharedReader implements AutoCloseable {
   /** See {@link TopicReader#isReachable}. */
   Optional<Boolean> isReachable() {
     return reader.isReachable();
+  }
+
+  /** Returns the progress of each output at the barrier that precedes the interval {@code next}. */
+  List<StreamReport.OutputProgress> takeProgress(CheckpointInterval next) {
+    List<StreamReport.OutputProgress> progress = new ArrayList<>();
+    Set<Integer> idleCandidateIds = new HashSet<>();
+    for (EventPipeline pipeline : pipelines) {
+      progress.add(
+          pipeline.takeProgress(next, reader.getPartitionCount(), reader.getConfirmedEnds()));
+      idleCandidateIds.addAll(pipeline.getIdleCandidateIds());
+    }
+    reader.monitorEndOffsets(idleCandidateIds);
+    return progress;
   }
 
   boolean isBounded() {

@@ -154,7 +154,9 @@ final class SourceTask extends StreamTask {
     }
     List<CompletableFuture<List<StreamReport.AppendedFiles>>> results = new ArrayList<>();
     List<StreamReport.OutputProgress> offsets =
-        pipelines.stream().map(EventPipeline::takeProgress).toList();
+        readers.stream()
+            .flatMap(reader -> reader.takeProgress(trigger.nextInterval()).stream())
+            .toList();
 
     addForEach(pipelines, pipeline -> results.add(pipeline.getStages().endInterval(steps)));
     steps.addAction(() -> {

@@ -260,9 +260,18 @@ final class StagePipeline implements AutoCloseable {
     private final ErrorHandler errorHandler;
     private final BitSet expiredInputs = new BitSet();
     private final BitSet retainedInputs = new BitSet();
+    private final BitSet lateInputs = new BitSet();
 
     RowRouter(ErrorHandler errorHandler) {
       this.errorHandler = errorHandler;
+    }
+
+    @Override
+    public void onWholeOutput(RowBatch rows) {
+      for (Receiver receiver : receivers) {
+        receiver.format().findLateRows(rows, interval.getWatermarkMicros(getOutputId())).stream()
+            .forEach(row -> lateInputs.set(rows.columns().getLast().getInt(row)));
+      }
     }
 
     @Override
@@ -287,7 +296,7 @@ final class StagePipeline implements AutoCloseable {
       errorHandler.onError(inputRow, reason);
     }
 
-    /** A join or UNNEST can give one event several rows, in different windows. */
+    /** One event can have rows in several windows, of which retention has deleted only some. */
     void reportExpiredRows() {
       expiredInputs.andNot(retainedInputs);
       expiredInputs.stream()
@@ -306,7 +315,7 @@ final class StagePipeline implements AutoCloseable {
       int[] retainedRows = new int[rows.rowCount()];
       int count = 0;
       for (int row = 0; row < rows.rowCount(); row++) {
-        if (expiredRows.get(row)) {
+        if (expiredRows.get(row) || lateInputs.get(inputRows.getInt(row))) {
           expiredInputs.set(inputRows.getInt(row));
         } else {
           retainedRows[count++] = row;

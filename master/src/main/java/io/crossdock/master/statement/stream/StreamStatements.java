@@ -341,6 +341,7 @@ final class StreamStatements {
       ViewCursor.removeCursor(transaction, output.getId(), ViewCursor.getTableInputId(stage));
     }
     transaction.remove(StreamCatalog.WATERMARKS, output.getId());
+    transaction.remove(StreamCatalog.WATERMARKS, StreamCatalog.buildEventTimeKey(output.getId()));
     transaction.remove(StreamCatalog.HIGHEST_CLOCKS, output.getId());
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     StreamJobs.advanceEpoch(transaction, output.spec().jobId());
