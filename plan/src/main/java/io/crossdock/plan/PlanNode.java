@@ -93,6 +93,18 @@ public sealed interface PlanNode {
       return new Project(
           input, columns.stream().map(column -> new Assignment(column, column)).toList());
     }
+
+    /** Returns a projection whose outputs have {@code replacement} instead of {@code value}. */
+    public Project replaceValue(Expression value, Expression replacement) {
+      return new Project(
+          input,
+          assignments.stream()
+              .map(assignment ->
+                  assignment.expression().equals(value)
+                      ? new Assignment(assignment.column(), replacement)
+                      : assignment)
+              .toList());
+    }
   }
 
   /** The part of an aggregation that a node performs. */

@@ -49,6 +49,18 @@ public final class NestedQueryGenerator {
           "SELECT * FROM $ a WHERE {|NOT} EXISTS (SELECT FROM $ b WHERE " + JOIN_CONDITION + ")",
           "SELECT * FROM $ a WHERE {v IN (SELECT v + 1|v > (SELECT avg(v)|v = (SELECT max(v)} FROM $ b {|WHERE b.k = a.k})");
 
+  /** Subqueries that can be empty or need a domain, and joins that follow a revising operator. */
+  private static final List<String> SUBQUERY_TEMPLATES =
+      List.of(
+          "SELECT ts, k, ({|NOT} EXISTS (SELECT FROM $ b WHERE {b.v > 95|b.v < 0|b.v > 50 AND a.k > 1}))::text AS s, v, d FROM $ a",
+          "SELECT * FROM $ a WHERE v > 70 OR {|NOT} EXISTS (SELECT FROM $ b WHERE {b.v > 90|b.k = a.k})",
+          "SELECT ts, k, s, (SELECT {count(*)|sum(b.v % 9)|avg(b.v)} FROM $ b {|WHERE b.v > 90})::bigint AS v, d FROM $ a",
+          "SELECT ts, k, s, (SELECT {count(*)|max(b.v)} FROM $ b WHERE b.k <= a.k {|AND b.s = a.s}) AS v, d FROM $ a",
+          "SELECT a.ts, a.k, a.s, r.v, a.d FROM $ a {|LEFT} JOIN LATERAL (SELECT b.v FROM $ b WHERE b.s = a.s AND b.k <= a.k ORDER BY b.k DESC, b.v LIMIT 1) r ON true",
+          "SELECT * FROM $ a WHERE {v IN (SELECT b.v FROM $ b WHERE b.k <= a.k UNION SELECT 0)|EXISTS (SELECT FROM $ b WHERE b.k < a.k HAVING count(*) > 2)}",
+          "SELECT a.ts, a.k, b.s, c.v, a.d FROM $ a {LEFT|FULL} JOIN $ b ON b.v = a.v {|LEFT} JOIN $ c ON c.v = a.v + 1",
+          "SELECT a.ts, a.k, b.s, a.v, a.d FROM $ a JOIN $ b ON b.v = a.v WHERE {|NOT} EXISTS (SELECT FROM $ c WHERE c.k = a.k)");
+
   private static final Pattern ALTERNATIVES = Pattern.compile("\\{([^}]*)}");
 
   private final Random random;
@@ -62,7 +74,16 @@ public final class NestedQueryGenerator {
    * subqueries.
    */
   public String generateQuery(List<String> inputs, int depth) {
-    String template = chooseElement(random.nextInt(3) == 0 ? BINARY_TEMPLATES : UNARY_TEMPLATES);
+    return fillTemplate(
+        chooseElement(random.nextInt(3) == 0 ? BINARY_TEMPLATES : UNARY_TEMPLATES), inputs, depth);
+  }
+
+  /** Like {@link #generateQuery}, but the top level has a subquery or several joins. */
+  public String generateSubqueries(List<String> inputs, int depth) {
+    return fillTemplate(chooseElement(SUBQUERY_TEMPLATES), inputs, depth);
+  }
+
+  private String fillTemplate(String template, List<String> inputs, int depth) {
     String text =
         ALTERNATIVES
             .matcher(template)

@@ -10,6 +10,7 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.RankBound;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.text.ValueText;
@@ -60,12 +61,20 @@ public final class StreamOperators {
         _ -> {
           throw new IllegalArgumentException("the plan of a keyed function has a join");
         },
+        /* checkpointId= */ 0,
         context);
   }
 
-  /** Returns the operators between the leaf and {@code root}; at least one. */
+  /**
+   * Returns the operators between the leaf and {@code root}; at least one.
+   *
+   * @param checkpointId the value of {@link StreamStage#CHECKPOINT_ID}
+   */
   public static List<Operator> createOperators(
-      PlanNode root, Function<PlanNode.Join, JoinTable> joinTables, OperatorContext context) {
+      PlanNode root,
+      Function<PlanNode.Join, JoinTable> joinTables,
+      long checkpointId,
+      OperatorContext context) {
     List<PlanNode> steps =
         StreamPlan.listSteps(
             root.getInputs().isEmpty()
@@ -81,7 +90,7 @@ public final class StreamOperators {
       operators.add(
           step instanceof PlanNode.Join join
               ? new JoinProbeOperator(join, joinTables.apply(join), context.getEvaluationContext())
-              : Operators.create(step, context));
+              : Operators.create(StreamStage.bindCheckpointId(step, checkpointId), context));
     }
     return operators;
   }

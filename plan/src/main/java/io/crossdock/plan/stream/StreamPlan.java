@@ -136,6 +136,10 @@ public record StreamPlan(List<StreamStage> stages, EvaluationContext context) {
         .toList();
   }
 
+  public boolean readsCheckpointId() {
+    return stages.stream().anyMatch(StreamStage::readsCheckpointId);
+  }
+
   public boolean readsOnlyTables() {
     return listStages(StageHead.SourceEvents.class).isEmpty() && listViewIds().isEmpty();
   }

@@ -143,6 +143,32 @@ class BoundedOutputTest {
     assertThat(view.readErrors()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT t.v FROM stored t WHERE t.k = x.s::integer)",
+        "(SELECT count(*) FROM stored t WHERE t.k <= coalesce(x.s, 'none')::integer)",
+        "(SELECT sum(t.v) / x.v FROM stored t WHERE t.k = x.k)",
+        "(SELECT max(e) FROM unnest(ARRAY[x.s::integer, 0]) e)",
+        "(SELECT count(*) FROM y WHERE y.k = 1 / x.v)",
+        "(EXISTS (SELECT FROM stored t WHERE t.v / x.v > 1))::integer",
+        "(k IN (SELECT t.k FROM stored t WHERE t.v = 5 / x.v))::integer"
+      })
+  void caseGuardsASubquery(String subquery) throws IOException {
+    String sql = "SELECT s, CASE WHEN s ~ '^[0-9]+$' THEN %s END FROM x".formatted(subquery);
+    SimulatedOutput view = job.createOutput("guarded", sql, SimulatedJob.VIEW);
+    commitStep(Map.of("stored", List.of(TestRows.createRow(nowMicros, 1L, "", 5L, 0.0, 1L))));
+    commitStep(
+        Map.of(
+            "x",
+            List.of(
+                TestRows.createRow(nowMicros, 1L, "1", 1L, 0.0),
+                TestRows.createRow(nowMicros, 1L, "depot", 0L, 0.0),
+                TestRows.createRow(nowMicros, 1L, null, 0L, 0.0))));
+    assertThat(view.readErrors()).isEmpty();
+    assertSameRows(view.readRows(), job.runQuery(sql), sql);
+  }
+
   @Test
   void retractsAnAggregateWithoutAnOrder() throws IOException {
     SimulatedOutput view =

@@ -66,6 +66,43 @@ class IncrementalViewTest {
     }
   }
 
+  static LongStream listSubquerySeeds() {
+    return listSeeds().limit(Long.getLong("seedCount", 16));
+  }
+
+  /** Each input revises its rows, so that the table's changes revise the result. */
+  @ParameterizedTest
+  @MethodSource("listSubquerySeeds")
+  void subqueriesOfChangingTablesEqualTheirBatchQueries(long seed, @TempDir Path directory)
+      throws IOException {
+    Random random = new Random(VectorHasher.hashLong(seed));
+    NestedQueryGenerator generator = new NestedQueryGenerator(random);
+    String sql =
+        generator.generateSubqueries(
+            List.of("stored", "(SELECT * FROM x WHERE ts > now() - INTERVAL '90' SECOND)"),
+            1 + random.nextInt(2));
+    try (SimulatedJob job = new SimulatedJob(directory, random)) {
+      SimulatedOutput view = createView(job, "base", Map.of("base", sql), seed);
+      for (int step = 0; step < STEP_COUNT / 2; step++) {
+        long nowMicros = SimulatedJob.START_MICROS + TimeUnit.MINUTES.toMicros(step);
+        Map<String, List<List<Object>>> events = new HashMap<>();
+        for (String name : List.of("stored", "x")) {
+          List<List<Object>> rows =
+              Stream.generate(() -> generator.generateEvent(nowMicros, 12))
+                  .limit(random.nextBoolean() ? 0 : random.nextInt(30))
+                  .toList();
+          events.put(name, generateEvents(job, name, rows, step, nowMicros, random));
+        }
+        job.commitStep(events, new StepTime(nowMicros, nowMicros));
+        assertSameRows(
+            view.readRows(), job.runQuery(sql), "seed %d, step %d: %s".formatted(seed, step, sql));
+        if (random.nextInt(3) == 0) {
+          job.eraseState();
+        }
+      }
+    }
+  }
+
   private static List<List<Object>> generateEvents(
       SimulatedJob job,
       String name,

@@ -331,7 +331,7 @@ final class SimulatedOutput implements AutoCloseable {
   }
 
   private List<RowBatch> transformRows(StreamStage stage, List<RowBatch> batches) {
-    PlanNode plan = stage.transform();
+    PlanNode plan = bindCheckpointId(stage.transform());
     PlanNode leaf = StreamPlan.findLeaf(plan);
     if (!plan.findNodes(PlanNode.Join.class).isEmpty()) {
       List<List<ScalarValue>> rows =
@@ -370,6 +370,10 @@ final class SimulatedOutput implements AutoCloseable {
       batches.forEach(batch -> pipeline.processBatch(batch, 0, listener));
     }
     return output;
+  }
+
+  private PlanNode bindCheckpointId(PlanNode node) {
+    return StreamStage.bindCheckpointId(node.mapInputs(this::bindCheckpointId), checkpointId);
   }
 
   private static PlanNode replaceLeaf(PlanNode node, PlanNode leaf) {

@@ -94,6 +94,16 @@ public final class Decorrelator {
     if (!outerColumns.isEmpty()) {
       outerColumns.retainAll(new HashSet<>(left.getOutputColumns()));
     }
+    if (isStreaming
+        && guard != null
+        && !outerColumns.isEmpty()
+        && PartialFunctions.occurInPlan(right)) {
+      Column isReached = ids.createColumn("is_reached", DataType.BOOLEAN);
+      left = LogicalNodes.appendColumn(left, isReached, guard);
+      right = new SubqueryGuard(isReached, Set.copyOf(outerColumns)).guardPlan(right);
+      outerColumns = OuterColumns.findOuterColumns(right);
+      outerColumns.retainAll(new HashSet<>(left.getOutputColumns()));
+    }
     if (outerColumns.isEmpty()) {
       return type == JoinType.INNER && right.equals(LogicalNodes.SINGLE_ROW)
           ? LogicalNodes.addFilter(left, conjuncts)
@@ -147,7 +157,7 @@ public final class Decorrelator {
                   ? Set.of()
                   : domainSources,
               ids,
-              materializer);
+              createSourcePreparer(right));
       left = outerRows.node();
       domainSources.add(outerRows.domainSource());
       if (hasGuardedKey) {
@@ -163,6 +173,16 @@ public final class Decorrelator {
             : lifted.conjuncts();
     return LogicalNodes.createJoin(
         type, left, lifted.node(), LogicalNodes.concatenate(correlation, conjuncts), markColumn);
+  }
+
+  private OuterRows.SourcePreparer createSourcePreparer(PlanNode subquery) {
+    return (node, keys) -> {
+      if (isStreaming) {
+        return StreamDomains.prepareSource(node, keys, subquery, materializer, ids);
+      }
+      PlanNode source = materializer.prepareForCopies(node);
+      return new OuterRows(source, source, keys);
+    };
   }
 
   /** Applies the top operator of {@code right} after an inner join, if that is equivalent. */

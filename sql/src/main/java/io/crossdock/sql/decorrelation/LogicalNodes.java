@@ -63,6 +63,26 @@ public final class LogicalNodes {
     return appendColumns(input, List.of(new Assignment(column, value)));
   }
 
+  /**
+   * Returns {@code node} with {@code columns} among its outputs. Its input has them, and it is a
+   * projection, a join or a node that outputs all columns of its input.
+   */
+  public static PlanNode passColumns(PlanNode node, List<Column> columns) {
+    if (node.getOutputColumns().containsAll(columns)) {
+      return node;
+    }
+    if (node instanceof PlanNode.Join join) {
+      return PlanNode.Join.of(
+          join.type(), join.left(), join.right(), join.filter(), join.markColumn());
+    }
+    PlanNode.Project project = (PlanNode.Project) node;
+    return new PlanNode.Project(
+        project.input(),
+        concatenate(
+            project.assignments(),
+            PlanNode.Project.ofColumns(project.input(), columns).assignments()));
+  }
+
   /** Appends a UUID column that distinguishes equal rows. The result is not repeatable. */
   public static PlanNode appendRowId(PlanNode input, Column rowId) {
     return appendColumn(input, rowId, FunctionRegistry.createCall("gen_random_uuid", List.of()));

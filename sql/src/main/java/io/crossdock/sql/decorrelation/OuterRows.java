@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  *     evaluation of the subquery
  */
 record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
+  /** Turns a subplan into a domain source, which can have further keys. */
+  interface SourcePreparer {
+    OuterRows prepareSource(PlanNode node, List<Column> keys);
+  }
+
   /**
    * Prepares {@code left}.
    *
@@ -41,7 +46,7 @@ record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
       @Nullable Expression guard,
       Set<PlanNode> earlierSources,
       IdAllocator ids,
-      Materializer materializer) {
+      SourcePreparer preparer) {
     List<Column> keys = new ArrayList<>(outerColumns);
     PlanNode node = left;
     if (isVolatile) {
@@ -63,7 +68,7 @@ record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
             LogicalNodes.concatenate(keys, Expressions.findColumns(guard)),
             isExact,
             earlierSources,
-            materializer);
+            preparer);
     return guard == null
         ? rows
         : new OuterRows(
@@ -108,7 +113,7 @@ record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
       List<Column> keys,
       boolean isExact,
       Set<PlanNode> earlierSources,
-      Materializer materializer) {
+      SourcePreparer preparer) {
     boolean canSkip =
         switch (node) {
           case PlanNode.Project _, PlanNode.Sort _, PlanNode.Window _ -> true;
@@ -123,13 +128,15 @@ record OuterRows(PlanNode node, PlanNode domainSource, List<Column> keys) {
         };
     if (!(canSkip || followsSource(node, keys, earlierSources))
         || !node.getInputs().getFirst().getOutputColumns().containsAll(keys)) {
-      PlanNode source = materializer.prepareForCopies(node);
-      return new OuterRows(source, source, keys);
+      return preparer.prepareSource(node, keys);
     }
     Deque<PlanNode> inputs = new ArrayDeque<>(node.getInputs());
     OuterRows first =
-        findDomainSource(inputs.removeFirst(), keys, isExact, earlierSources, materializer);
+        findDomainSource(inputs.removeFirst(), keys, isExact, earlierSources, preparer);
     inputs.addFirst(first.node());
-    return new OuterRows(node.mapInputs(_ -> inputs.removeFirst()), first.domainSource(), keys);
+    return new OuterRows(
+        LogicalNodes.passColumns(node.mapInputs(_ -> inputs.removeFirst()), first.keys()),
+        first.domainSource(),
+        first.keys());
   }
 }

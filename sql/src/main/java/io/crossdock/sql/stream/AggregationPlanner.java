@@ -10,6 +10,7 @@ import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.KeyedInput;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.vector.DataType;
 import java.util.List;
@@ -32,12 +33,13 @@ final class AggregationPlanner {
 
   /**
    * Returns the aggregation below the filters and projections at {@code root}, if they do not read
-   * the clock.
+   * the clock or the checkpoint id.
    */
   static PlanNode.@Nullable Aggregate findAggregate(PlanNode root) {
     return switch (root) {
       case PlanNode.Aggregate aggregate -> aggregate;
-      case PlanNode.Project project -> findAggregate(project.input());
+      case PlanNode.Project project when !StreamStage.assignsCheckpointId(project) ->
+          findAggregate(project.input());
       case PlanNode.Filter filter when !ClockConditions.readsClock(filter.predicate()) ->
           findAggregate(filter.input());
       default -> null;

@@ -9,18 +9,13 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.ScanSource;
-import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.DataType;
-import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,96 +89,90 @@ final class ClockConditions {
     return replaced;
   }
 
-  /** Returns {@code node} over only the events whose time, in UTC, is within the retention. */
-  static PlanNode addRetentionFilters(PlanNode node, long retentionMicros) {
-    if (!(node instanceof PlanNode.TableScan scan
-        && scan.source() instanceof ScanSource.Kafka(SourceDefinition source)
-        && source.primaryKey().isEmpty())) {
-      return node.mapInputs(input -> addRetentionFilters(input, retentionMicros));
+  /**
+   * Moves the conditions on the clock past the lookups of their own {@code SELECT}: those of its
+   * joins, and those of the subqueries in its conditions and its select list.
+   */
+  static PlanNode deferConditions(PlanNode node) {
+    if (!(node instanceof PlanNode.Join join && canLookUpTables(join))) {
+      return node.mapInputs(ClockConditions::deferConditions);
     }
-    Column time =
-        scan.columns().stream()
-            .filter(column -> column.source().name().equals(source.eventTimeColumn()))
-            .findFirst()
-            .orElseThrow(() ->
-                QueryException.createUnsupported(
-                    "retention on a view that is not one aggregation by window_start or window_end, unless its sources have a WATERMARK"))
-            .column();
-    Expression now = FunctionRegistry.createCall("now", List.of());
-    if (!time.type().equals(now.type())) {
-      now = FunctionRegistry.createCall("timezone", List.of(Expression.Literal.ofText("UTC"), now));
-    }
-    Expression retention =
-        new Expression.Literal(DataType.INTERVAL, new ScalarValue.Int128Value(0, retentionMicros));
-    return new PlanNode.Filter(
-        scan,
-        new Expression.Comparison(
-            ComparisonOperator.GREATER_OR_EQUAL,
-            time,
-            FunctionRegistry.createCall("-", List.of(now, retention))));
+    List<Expression> conditions = new ArrayList<>();
+    return Plans.addFilter(extractConditions(join, conditions), conditions);
   }
 
-  /**
-   * Moves the conditions on the clock from the filters, projections and joins with tables at {@code
-   * node} to {@code conditions}. The result also outputs their columns.
-   */
-  static PlanNode extractConditions(
-      PlanNode node, Predicate<PlanNode> isStream, List<Expression> conditions) {
-    UnaryOperator<PlanNode> extractor =
-        input -> isStream.test(input) ? extractConditions(input, isStream, conditions) : input;
+  private static boolean canLookUpTables(PlanNode.Join join) {
+    return TableReads.allowsLookup(join.type(), TableReads.readsSource(join.left()))
+        && TableReads.readsSource(join.left()) != TableReads.readsSource(join.right());
+  }
+
+  /** Moves the conditions of the filters and lookups at {@code node} to {@code conditions}. */
+  private static PlanNode extractConditions(PlanNode node, List<Expression> conditions) {
     return switch (node) {
-      case PlanNode.TableScan scan ->
-          new PlanNode.TableScan(
-              scan.scanId(),
-              scan.source(),
-              scan.columns(),
-              moveConditions(scan.filter(), conditions),
-              addColumns(scan.outputs(), conditions),
-              scan.isReplicated());
       case PlanNode.Filter filter ->
           Plans.addFilter(
-              extractor.apply(filter.input()),
-              Expressions.splitConjuncts(moveConditions(filter.predicate(), conditions)));
-      case PlanNode.Project project -> {
-        Map<Column, Expression> definitions = Plans.getDefinitions(project);
-        yield new PlanNode.Project(
-            extractor.apply(project.input()),
-            addColumns(project.getOutputColumns(), conditions).stream()
-                .map(column ->
-                    new PlanNode.Assignment(column, definitions.getOrDefault(column, column)))
-                .toList());
+              extractConditions(filter.input(), conditions),
+              moveConditions(filter.predicate(), conditions));
+      case PlanNode.Project project when completesSubquery(project) ->
+          project.mapInputs(input -> extractConditions(input, conditions));
+      case PlanNode.Join join when canLookUpTables(join) -> {
+        PlanNode result =
+            join.mapInputs(input ->
+                TableReads.readsSource(input) ? extractConditions(input, conditions) : input);
+        yield join.type() == JoinType.INNER
+            ? Plans.createJoin(
+                join.type(),
+                result.getInputs().getFirst(),
+                result.getInputs().getLast(),
+                moveConditions(join.filter(), conditions),
+                null)
+            : result;
       }
-      case PlanNode.Join join when isStream.test(join.left()) != isStream.test(join.right()) ->
-          new PlanNode.Join(
-              join.type(),
-              extractor.apply(join.left()),
-              extractor.apply(join.right()),
-              join.keys(),
-              join.type() == JoinType.INNER
-                  ? moveConditions(join.filter(), conditions)
-                  : join.filter(),
-              join.markColumn(),
-              addColumns(join.outputs(), conditions),
-              join.isBroadcast());
-      default -> node;
+      default -> deferConditions(node);
     };
   }
 
-  /** Returns the rest of {@code predicate}. */
-  private static @Nullable Expression moveConditions(
+  /**
+   * Returns true if {@code project} only adds columns to a join, as that of a scalar subquery does.
+   * Any other projection is a select list, and so ends its {@code SELECT}.
+   */
+  private static boolean completesSubquery(PlanNode.Project project) {
+    List<Column> inputColumns = project.input().getOutputColumns();
+    return project.assignments().size() > inputColumns.size()
+        && project.getOutputColumns().containsAll(inputColumns)
+        && (project.input() instanceof PlanNode.Join
+            || (project.input() instanceof PlanNode.Project input && completesSubquery(input)));
+  }
+
+  /** Returns the other conjuncts of {@code predicate}. */
+  private static List<Expression> moveConditions(
       @Nullable Expression predicate, List<Expression> conditions) {
     List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
     conjuncts.stream().filter(ClockConditions::readsClock).forEach(conditions::add);
-    return Expressions.combineConjuncts(
-        conjuncts.stream().filter(conjunct -> !readsClock(conjunct)).toList());
+    return conjuncts.stream().filter(conjunct -> !readsClock(conjunct)).toList();
   }
 
-  private static List<Column> addColumns(List<Column> columns, List<Expression> conditions) {
-    return Stream.concat(
-            columns.stream(),
-            conditions.stream().flatMap(condition -> Expressions.findColumns(condition).stream()))
-        .distinct()
-        .toList();
+  /** Returns true if a row that passes {@code predicate} can fail it at a later time. */
+  static boolean retractsRows(@Nullable Expression predicate) {
+    return Expressions.splitConjuncts(predicate).stream()
+        .map(ClockConditions::findCondition)
+        .anyMatch(condition -> condition != null && !condition.operator().matchesOrder(-1));
+  }
+
+  /** Returns the condition that {@code time}, in UTC, is at most {@code ageMicros} in the past. */
+  static Expression createAgeLimit(Column time, long ageMicros) {
+    Expression now = PLACEHOLDER;
+    if (!time.type().equals(now.type())) {
+      now = FunctionRegistry.createCall("timezone", List.of(Expression.Literal.ofText("UTC"), now));
+    }
+    return new Expression.Comparison(
+        ComparisonOperator.GREATER_OR_EQUAL, time, addMicros(now, -ageMicros));
+  }
+
+  static Expression addMicros(Expression time, long micros) {
+    Expression interval =
+        new Expression.Literal(DataType.INTERVAL, new ScalarValue.Int128Value(0, Math.abs(micros)));
+    return FunctionRegistry.createCall(micros < 0 ? "-" : "+", List.of(time, interval));
   }
 
   static boolean readsClock(@Nullable Expression expression) {

@@ -37,11 +37,10 @@ final class FlowPlanner {
   private final IdAllocator ids;
   private final StreamTarget target;
   private final Function<PlanNode.TableScan, @Nullable ViewInput> views;
-  private final boolean expiresEvents;
-  private final Set<Column> eventTimes = new HashSet<>();
+  private final TableReads reads;
 
-  /** The scans of tables and views whose changes revise the result. The others are looked up. */
-  private final Set<Integer> revisingScanIds = new HashSet<>();
+  /** The columns of the conditions that apply the retention. */
+  private final Set<Column> retentionTimes;
 
   /** The flows whose stages exist already, for the next visit of their node. */
   private final Map<PlanNode, Flow> plannedFlows = new HashMap<>();
@@ -49,41 +48,22 @@ final class FlowPlanner {
   private final AggregationPlanner aggregations;
   private final RecomputationPlanner recomputations;
 
-  /** With {@code expiresEvents}, the retention is a condition on the time of each event. */
   FlowPlanner(
       StageGraph graph,
       IdAllocator ids,
       StreamTarget target,
       Function<PlanNode.TableScan, @Nullable ViewInput> views,
-      boolean expiresEvents) {
-    this.expiresEvents = expiresEvents;
+      TableReads reads,
+      Set<Column> retentionTimes) {
+    this.reads = reads;
+    this.retentionTimes = retentionTimes;
     this.graph = graph;
     this.ids = ids;
     this.target = target;
     this.views = views;
     // Windows that expire by themselves would refuse the retractions of their events.
-    aggregations = new AggregationPlanner(graph, ids, target, expiresEvents);
+    aggregations = new AggregationPlanner(graph, ids, target, !retentionTimes.isEmpty());
     recomputations = new RecomputationPlanner(graph, ids);
-  }
-
-  /** Returns true if {@code node} reads a source, or the changes of a view or table. */
-  boolean isStream(PlanNode node) {
-    return node.findNodes(PlanNode.TableScan.class).stream()
-        .anyMatch(scan ->
-            scan.source() instanceof ScanSource.Kafka || revisingScanIds.contains(scan.scanId()));
-  }
-
-  /**
-   * Makes the scans of {@code node} read the changes of their tables and views. A table can lose
-   * rows, so a target that only appends still looks it up.
-   */
-  void enableChanges(PlanNode node) {
-    for (PlanNode.TableScan scan : node.findNodes(PlanNode.TableScan.class)) {
-      if (scan.source() instanceof ScanSource.IcebergTable
-          && (target.kind() != StreamTarget.Kind.APPEND || views.apply(scan) != null)) {
-        revisingScanIds.add(scan.scanId());
-      }
-    }
   }
 
   /** Returns the final stages of the target. */
@@ -180,7 +160,6 @@ final class FlowPlanner {
             .filter(column -> column.source().name().equals(timeName))
             .map(PlanNode.ScanColumn::column)
             .toList();
-    eventTimes.addAll(times);
     Long latenessMicros = target.allowedLatenessMicros();
     return new Flow(
         List.of(new Flow.Branch(new StageHead.SourceEvents(), leaf)),
@@ -254,10 +233,7 @@ final class FlowPlanner {
           new KeyedFunction.TimeFilter(
               flow.columns(), time, condition.operator(), condition.threshold());
       TimeBound bound =
-          expiresEvents
-                  && eventTimes.contains(time)
-                  && !flow.isWeighted()
-                  && !function.keepsPastRows()
+          retentionTimes.contains(time) && !flow.isWeighted() && !function.keepsPastRows()
               ? new TimeBound(flow.columns().indexOf(time), true, target.retentionMicros(), null)
               : null;
       flow =
@@ -324,8 +300,8 @@ final class FlowPlanner {
 
     List<Flow> inputs = new ArrayList<>();
     for (PlanNode input : union.inputs()) {
-      if (!isStream(input)) {
-        enableChanges(input);
+      if (!reads.isStream(input)) {
+        reads.enableChanges(input);
       }
       List<PlanNode.Assignment> assignments =
           IntStream.range(0, union.outputs().size())
@@ -333,7 +309,7 @@ final class FlowPlanner {
                   new PlanNode.Assignment(union.outputs().get(i), input.getOutputColumns().get(i)))
               .toList();
       inputs.add(
-          (isStream(input) ? planNode(input) : planConstantRows(input, union))
+          (reads.isStream(input) ? planNode(input) : planConstantRows(input, union))
               .addNode(new PlanNode.Project(input, assignments)));
     }
     return Flow.ofUnion(inputs);
@@ -350,7 +326,7 @@ final class FlowPlanner {
     }
     PlanNode.TableScan scan =
         union.findNodes(PlanNode.TableScan.class).stream()
-            .filter(this::isStream)
+            .filter(reads::isStream)
             .findFirst()
             .orElseThrow();
     Flow row = aggregations.planSingleRow(planScan(scan));
@@ -393,16 +369,16 @@ final class FlowPlanner {
   }
 
   private Flow planJoin(PlanNode.Join join) {
-    if (isStream(join.left()) && isStream(join.right())) {
+    if (reads.isStream(join.left()) && reads.isStream(join.right())) {
       return planStreamJoin(join, planNode(join.left()));
     }
-    PlanNode.Join lookup = isStream(join.left()) ? join : swapInputs(join);
+    PlanNode.Join lookup = reads.isStream(join.left()) ? join : swapInputs(join);
     if (lookup != null && !lookup.type().tracksBuildMatches()) {
       return planLookupJoin(lookup);
     }
-    PlanNode tables = isStream(join.left()) ? join.right() : join.left();
-    enableChanges(tables);
-    if (!isStream(tables)) {
+    PlanNode tables = reads.isStream(join.left()) ? join.right() : join.left();
+    reads.enableChanges(tables);
+    if (!reads.isStream(tables)) {
       throw StreamPlanner.refuse(
           "a join that returns unmatched rows of a constant relation, or of a table in a sink that only appends,");
     }
@@ -477,13 +453,6 @@ final class FlowPlanner {
 
   /** Plans a join whose right input reads only tables. */
   private Flow planLookupJoin(PlanNode.Join join) {
-
-    // These conditions can retract rows, so they follow the join.
-    List<Expression> conditions = new ArrayList<>();
-    PlanNode unfiltered = ClockConditions.extractConditions(join, this::isStream, conditions);
-    if (!conditions.isEmpty()) {
-      return addConditions(planNode(unfiltered), conditions).selectColumns(join.outputs());
-    }
     Flow left = planNode(join.left());
     for (PlanNode.TableScan scan : join.right().findNodes(PlanNode.TableScan.class)) {
       if (scan.source() instanceof ScanSource.ParquetFiles
@@ -492,17 +461,19 @@ final class FlowPlanner {
       }
     }
     // A retraction must match the rows that its insertion matched, so the join must have state.
-    if (left.isWeighted()
-        && join.right().findNodes(PlanNode.TableScan.class).stream()
-            .anyMatch(scan -> scan.source() instanceof ScanSource.IcebergTable)) {
+    if (left.isWeighted() && !reads.acceptsWeightedRows(join.right())) {
       if (target.kind() == StreamTarget.Kind.APPEND) {
-        throw QueryException.createUnsupported(
-            "a join of a table with the result of an aggregation, outer join or other operator that revises its rows in a sink, which only appends");
+        throw refuseRevisingJoin();
       }
-      enableChanges(join.right());
+      reads.enableChanges(join.right());
       return planStreamJoin(join, left);
     }
     return left.addNode(join);
+  }
+
+  static QueryException refuseRevisingJoin() {
+    return QueryException.createUnsupported(
+        "a join of a table with the result of an aggregation, outer join or other operator that revises its rows in a sink, which only appends");
   }
 
   /** Returns null if the join returns rows of its left input that have no match, or only those. */

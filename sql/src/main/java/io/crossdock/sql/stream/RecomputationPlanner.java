@@ -14,6 +14,7 @@ import io.crossdock.plan.WindowCall;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.KeyedFunction.StoredRows;
 import io.crossdock.plan.stream.KeyedInput;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.sql.optimizer.rule.DistinctAggregateRewriter;
 import io.crossdock.vector.DataType;
@@ -307,7 +308,7 @@ final class RecomputationPlanner {
   }
 
   private @Nullable Origin findOrigin(PlanNode node, List<Column> keys) {
-    if (node instanceof PlanNode.Project
+    if ((node instanceof PlanNode.Project && !StreamStage.assignsCheckpointId(node))
         || (node instanceof PlanNode.Filter filter
             && !ClockConditions.readsClock(filter.predicate()))) {
       return findOrigin(node.getInputs().getFirst(), keys);

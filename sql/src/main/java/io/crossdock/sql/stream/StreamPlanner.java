@@ -1,5 +1,6 @@
 package io.crossdock.sql.stream;
 
+import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
@@ -9,9 +10,10 @@ import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.sql.decorrelation.Repeatability;
+import io.crossdock.sql.decorrelation.StreamDomains;
 import io.crossdock.sql.optimizer.analysis.Plans;
 import io.crossdock.vector.QueryException;
-import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,21 +38,28 @@ public final class StreamPlanner {
       IdAllocator ids,
       StreamTarget target,
       Function<PlanNode.TableScan, @Nullable ViewInput> views) {
-    StreamPlan plan = planStages(query, optimizer, context, ids, target, views, false);
+    if (query.findNodes(PlanNode.TableScan.class).stream()
+        .noneMatch(scan ->
+            scan.source() instanceof ScanSource.Kafka
+                || (scan.source() instanceof ScanSource.IcebergTable
+                    && (target.kind() != StreamTarget.Kind.APPEND || views.apply(scan) != null)))) {
+      throw QueryException.createUnsupported(
+          target.kind() == StreamTarget.Kind.APPEND
+              ? "a sink that only appends and reads no source or materialized view"
+              : "a materialized view or sink that reads no source or table");
+    }
+    PlanNode written = ClockConditions.insertPlaceholders(inlineWithQueries(query));
+    if (TableReads.looksUpTables(written)) {
+      written = ClockConditions.deferConditions(written);
+    }
+    StreamPlan plan = planStages(written, optimizer, context, ids, target, views, Set.of());
     if (target.retentionMicros() > 0 && !expiresByWindow(plan)) {
-      if (plan.listSources().stream().noneMatch(source -> source.primaryKey().isEmpty())) {
-        throw QueryException.createUnsupported(
-            "retention on a view that reads no source of events and is not one aggregation by window_start or window_end");
-      }
+      RetentionFilters retention =
+          new RetentionFilters(
+              new TableReads(written, target.kind(), views), target.retentionMicros(), ids);
+      PlanNode retained = retention.addFilters(written);
       plan =
-          planStages(
-              ClockConditions.addRetentionFilters(query, target.retentionMicros()),
-              optimizer,
-              context,
-              ids,
-              target,
-              views,
-              true);
+          planStages(retained, optimizer, context, ids, target, views, retention.getTimeColumns());
     }
     if (target.allowedLatenessMicros() != null
         && plan.stages().stream()
@@ -69,29 +78,14 @@ public final class StreamPlanner {
       IdAllocator ids,
       StreamTarget target,
       Function<PlanNode.TableScan, @Nullable ViewInput> views,
-      boolean expiresEvents) {
-    PlanNode checked = ClockConditions.insertPlaceholders(inlineSharedRows(query));
-    List<PlanNode.TableScan> scans = query.findNodes(PlanNode.TableScan.class);
-    boolean readsSource =
-        scans.stream().anyMatch(scan -> scan.source() instanceof ScanSource.Kafka);
-    if (!readsSource
-        && scans.stream()
-            .noneMatch(scan ->
-                scan.source() instanceof ScanSource.IcebergTable
-                    && (target.kind() != StreamTarget.Kind.APPEND || views.apply(scan) != null))) {
-      throw QueryException.createUnsupported(
-          target.kind() == StreamTarget.Kind.APPEND
-              ? "a sink that only appends and reads no source or materialized view"
-              : "a materialized view or sink that reads no source or table");
-    }
-
-    PlanNode root = optimizer.apply(checked);
+      Set<Column> retentionTimes) {
+    TableReads reads = new TableReads(query, target.kind(), views);
+    PlanNode root =
+        OptimizerMarkers.removeMarkers(
+            optimizer.apply(inlineDomainSources(reads.protectLookups(query))));
     StageGraph graph = new StageGraph();
-    FlowPlanner planner = new FlowPlanner(graph, ids, target, views, expiresEvents);
-    if (!readsSource || scans.stream().anyMatch(KeyedSources::isKeyed)) {
-      planner.enableChanges(root);
-    }
-    if (!planner.isStream(root)) {
+    FlowPlanner planner = new FlowPlanner(graph, ids, target, views, reads, retentionTimes);
+    if (!reads.isStream(root)) {
       throw QueryException.createUnsupported(
           "a streaming query whose result does not depend on its source");
     }
@@ -101,16 +95,25 @@ public final class StreamPlanner {
   }
 
   /** All scans of a source read the same offsets in a stream, so they need not share their rows. */
-  private static PlanNode inlineSharedRows(PlanNode node) {
+  private static PlanNode inlineWithQueries(PlanNode node) {
     if (!(node instanceof PlanNode.Materialize shared)) {
-      return node.mapInputs(StreamPlanner::inlineSharedRows);
+      return node.mapInputs(StreamPlanner::inlineWithQueries);
     }
     if (!Repeatability.isRepeatable(
         shared.input(),
         input -> input instanceof PlanNode.TableScan || KeyedSources.isExpansion(input))) {
       throw refuse("a second read of rows that depend on LIMIT or on the order of ties");
     }
-    return Plans.selectColumns(inlineSharedRows(shared.input()), shared.outputs());
+    return StreamDomains.isSource(shared)
+        ? shared.mapInputs(StreamPlanner::inlineWithQueries)
+        : Plans.selectColumns(inlineWithQueries(shared.input()), shared.outputs());
+  }
+
+  private static PlanNode inlineDomainSources(PlanNode node) {
+    PlanNode result = node.mapInputs(StreamPlanner::inlineDomainSources);
+    return result instanceof PlanNode.Materialize source
+        ? Plans.selectColumns(source.input(), source.outputs())
+        : result;
   }
 
   /** Returns true if the only state of {@code plan} is that of windows, which can expire whole. */

@@ -66,6 +66,7 @@ final class StagePipeline implements AutoCloseable {
   private final boolean appendsRows;
   private final boolean canExpire;
   private final boolean hasOriginColumn;
+  private final boolean readsCheckpointId;
   private final TaskContext context;
   private final JoinTables joinTables;
   private final IsolatingPipeline operators;
@@ -84,6 +85,7 @@ final class StagePipeline implements AutoCloseable {
     inputColumns = StreamPlan.findLeaf(stage.transform()).getOutputColumns();
     outputIndexes = IntStream.range(0, stage.transform().getOutputColumns().size()).toArray();
     isWeighted = stage.hasWeightedHead();
+    readsCheckpointId = stage.readsCheckpointId();
     appendsRows = spec.plan().isFinal(stage) && !spec.maintainsTable(stage);
     context = job.createContext(WorkloadClass.STREAM, spec.plan().context());
     for (JobGraph.Edge edge : job.getGraph().getEdges(node)) {
@@ -127,6 +129,9 @@ final class StagePipeline implements AutoCloseable {
 
   void startInterval(CheckpointInterval next) {
     interval = next;
+    if (readsCheckpointId) {
+      operators.close();
+    }
     files =
         new IntervalFiles(
             new SinkAppender(job.getWorker(), getIntervalTarget(spec.table()), context),
@@ -227,7 +232,8 @@ final class StagePipeline implements AutoCloseable {
   private List<Operator> createOperators() {
     List<Operator> created =
         new ArrayList<>(
-            StreamOperators.createOperators(joinTables.getPlan(), joinTables::getTable, context));
+            StreamOperators.createOperators(
+                joinTables.getPlan(), joinTables::getTable, interval.checkpointId(), context));
     receivers.forEach(receiver -> created.addAll(receiver.format().createChecks()));
     if (appendsRows) {
       TopicTarget topic = spec.topic();

@@ -277,8 +277,17 @@ final class OutputCreator {
   }
 
   private StreamPlan planStream(PlanNode query, StreamTarget target) {
-    return new OutputPlanner(context.getScanPlanner(), getOwnerContext(), ids)
-        .planStream(query, target, this::findViewInput);
+    StreamPlan plan =
+        new OutputPlanner(context.getScanPlanner(), getOwnerContext(), ids)
+            .planStream(query, target, this::findViewInput);
+    if (plan.readsCheckpointId()
+        && ClusterVersion.getVersion(transaction) < VersionRange.VERSION_5) {
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "this correlated subquery on a table needs cluster version %d; run ALTER CLUSTER FINALIZE UPGRADE"
+              .formatted(VersionRange.VERSION_5));
+    }
+    return plan;
   }
 
   private @Nullable ViewInput findViewInput(PlanNode.TableScan scan) {
