@@ -3,8 +3,6 @@ package io.crossdock.testing;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -41,11 +39,7 @@ public final class PostgresServer implements AutoCloseable {
     if (isRoot()) {
       CommandResult.readOutput(List.of("chown", "-R", "nobody", directory.toString()));
     }
-    try (ServerSocket socket =
-        new ServerSocket(
-            Integer.getInteger("crossdock.postgresPort", 0), 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    port = TestPorts.takeFreePort();
     runProgram(
         "initdb",
         "--username=postgres",

@@ -46,7 +46,7 @@ public final class TestPorts {
     return firstPort + clusterCount++ % CLUSTERS_PER_JVM * PORTS_PER_CLUSTER;
   }
 
-  /** Returns a free loopback port for a node inside this JVM. A port is reused after 49 others. */
+  /** Returns a free loopback port for a server of this JVM. A port is reused after 49 others. */
   public static synchronized int takeFreePort() throws IOException {
     if (firstInProcessPort == 0) {
       firstInProcessPort =
