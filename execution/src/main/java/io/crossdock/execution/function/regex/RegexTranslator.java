@@ -4,7 +4,6 @@ import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgume
 import static java.util.regex.Pattern.UNICODE_CASE;
 import static java.util.regex.Pattern.UNIX_LINES;
 
-import com.google.common.base.CaseFormat;
 import com.google.common.base.CharMatcher;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
@@ -16,7 +15,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Map;
+import java.util.HexFormat;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,29 +34,20 @@ public final class RegexTranslator {
   private static final Pattern UNCOMMON_SYNTAX =
       Pattern.compile("\\\\[^dDsSwWnrt [:punct:]]|\\(\\?[^:]|[^[:ascii:]]");
 
-  private static final String WORD_CLASS = "\\p{L}\\p{Nd}_";
-  private static final String SPACE_CLASS =
-      "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
+  private static final String WORD_CLASS = CharacterClasses.WORD;
+  private static final String SPACE_CLASS = CharacterClasses.SPACE;
   private static final String WORD_START = "(?<![" + WORD_CLASS + "])(?=[" + WORD_CLASS + "])";
   private static final String WORD_END = "(?<=[" + WORD_CLASS + "])(?![" + WORD_CLASS + "])";
-  private static final Map<String, String> UNICODE_CLASSES =
-      Map.of(
-          "alpha",
-          "\\p{L}",
-          "alnum",
-          "\\p{L}\\p{Nd}",
-          "upper",
-          "\\p{Lu}",
-          "lower",
-          "\\p{Ll}",
-          "space",
-          SPACE_CLASS,
-          "word",
-          WORD_CLASS);
+  private static final int NO_CODE_POINT = -1;
+
+  /** The length of a class's ranges that counts as one atom. */
+  private static final int CLASS_LENGTH_PER_ATOM = 100;
 
   private final String source;
   private final boolean isForJdk;
   private final boolean isMultiline;
+  private final boolean excludesNewline;
+  private final boolean ignoresCase;
   private final StringBuilder output = new StringBuilder();
   // The size of the compiled program, with counted repetitions expanded, at each open group.
   private final Deque<Long> groupStartSizes = new ArrayDeque<>();
@@ -76,6 +66,8 @@ public final class RegexTranslator {
   private RegexTranslator(String source, boolean isForJdk, int flags) {
     this.isForJdk = isForJdk;
     isMultiline = (flags & Pattern.MULTILINE) != 0;
+    excludesNewline = (flags & Pattern.DOTALL) == 0;
+    ignoresCase = (flags & Pattern.CASE_INSENSITIVE) != 0;
     this.source = source;
   }
 
@@ -216,10 +208,13 @@ public final class RegexTranslator {
     int escapeCharacter = LikePattern.getEscapeCharacter(escape);
     StringBuilder regex = new StringBuilder("^(?:");
     boolean isEscaped = false;
-    boolean isInBrackets = false;
+    int bracketDepth = 0;
+    // The index in the result at which a closing bracket is still an item.
+    int firstItemIndex = 0;
     int quoteCount = 0;
     for (int character : pattern.codePoints().toArray()) {
       String text = Character.toString(character);
+      boolean isInBrackets = bracketDepth > 0;
       if (isEscaped) {
         regex.append(
             character != '"' || isInBrackets
@@ -235,7 +230,12 @@ public final class RegexTranslator {
               case '\\', '.', '^', '$' -> "\\" + text;
               default -> text;
             });
-        isInBrackets = character == '[' || (isInBrackets && character != ']');
+        if (character == '[' && bracketDepth++ == 0) {
+          firstItemIndex = regex.length();
+        } else if (character == ']' && isInBrackets) {
+          int itemCount = regex.length() - 1 - firstItemIndex;
+          bracketDepth -= itemCount > (regex.charAt(firstItemIndex) == '^' ? 1 : 0) ? 1 : 0;
+        }
       }
       isEscaped = !isEscaped && character == escapeCharacter;
     }
@@ -247,7 +247,10 @@ public final class RegexTranslator {
       char character = source.charAt(position++);
       long atomSize = 1;
       switch (character) {
-        case '\\' -> translateEscape(false);
+        case '\\' -> {
+          int codePoint = translateEscape(false);
+          checkFolding(codePoint, codePoint);
+        }
         case '[' -> translateBrackets();
         case '(' -> openGroup();
         case '^' -> output.append(isForJdk && isMultiline ? "(?<![^\\n])" : "^");
@@ -264,7 +267,10 @@ public final class RegexTranslator {
                   && !source.startsWith("\\", position - 3);
           output.append(character);
         }
-        default -> output.append(character);
+        default -> {
+          output.append(character);
+          checkFolding(character, character);
+        }
       }
       if (lookbehindDepth > 0
           && (character == '*' || character == '+' || source.startsWith(",}", position - 1))) {
@@ -277,10 +283,8 @@ public final class RegexTranslator {
         lookbehindDepth = lookbehindDepth > groupStartSizes.size() ? 0 : lookbehindDepth;
       }
       lastAtomSize = atomSize;
-      if (++size > MAX_EXPANDED_SIZE || groupStartSizes.size() > MAX_GROUP_DEPTH) {
-        throw new QueryException(
-            SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
-      }
+      size++;
+      checkComplexity();
     }
   }
 
@@ -299,15 +303,27 @@ public final class RegexTranslator {
         .append(lookaroundDepth > 0 && !source.startsWith("?", position) ? "(?:" : "(");
   }
 
-  private String translateClass(String name) {
-    String jdkName =
-        name.equals("xdigit")
-            ? "XDigit"
-            : name.equals("ascii")
-                ? "ASCII"
-                : CaseFormat.LOWER_CAMEL.to(CaseFormat.UPPER_CAMEL, name);
-    return UNICODE_CLASSES.getOrDefault(
-        name, isForJdk ? "\\p{" + jdkName + "}" : "[:" + name + ":]");
+  private void checkFolding(int firstCodePoint, int lastCodePoint) {
+    needsBacktracking |=
+        ignoresCase && CharacterClasses.containsUnfoldable(firstCodePoint, lastCodePoint);
+  }
+
+  private void appendClass(String items) {
+    size += items.length() / CLASS_LENGTH_PER_ATOM;
+    checkComplexity();
+    output.append(items);
+  }
+
+  private void checkComplexity() {
+    if (size > MAX_EXPANDED_SIZE || groupStartSizes.size() > MAX_GROUP_DEPTH) {
+      throw new QueryException(
+          SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex");
+    }
+  }
+
+  private int appendCodePoint(int codePoint) {
+    output.append("\\x{%X}".formatted(codePoint));
+    return codePoint;
   }
 
   /** Returns the larger number of the bound that starts at the position, or 0. */
@@ -328,30 +344,90 @@ public final class RegexTranslator {
 
   private void translateBrackets() {
     output.append('[');
-    int first = source.startsWith("^", position) ? position + 1 : position;
+    if (source.startsWith("^", position)) {
+      position++;
+      output.append(excludesNewline ? "^\\n" : "^");
+    }
+    int first = position;
+    int previous = NO_CODE_POINT;
+    boolean isRangeEnd = false;
     while (position < source.length()) {
-      int classEnd =
-          source.startsWith("[:", position)
-              ? source.indexOf(":]", position + 2, Math.min(source.length(), position + 12))
-              : -1;
-      if (classEnd >= 0) {
-        output.append(translateClass(source.substring(position + 2, classEnd)));
-        position = classEnd + 2;
-      } else if (source.charAt(position++) == '\\') {
-        translateEscape(true);
-      } else {
-        // The JDK has nested classes and intersections.
-        output
-            .append("[&".indexOf(source.charAt(position - 1)) < 0 ? "" : "\\")
-            .append(source.charAt(position - 1));
-        if (source.charAt(position - 1) == ']' && position - 1 > first) {
+      char character = source.charAt(position);
+      if (position > first && (character == ']' || (character == '-' && !isRangeEnd))) {
+        position++;
+        output.append(character);
+        if (character == ']') {
           return;
         }
+        isRangeEnd = true;
+      } else {
+        int codePoint = translateBracketItem();
+        checkFolding(isRangeEnd ? previous : codePoint, codePoint);
+        previous = codePoint;
+        isRangeEnd = false;
       }
     }
   }
 
-  private void translateEscape(boolean isInBrackets) {
+  /** Returns the item's code point, or {@link #NO_CODE_POINT}. */
+  private int translateBracketItem() {
+    int classEnd =
+        source.startsWith("[:", position)
+            ? source.indexOf(":]", position + 2, Math.min(source.length(), position + 12))
+            : -1;
+    if (classEnd >= 0) {
+      String name = source.substring(position + 2, classEnd);
+      appendClass(CharacterClasses.translateClass(name, isForJdk, ignoresCase));
+      position = classEnd + 2;
+      return NO_CODE_POINT;
+    } else if (source.startsWith("[.", position) || source.startsWith("[=", position)) {
+      return translateCollatingElement();
+    }
+    int codePoint = source.codePointAt(position);
+    position += Character.charCount(codePoint);
+    if (codePoint == '\\') {
+      return translateEscape(true);
+    }
+    // The JDK has nested classes and intersections.
+    output.append("[]&-".indexOf(codePoint) < 0 ? "" : "\\").appendCodePoint(codePoint);
+    return codePoint;
+  }
+
+  /** In the collation C, a collating element and an equivalence class are one character. */
+  private int translateCollatingElement() {
+    int start = position + 2;
+    int end = source.indexOf(source.charAt(position + 1) + "]", start);
+    if (end < 0) {
+      throw new QueryException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "invalid regular expression: a collating element is not closed");
+    } else if (source.codePointCount(start, end) != 1) {
+      throw QueryException.createUnsupported("a named collating element in a regular expression");
+    }
+    position = end + 2;
+    return appendCodePoint(source.codePointAt(start));
+  }
+
+  /** Reads the {@code minDigitCount} to {@code maxDigitCount} digits of an escape. */
+  private int translateHexadecimal(int minDigitCount, int maxDigitCount) {
+    int start = position;
+    long codePoint = 0;
+    while (position < source.length()
+        && position - start < maxDigitCount
+        && codePoint <= Character.MAX_CODE_POINT
+        && HexFormat.isHexDigit(source.charAt(position))) {
+      codePoint = codePoint * 16 + HexFormat.fromHexDigit(source.charAt(position++));
+    }
+    if (position - start < minDigitCount || codePoint > Character.MAX_CODE_POINT) {
+      throw new QueryException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "invalid regular expression: invalid escape sequence");
+    }
+    return appendCodePoint((int) codePoint);
+  }
+
+  /** Returns the code point of a hexadecimal or non-ASCII escape, or {@link #NO_CODE_POINT}. */
+  private int translateEscape(boolean isInBrackets) {
     if (position == source.length()) {
       throw new QueryException(
           SqlState.INVALID_REGULAR_EXPRESSION,
@@ -359,10 +435,15 @@ public final class RegexTranslator {
     }
     char escape = source.charAt(position++);
     switch (escape) {
-      case 'w' -> output.append(isInBrackets ? WORD_CLASS : "[" + WORD_CLASS + "]");
-      case 'W' -> output.append(isInBrackets ? "\\W" : "[^" + WORD_CLASS + "]");
-      case 's' -> output.append(isInBrackets ? SPACE_CLASS : "[" + SPACE_CLASS + "]");
-      case 'S' -> output.append(isInBrackets ? "\\S" : "[^" + SPACE_CLASS + "]");
+      case 'w', 's' -> {
+        String items = escape == 'w' ? WORD_CLASS : SPACE_CLASS;
+        output.append(isInBrackets ? items : "[" + items + "]");
+      }
+      case 'W', 'S' -> {
+        String items = escape == 'W' ? WORD_CLASS : SPACE_CLASS;
+        appendClass(
+            isInBrackets ? CharacterClasses.getComplement(items, ignoresCase) : "[^" + items + "]");
+      }
       case 'y' -> {
         hasWordBoundary = true;
         output.append(isForJdk ? "(?:" + WORD_START + "|" + WORD_END + ")" : "\\b");
@@ -377,9 +458,16 @@ public final class RegexTranslator {
       case 'v' -> output.append("\\x0B");
       case 'e' -> output.append("\\x1B");
       case 'u', 'U' -> {
-        int end = Math.min(source.length(), position + (escape == 'u' ? 4 : 8));
-        output.append("\\x{").append(source, position, end).append('}');
-        position = end;
+        int digitCount = escape == 'u' ? 4 : 8;
+        return translateHexadecimal(digitCount, digitCount);
+      }
+      case 'x' -> {
+        // Braces are an extension.
+        position += source.startsWith("{", position) ? 1 : 0;
+        boolean hasBraces = source.charAt(position - 1) == '{';
+        int codePoint = translateHexadecimal(1, Integer.MAX_VALUE);
+        position += hasBraces && source.startsWith("}", position) ? 1 : 0;
+        return codePoint;
       }
       case 'm', 'M' -> {
         needsBacktracking = true;
@@ -392,5 +480,6 @@ public final class RegexTranslator {
       }
       default -> output.append(escape < 0x80 ? "\\" : "").append(escape);
     }
+    return escape < 0x80 ? NO_CODE_POINT : escape;
   }
 }
