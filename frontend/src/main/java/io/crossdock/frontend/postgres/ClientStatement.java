@@ -10,16 +10,19 @@ import io.crossdock.master.system.PostgresType;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
+import io.crossdock.sql.syntax.TypeName;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a Parse message. Its types are resolved when they are first needed. */
@@ -69,7 +72,8 @@ final class ClientStatement {
       }
       case Statement.Prepare prepare -> {
         QueryProcessor.checkNameAvailable(statements, prepare.name());
-        List<Integer> oids = prepare.parameterTypes().stream().map(PostgresType::getOid).toList();
+        List<Integer> oids =
+            prepare.parameterTypes().stream().map(PostgresType::getParameterOid).toList();
         ClientStatement body = new ClientStatement(session, statements, prepare.body(), oids);
         body.resolveTypes();
         statements.put(prepare.name(), body);
@@ -87,6 +91,11 @@ final class ClientStatement {
 
   boolean isQuery() {
     return parsedStatement != null && parsedStatement.statement() instanceof Statement.Query;
+  }
+
+  /** EXECUTE takes its types from the statement that it names, without a call of the session. */
+  boolean isExecute() {
+    return parsedStatement != null && parsedStatement.statement() instanceof Statement.Execute;
   }
 
   boolean hasParameters() {
@@ -147,7 +156,7 @@ final class ClientStatement {
     return result;
   }
 
-  /** Converts each argument through its text, like a parameter of a Bind message. */
+  /** Casts each argument to its parameter's type, and decodes its text as Bind does. */
   private List<Literal> evaluateArguments(Statement.Execute execute, List<DataType> types) {
     if (execute.arguments().size() != types.size()) {
       throw new QueryException(
@@ -158,8 +167,9 @@ final class ClientStatement {
       return List.of();
     }
     String sql =
-        execute.arguments().stream()
-            .collect(Collectors.joining(")::text, (", "SELECT (", ")::text"));
+        IntStream.range(0, types.size())
+            .mapToObj(index -> formatArgument(execute.arguments().get(index), types.get(index)))
+            .collect(Collectors.joining(", ", "SELECT ", ""));
     try (StatementResult result = session.execute(session.parse(sql).getFirst())) {
       RowBatch row = result.readBatch();
       if (row == null || row.rowCount() != 1) {
@@ -180,6 +190,16 @@ final class ClientStatement {
       }
       return values;
     }
+  }
+
+  /** Returns an expression whose value is the text of {@code argument} as a {@code type}. */
+  private static String formatArgument(String argument, DataType type) {
+    // The name of a row or map type lacks its fields.
+    if (type.containsType(part -> part.kind() == TypeKind.ROW || part.kind() == TypeKind.MAP)) {
+      return "(%s)::text".formatted(argument);
+    }
+    String value = "(%s)::%s".formatted(argument, TypeName.formatParameterType(type));
+    return type.kind() == TypeKind.TEXT ? value : value + "::text";
   }
 
   /** What a client caches about a column, and uses to label and decode its values. */

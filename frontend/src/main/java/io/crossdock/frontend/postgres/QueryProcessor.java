@@ -192,7 +192,9 @@ final class QueryProcessor {
             && !statement.hasParameters()
             && reader.isUnnamedPortalMessageNext('B');
     if (!statement.isEmpty() && !isOneOffQuery) {
-      arrivedBytesAtParse = reader.countArrivedBytes();
+      if (!statement.isExecute()) {
+        arrivedBytesAtParse = reader.countArrivedBytes();
+      }
       statement.resolveTypes();
     }
     statements.put(name, statement);

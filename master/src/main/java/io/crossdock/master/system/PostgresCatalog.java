@@ -227,7 +227,11 @@ public final class PostgresCatalog {
                       new FunctionRow(
                           function.schemaName(),
                           function.name(),
-                          function.definition().resultType(),
+                          function
+                              .definition()
+                              .resultType()
+                              .replace("bpchar", "character")
+                              .replace("varchar", "character varying"),
                           function.definition().body())));
       case "pg_catalog.crossdock_settings" ->
           createRows(

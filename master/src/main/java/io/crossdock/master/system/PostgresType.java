@@ -90,6 +90,18 @@ public enum PostgresType {
     return postgresType == null ? TEXT.oid : isArray ? postgresType.arrayOid : postgresType.oid;
   }
 
+  /** Unlike {@link #getOid}, this keeps the character types apart. */
+  public static int getParameterOid(DataType type) {
+    boolean isArray = type.kind() == TypeKind.ARRAY;
+    DataType scalarType = isArray ? type.getElementType() : type;
+    if (scalarType.isBlankPadded()) {
+      return isArray ? BPCHAR.arrayOid : BPCHAR.oid;
+    } else if (scalarType.textVariant() == DataType.TextVariant.VARCHAR) {
+      return isArray ? VARCHAR.arrayOid : VARCHAR.oid;
+    }
+    return getOid(type);
+  }
+
   /** Returns whether clients receive {@code type} as the type text, in either format. */
   public static boolean isSentAsText(DataType type) {
     return getOid(type) == TEXT.oid;

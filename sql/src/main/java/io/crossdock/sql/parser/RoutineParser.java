@@ -105,6 +105,6 @@ final class RoutineParser {
 
   /** As in PostgreSQL, a function ignores the length, precision and scale of a type. */
   private String parseTypeText() throws ParseException {
-    return TypeName.formatType(cursor.expressionParser.typeParser.parseType().type());
+    return TypeName.formatParameterType(cursor.expressionParser.typeParser.parseType().type());
   }
 }

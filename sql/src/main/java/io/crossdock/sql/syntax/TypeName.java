@@ -28,6 +28,16 @@ public record TypeName(String name, DataType type, int modifier) {
     };
   }
 
+  /** Like {@link #formatType}, but keeps the character types apart, as a parameter does. */
+  public static String formatParameterType(DataType type) {
+    if (type.kind() == TypeKind.ARRAY) {
+      return formatParameterType(type.getElementType()) + "[]";
+    } else if (type.isBlankPadded()) {
+      return "bpchar";
+    }
+    return type.textVariant() == DataType.TextVariant.VARCHAR ? "varchar" : formatType(type);
+  }
+
   /** Returns whether the modifier excludes values that {@link #type} can hold. */
   public boolean restrictsValues() {
     return hasModifier()

@@ -8,6 +8,7 @@ import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.catalog.TemporarySchema;
+import io.crossdock.sql.FunctionDefinition;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
@@ -43,8 +44,7 @@ public final class FunctionStatements {
     }
     existing.ifPresent(function -> {
       scope.getAccessControl().checkOwner(function.ownerName(), "function", name);
-      if (!function.definition().parameterTypes().equals(create.definition().parameterTypes())
-          || !function.definition().resultType().equals(create.definition().resultType())) {
+      if (!formatSignature(function.definition()).equals(formatSignature(create.definition()))) {
         throw QueryException.createUnsupported(
             "overloading function \"%s\" or changing its types; drop it first".formatted(name));
       }
@@ -135,5 +135,11 @@ public final class FunctionStatements {
             transaction.remove(StoredFunction.KEYSPACE, key);
           }
         });
+  }
+
+  /** 5caccb41 stored each character type as text, and a replacement restores the declared one. */
+  private static String formatSignature(FunctionDefinition definition) {
+    return (definition.parameterTypes() + definition.resultType())
+        .replaceAll("bpchar|varchar", "text");
   }
 }

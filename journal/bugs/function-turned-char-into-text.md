@@ -1,0 +1,11 @@
+# A user function turned CHAR into TEXT
+
+**Who found it.** An independent model-run test of files and SQL extensions at 5caccb41.
+
+**How it showed.** `RETURN code = 'KI  '` was false for the `CHAR(4)` value `KI`.
+
+**Cause.** The parser stored the display name of the type, which is `text` for every string.
+
+**Fix.** It stores `bpchar` and `varchar`. A stored function has lost that information, so `CREATE OR REPLACE FUNCTION` accepts a change between the character types.
+
+**Test.** `inferred_types.slt`.
