@@ -115,6 +115,11 @@ public enum SqlState {
     return code.startsWith("21") || code.startsWith("22");
   }
 
+  /** Returns true for the errors with which a cast can refuse one value and accept others. */
+  public boolean isRefusalOfValue() {
+    return isDataError() || this == FEATURE_NOT_SUPPORTED || this == PROGRAM_LIMIT_EXCEEDED;
+  }
+
   public String getCode() {
     return code;
   }

@@ -39,7 +39,7 @@ final class TryCastEvaluator implements Evaluator {
       result.appendRange(cast.evaluate(batch, rows, rows.length), 0, rows.length);
       return true;
     } catch (QueryException e) {
-      if (!e.getSqlState().isDataError()) {
+      if (!e.getSqlState().isRefusalOfValue()) {
         throw e;
       }
     }

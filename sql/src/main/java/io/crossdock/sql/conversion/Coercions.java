@@ -206,11 +206,10 @@ final class Coercions {
     return expressions.stream().map(expression -> convertType(expression, type)).toList();
   }
 
-  List<Expression> convertPreservingScales(List<Expression> expressions) {
-    return convertTypes(
-        expressions,
-        Collections.nCopies(
-            expressions.size(), TypeCoercion.deriveScalePreservingType(expressions)));
+  /** See {@link TypeCoercion#deriveScalePreservingType}. */
+  List<Expression> convertPreservingScales(List<Expression> expressions, boolean includesLiterals) {
+    DataType type = TypeCoercion.deriveScalePreservingType(expressions, includesLiterals);
+    return convertTypes(expressions, Collections.nCopies(expressions.size(), type));
   }
 
   Expression createComparison(
@@ -223,7 +222,7 @@ final class Coercions {
           SqlState.UNDEFINED_FUNCTION,
           "operator does not exist: %s %s %s"
               .formatted(left.type(), operator.getSymbol(), right.type()));
-    } else if (type.kind() == TypeKind.NUMERIC || type.kind() == TypeKind.UNKNOWN) {
+    } else if (TypeCoercion.containsNumeric(type) || type.kind() == TypeKind.UNKNOWN) {
       type = TypeCoercion.deriveCommonType(List.of(left, right));
     }
     return new Expression.Comparison(operator, convertType(left, type), convertType(right, type));
@@ -240,7 +239,7 @@ final class Coercions {
               .toList();
     }
     if (EXTREME_FUNCTIONS.contains(name)) {
-      arguments = convertPreservingScales(arguments);
+      arguments = convertPreservingScales(arguments, false);
     }
     arguments = CharPadding.padArguments(name, arguments);
     ResolvedFunction function = FunctionRegistry.resolveFunction(name, arguments);

@@ -253,7 +253,7 @@ final class ExpressionConverter {
       case COALESCE -> {
         List<Expression> values =
             coercions.convertPreservingScales(
-                preserveScales(createBranchConverter().convertCoalesceOperands(operands)));
+                preserveScales(createBranchConverter().convertCoalesceOperands(operands)), false);
         yield coercions.modifiers.recordChoice(values, new Expression.Coalesce(values));
       }
       case NULLIF ->
@@ -266,7 +266,8 @@ final class ExpressionConverter {
         }
         List<Expression> elements = convertExpressions(operands);
         yield coercions.modifiers.recordArray(
-            elements, coercions.createCall("array", coercions.convertPreservingScales(elements)));
+            elements,
+            coercions.createCall("array", coercions.convertPreservingScales(elements, true)));
       }
       case SUBSCRIPT ->
           operands.size() == 2
@@ -335,6 +336,9 @@ final class ExpressionConverter {
 
   /** The comparison can widen a date, a REAL or a scale, but the result is {@code value} itself. */
   private Expression convertNullIf(Expression value, Expression other) {
+    if (other.type().kind() == TypeKind.NUMERIC) {
+      value = coercions.convertType(value, TypeCoercion.inferOperandType(value, other.type()));
+    }
     if (Objects.requireNonNullElse(
             TypeCoercion.findComparisonType(value.type(), other.type()), DataType.UNKNOWN)
         .isChar()) {
@@ -439,11 +443,13 @@ final class ExpressionConverter {
         coercions.resolveUntyped(
             (type.type().kind() == TypeKind.TEXT ? withPreservedScales() : this)
                 .convertExpression(operand));
+    // This raises the errors that concern the types, and not the value.
+    var _ = coercions.castExplicitly(Literal.ofNull(value.type()), type);
     try {
       Expression cast = coercions.castExplicitly(value, type);
       return new Expression.Call(FunctionRegistry.TRY_CAST, List.of(cast, value), cast.type());
     } catch (QueryException e) {
-      if (!e.getSqlState().isDataError()) {
+      if (!e.getSqlState().isRefusalOfValue()) {
         throw e;
       }
       return Literal.ofNull(type.type());
@@ -458,8 +464,12 @@ final class ExpressionConverter {
       return coercions.castExplicitly(converter.convertExpression(operand), type);
     }
     List<RexNode> elements = ((RexCall) operand).getOperands();
+    DataType target = type.type().getElementType();
     TypeName elementType =
-        new TypeName(type.name(), type.type().getElementType(), TypeName.NO_MODIFIER);
+        new TypeName(
+            type.name(),
+            target,
+            target.precision() > 0 ? target.precision() : TypeName.NO_MODIFIER);
     return elements.isEmpty()
         ? new Literal(type.type(), new ScalarValue.ListValue(List.of()))
         : coercions.createCall(

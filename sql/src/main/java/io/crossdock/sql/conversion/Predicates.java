@@ -264,8 +264,9 @@ final class Predicates {
   }
 
   private Expression testConstants(Expression value, List<Expression> constants) {
-    List<Expression> operands = new ArrayList<>(constants);
-    operands.add(value);
+    // As in PostgreSQL, the type of the value decides between CHAR, VARCHAR and TEXT.
+    List<Expression> operands = new ArrayList<>(List.of(value));
+    operands.addAll(constants);
     for (Expression constant : constants) {
       if (TypeCoercion.findComparisonType(value.type(), constant.type()) == null) {
         return coercions.createComparison(ComparisonOperator.EQUAL, value, constant);
@@ -275,8 +276,8 @@ final class Predicates {
     DataType type = commonType.isBlankPadded() ? DataType.CHAR : commonType;
     operands.replaceAll(operand -> coercions.convertType(operand, type));
     return new Expression.InList(
-        operands.getLast(),
-        operands.subList(0, constants.size()).stream()
+        operands.getFirst(),
+        operands.subList(1, operands.size()).stream()
             .map(constant -> context.evaluateConstant(constant, "IN").value())
             .toList());
   }

@@ -38,7 +38,7 @@ final class SetOperationConverter {
       int index = fields.size();
       List<Expression> values = plans.stream().map(plan -> plan.getUntypedField(index)).toList();
       // INTERSECT and EXCEPT return values of their first operand.
-      DataType commonType = TypeCoercion.deriveScalePreservingType(values);
+      DataType commonType = TypeCoercion.deriveScalePreservingType(values, true);
       DataType type =
           operation.kind != SqlKind.UNION && field.type().isChar() ? field.type() : commonType;
       fields.add(

@@ -52,7 +52,7 @@ final class ValuesConverter {
     for (List<Expression> items : columnItems) {
       List<Expression> values =
           targets == null
-              ? context.coercions.convertPreservingScales(items)
+              ? context.coercions.convertPreservingScales(items, true)
               : items.stream()
                   .map(item ->
                       context.coercions.convertForAssignment(item, targets.get(fields.size())))

@@ -141,6 +141,14 @@ final class WindowConverter {
       AggregateSignature signature = AggregateRegistry.resolve(name, types);
       return new ResolvedFunction(signature.parameterTypes(), signature.resultType());
     }
+    if (types.size() == 3 && TypeCoercion.containsNumeric(types.getFirst())) {
+      // The default value of lag or lead.
+      types =
+          List.of(
+              types.get(0),
+              types.get(1),
+              TypeCoercion.inferOperandType(arguments.getLast(), types.getFirst()));
+    }
     return WindowFunctions.resolveTypes(name, types);
   }
 

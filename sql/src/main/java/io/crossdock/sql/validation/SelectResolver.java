@@ -364,11 +364,32 @@ final class SelectResolver {
 
   private SqlNode resolveQualify(SqlNode condition) {
     refuseSetReturningOutputs("QUALIFY");
+    refuseShadowedOutputs(condition);
     SqlNode resolved = nameResolver.resolveExpression(condition);
     if (SyntaxNodes.mayBeVolatile(resolved)) {
       throw QueryException.createUnsupported("volatile functions or subqueries in QUALIFY");
     }
     return substituteGroupKeys(resolved);
+  }
+
+  /**
+   * Refuses a name of both an output and another column. The operands of an aggregate or window
+   * function are input columns, as in the select list.
+   */
+  private void refuseShadowedOutputs(SqlNode node) {
+    if (node instanceof SqlIdentifier identifier && identifier.isSimple()) {
+      SqlNode output = findOutput(identifier.getSimple());
+      if (output != null && !KeyMatcher.isMatch(output, nameResolver.resolveExpression(node))) {
+        throw new QueryException(
+            SqlState.AMBIGUOUS_COLUMN,
+            "\"%s\" in QUALIFY names both an output and an input column; rename the output, or qualify the input with its table"
+                .formatted(identifier.getSimple()));
+      }
+    } else if (node instanceof ConstructCall call
+        && !(call.getConstruct() instanceof Construct.Aggregate
+            || call.getConstruct() instanceof Construct.WindowFunction)) {
+      call.getOperandList().forEach(this::refuseShadowedOutputs);
+    }
   }
 
   /** The clause applies before these functions multiply the rows. */

@@ -92,7 +92,7 @@ final class DateTimeParser {
       } else if (token.group("number") != null) {
         readNumber(token.group("number"), token.group("numberFraction"));
       } else if (token.group("sign") != null) {
-        readOffset(token.group("sign"), token.group("offset"));
+        setZone(parseOffset(token.group("sign"), token.group("offset"), text));
       } else {
         readWord(token.group("word"));
       }
@@ -121,7 +121,8 @@ final class DateTimeParser {
     }
   }
 
-  private void readOffset(String sign, String offset) {
+  /** {@code text} is the whole input, for the error message. */
+  static ZoneOffset parseOffset(String sign, String offset, String text) {
     String[] parts =
         offset.contains(":") || offset.length() <= 2
             ? offset.split(":")
@@ -138,7 +139,7 @@ final class DateTimeParser {
       }
       seconds = seconds * 60 + value;
     }
-    setZone(ZoneOffset.ofTotalSeconds(sign.equals("-") ? -seconds : seconds));
+    return ZoneOffset.ofTotalSeconds(sign.equals("-") ? -seconds : seconds);
   }
 
   private void readWord(String word) {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class TimeZones {
   private static final Pattern POSIX_ZONE =
       Pattern.compile("(?:[a-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d\\d))?(?::(\\d\\d))?");
+  private static final Pattern NUMERIC_OFFSET =
+      Pattern.compile("([+-]?)(\\d{1,6}(?::\\d\\d){0,2})");
   private static final String ABBREVIATIONS =
       "z=+00 zulu=+00 ut=+00 utc=+00 gmt=+00 wet=+00 bst=+01 cet=+01 met=+01 cest=+02 mest=+02"
           + " eet=+02 eest=+03 sast=+02 pkt=+05 ict=+07 hkt=+08 sgt=+08 awst=+08 jst=+09"
@@ -57,6 +59,22 @@ public final class TimeZones {
    */
   public static ZoneId parseZoneArgument(String name) {
     return requireZone(findZone(name, true), name);
+  }
+
+  /**
+   * Like {@link #parseZoneArgument}, but a number needs a sign, and is east of Greenwich if it is
+   * positive, as in a timestamp.
+   */
+  public static ZoneId parseOffsetOrZone(String name) {
+    Matcher offset = NUMERIC_OFFSET.matcher(name.strip());
+    if (!offset.matches()) {
+      return parseZoneArgument(name);
+    } else if (offset.group(1).isEmpty()) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the numeric time zone \"%s\" must start with + or -".formatted(name));
+    }
+    return DateTimeParser.parseOffset(offset.group(1), offset.group(2), name);
   }
 
   private static ZoneId requireZone(@Nullable ZoneId zone, String name) {

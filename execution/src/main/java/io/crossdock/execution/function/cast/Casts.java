@@ -447,7 +447,7 @@ public final class Casts {
             ValueText.appendParsed(input.getData(), start, length, zone, result);
           }
         } catch (QueryException failure) {
-          if (!isLenient || !failure.getSqlState().isDataError()) {
+          if (!isLenient || !failure.getSqlState().isRefusalOfValue()) {
             throw failure;
           }
           result.resize(i);

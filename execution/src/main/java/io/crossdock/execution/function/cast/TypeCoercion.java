@@ -10,7 +10,9 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.NumberText;
+import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -158,26 +160,81 @@ public final class TypeCoercion {
   }
 
   /**
-   * Returns the common type of {@code expressions}. If it is NUMERIC, each literal contributes the
-   * digits of its value, so that none is rounded and no operand is widened needlessly.
+   * Returns the common type of {@code expressions}. If it is or contains NUMERIC, each literal
+   * contributes the digits of its value, so that none is rounded and no operand is widened
+   * needlessly.
    */
   public static DataType deriveCommonType(List<Expression> expressions) {
     DataType common = getCommonType(expressions.stream().map(Expression::type).toList());
-    return common.kind() != TypeKind.NUMERIC
-        ? common
-        : getCommonType(
-            expressions.stream().map(operand -> requireNonNull(findNumericType(operand))).toList());
+    if (common.kind() == TypeKind.NUMERIC) {
+      return getCommonType(
+          expressions.stream().map(operand -> requireNonNull(findNumericType(operand))).toList());
+    }
+    return containsNumeric(common)
+        ? getCommonType(
+            expressions.stream().map(operand -> inferOperandType(operand, common)).toList())
+        : common;
   }
 
   /**
-   * Like {@link #deriveCommonType}, but numbers of different scales each keep theirs. A literal
-   * beside a column still takes the column's scale, so that {@code 0} does not make it
-   * unconstrained.
+   * Returns the type of {@code operand} beside others of the type {@code contextType}. An untyped
+   * literal takes that type, except for a precision or scale that would change its numbers.
    */
-  public static DataType deriveScalePreservingType(List<Expression> expressions) {
+  public static DataType inferOperandType(Expression operand, DataType contextType) {
+    if (operand.type().kind() != TypeKind.UNKNOWN) {
+      return operand.type();
+    }
+    String text = CallSite.findConstantText(operand);
+    if (text == null || !containsNumeric(contextType)) {
+      return contextType;
+    } else if (contextType.kind() == TypeKind.NUMERIC) {
+      return requireNonNull(findNumericType(operand));
+    }
+    DataType unconstrained = removePrecisions(contextType);
+    try {
+      return normalizeText(text, contextType).equals(normalizeText(text, unconstrained))
+          ? contextType
+          : unconstrained;
+    } catch (QueryException _) {
+      // If the text is no value of this type either, its conversion reports the error.
+      return unconstrained;
+    }
+  }
+
+  public static boolean containsNumeric(DataType type) {
+    return type.containsType(component -> component.kind() == TypeKind.NUMERIC);
+  }
+
+  private static String normalizeText(String text, DataType type) {
+    return ValueText.format(type, ValueText.parse(type, text, ZoneOffset.UTC), ZoneOffset.UTC);
+  }
+
+  private static DataType removePrecisions(DataType type) {
+    if (!type.isNested()) {
+      return type.kind() == TypeKind.NUMERIC ? DataType.NUMERIC : type;
+    }
+    return new DataType(
+        type.kind(),
+        0,
+        0,
+        type.fields().stream()
+            .map(field -> new DataType.Field(field.name(), removePrecisions(field.type())))
+            .toList());
+  }
+
+  /**
+   * Like {@link #deriveCommonType}, but numbers of different scales each keep theirs.
+   *
+   * @param includesLiterals false if a literal may take the scale of a column beside it, because
+   *     the statement does not show that scale
+   */
+  public static DataType deriveScalePreservingType(
+      List<Expression> expressions, boolean includesLiterals) {
     boolean areAllLiterals = expressions.stream().allMatch(Expression.Literal.class::isInstance);
     DataType common = deriveCommonType(expressions);
-    return hasMixedScales(expressions, common, areAllLiterals) ? DataType.NUMERIC : common;
+    return hasMixedScales(expressions, common, includesLiterals || areAllLiterals)
+        ? DataType.NUMERIC
+        : common;
   }
 
   /**

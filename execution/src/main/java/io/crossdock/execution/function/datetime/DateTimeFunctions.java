@@ -143,7 +143,7 @@ public final class DateTimeFunctions {
             mapToInteger(row ->
                 TimeZones.toUtc(
                     row.getCount() == 7
-                        ? TimeZones.parseZoneArgument(row.getString(6))
+                        ? TimeZones.parseOffsetOrZone(row.getString(6))
                         : row.getZone(),
                     Dates.toTimestamp(makeDate(row), makeTime(row, 3)))));
     table

@@ -138,6 +138,18 @@ public final class Signature {
         common = mergeElementTypes(common, type.getElementType());
       }
     }
+    for (int i = 0;
+        i < arguments.size() && common != null && TypeCoercion.containsNumeric(common);
+        i++) {
+      Expression argument = arguments.get(i);
+      if (argument.type().kind() != TypeKind.UNKNOWN) {
+        continue;
+      } else if (getParameter(i).equals("anyelement")) {
+        common = mergeElementTypes(common, TypeCoercion.inferOperandType(argument, common));
+      } else if (getParameter(i).equals("anyarray")) {
+        common = TypeCoercion.inferOperandType(argument, DataType.ofArray(common)).getElementType();
+      }
+    }
     return DataType.UNKNOWN.equals(common) ? DataType.TEXT : common;
   }
 
