@@ -142,11 +142,10 @@ public final class Signature {
         i < arguments.size() && common != null && TypeCoercion.containsNumeric(common);
         i++) {
       Expression argument = arguments.get(i);
-      if (argument.type().kind() != TypeKind.UNKNOWN) {
-        continue;
-      } else if (getParameter(i).equals("anyelement")) {
+      boolean isUntyped = argument.type().kind() == TypeKind.UNKNOWN;
+      if (isUntyped && getParameter(i).equals("anyelement")) {
         common = mergeElementTypes(common, TypeCoercion.inferOperandType(argument, common));
-      } else if (getParameter(i).equals("anyarray")) {
+      } else if (isUntyped && getParameter(i).equals("anyarray")) {
         common = TypeCoercion.inferOperandType(argument, DataType.ofArray(common)).getElementType();
       }
     }
