@@ -5,13 +5,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.hash.Hashing;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileStream;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.iceberg.ManifestFile;
@@ -124,8 +122,7 @@ final class MetadataIntegrity {
         || manifest.deletedFilesCount() == null) {
       return false;
     }
-    try (DataFileStream<Object> blocks =
-        new DataFileStream<>(new ByteArrayInputStream(bytes), new GenericDatumReader<>())) {
+    try (DataFileStream<?> blocks = AvroFiles.openRecords(bytes)) {
       long entryCount = 0;
       while (blocks.hasNext()) {
         entryCount += blocks.getBlockCount();

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,7 +18,6 @@ import java.util.stream.Collectors;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.TableMetadata;
@@ -63,7 +61,7 @@ public enum TableFileKind {
           .forEach(point -> references.put(point.metadataLocation(), METADATA));
       return references;
     }
-    try (DataFileStream<GenericRecord> entries = openAvro(content)) {
+    try (DataFileStream<GenericRecord> entries = AvroFiles.openRecords(content)) {
       for (GenericRecord entry : entries) {
         if (this == MANIFEST_LIST) {
           references.put(entry.get("manifest_path").toString(), MANIFEST);
@@ -170,7 +168,7 @@ public enum TableFileKind {
 
   private static byte[] editAvro(byte[] content, Consumer<GenericRecord> edit) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    try (DataFileStream<GenericRecord> entries = openAvro(content);
+    try (DataFileStream<GenericRecord> entries = AvroFiles.openRecords(content);
         DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
       entries.getMetaKeys().stream()
           .filter(key -> !DataFileWriter.isReservedMeta(key))
@@ -184,9 +182,5 @@ public enum TableFileKind {
       }
     }
     return MetadataIntegrity.addAvroChecksum(output.toByteArray());
-  }
-
-  private static DataFileStream<GenericRecord> openAvro(byte[] content) throws IOException {
-    return new DataFileStream<>(new ByteArrayInputStream(content), new GenericDatumReader<>());
   }
 }
