@@ -32,7 +32,7 @@ A rewritten `metadata.json` loses the checksum in its name until the table's nex
 ## Filling the log
 
 Each master could write the same Raft snapshot to its disk. A master that later loses its disk would then restore the old catalog again, and one without the option would skip its part of the copy.
-Instead the leader logs the manifest's name, copies, and commits the catalog in one entry, which limits the catalog to a sixteenth of its heap.
+Instead the leader logs the manifest's name, copies, and commits the catalog. One entry was [too small](bugs/backup-of-full-catalog-does-not-restore.md) for that.
 The backup's masters are restored as fenced, so that the ordinary recovery adopts their jobs and drops their temporary tables.
 The first restore by `cluster start` locked its user out, because it kept the admin's old password. The admin now gets the configured one.
 

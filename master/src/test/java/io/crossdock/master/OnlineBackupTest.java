@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.crossdock.master.session.Session;
 import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.ClusterVersion;
+import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.TestConfigs;
@@ -124,18 +126,7 @@ class OnlineBackupTest {
     Path manifest = manifests.get(manifests.size() / 2);
 
     flipBitInManifestLists();
-    MasterConfig config =
-        TestConfigs.buildConfig(
-            "master-1",
-            TestConfigs.allocateAddresses(List.of("master-1")),
-            directory.resolve("restored"),
-            MasterConfig.StartupMode.CREATE_CLUSTER);
-    try (MasterServer master =
-        MasterServer.start(
-            config, MasterOptions.DEFAULT.withRestoreLocation(manifest.toString()))) {
-      assertThat(master.getFailureFuture().get()).hasMessageContaining(".avro is damaged");
-      assertThat(master.isReady()).isFalse();
-    }
+    failRestore(manifest);
     flipBitInManifestLists();
     try (InProcessCluster cluster = restoreCluster("restored", manifest, 1);
         Session session = cluster.openSession("master-1")) {
@@ -214,11 +205,105 @@ class OnlineBackupTest {
     }
   }
 
+  @Test
+  void refusesTheLocationOfAnAbandonedHistory() throws Exception {
+    Path original = directory.resolve("original");
+    try (InProcessCluster cluster = new InProcessCluster(original, 1, 1)) {
+      try (Session session = cluster.openSession("master-1")) {
+        runSql(session, "CREATE TABLE t AS SELECT 1 AS id");
+        writeBackup(session);
+      }
+      cluster.close();
+      copyDirectory(original, directory.resolve("copy"));
+      cluster.restartNodes();
+      try (Session session = cluster.openSession("master-1")) {
+        assertThat(writeBackup(session)).contains("copied 0 of");
+      }
+      long abandonedIndex = cluster.getLog("master-1").readSnapshot().getIndex();
+      cluster.close();
+      Files.move(original, directory.resolve("abandoned"));
+      Files.move(directory.resolve("copy"), original);
+      cluster.restartNodes();
+      try (Session session = cluster.openSession("master-1")) {
+        while (cluster.getLog("master-1").readSnapshot().getIndex() <= abandonedIndex) {
+          assertSqlState(session, formatBackup(), "55006");
+        }
+        assertSqlState(session, formatBackup(), "55006");
+        runSql(session, "BACKUP TO '%s'".formatted(directory.resolve("other")));
+      }
+    }
+  }
+
+  @Test
+  void comparesTheFilesOfAManifestWithoutAHistory() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("original"), 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      Keyspace<ClusterVersion> versions = new Keyspace<>("cluster_version", ClusterVersion.class);
+      cluster
+          .getLog("master-1")
+          .update(transaction -> transaction.put(versions, "version", new ClusterVersion(4)));
+      runSql(session, "CREATE TABLE t AS SELECT 1 AS id");
+      writeBackup(session);
+      assertThat(writeBackup(session)).contains("copied 0 of");
+      flipBit(listFiles("original/warehouse", "\\.parquet").getFirst());
+
+      assertSqlState(session, formatBackup(), "55006");
+    }
+  }
+
+  @Test
+  void repeatedRestoreTakesTheNamedManifestAndDeletesTheFilesOfTheOther() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("original"), 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      runSql(session, "CREATE TABLE orders AS SELECT 1 AS id");
+      writeBackup(session);
+      runSql(session, "DROP TABLE orders; CREATE TABLE labels AS SELECT 2 AS id");
+      writeBackup(session);
+    }
+    flipBitInManifestLists();
+    failRestore(directory.resolve("backup"));
+    flipBitInManifestLists();
+    Files.move(directory.resolve("backup"), directory.resolve("moved"));
+
+    try (InProcessCluster cluster =
+            restoreCluster("restored", listFiles("moved", "\\.backup").getFirst(), 1);
+        Session session = cluster.openSession("master-1")) {
+      assertThat(runSql(session, "TABLE orders")).containsExactly("1");
+      assertThat(cluster.countDataFiles()).isOne();
+    }
+  }
+
+  private void failRestore(Path backup) throws Exception {
+    MasterConfig config =
+        TestConfigs.buildConfig(
+            "master-1",
+            TestConfigs.allocateAddresses(List.of("master-1")),
+            directory.resolve("restored"),
+            MasterConfig.StartupMode.CREATE_CLUSTER);
+    try (MasterServer master =
+        MasterServer.start(config, MasterOptions.DEFAULT.withRestoreLocation(backup.toString()))) {
+      assertThat(master.getFailureFuture().get()).hasMessageContaining(".avro is damaged");
+      assertThat(master.isReady()).isFalse();
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
+  }
+
+  private static void flipBit(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+
   private void flipBitInManifestLists() throws IOException {
     for (Path file : listFiles("backup", "snap-.*\\.avro")) {
-      byte[] bytes = Files.readAllBytes(file);
-      bytes[bytes.length / 2] ^= 1;
-      Files.write(file, bytes);
+      flipBit(file);
     }
   }
 

@@ -147,7 +147,12 @@ public final class MetadataTransaction implements MetadataView {
   }
 
   public void remove(Keyspace<?> keyspace, String key) {
-    writes.put(new Key(keyspace.name(), key), Optional.empty());
+    removeEncoded(keyspace.name(), key);
+  }
+
+  /** Like {@link #remove}, for a keyspace whose value type is unknown. */
+  public void removeEncoded(String keyspaceName, String key) {
+    writes.put(new Key(keyspaceName, key), Optional.empty());
   }
 
   public boolean hasWrites() {

@@ -10,6 +10,7 @@ import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -115,6 +116,38 @@ class BackupTest {
             .allMatch(location -> location.contains("online-restore"));
       }
       fixture.assertRows(query, "3|121|242|121");
+    }
+  }
+
+  @Test
+  void restoresAFullCatalog(@TempDir Path backupDirectory) throws Exception {
+    String memoryOption = "--master-memory=256MB";
+    int viewCount = 0;
+    try (TestCluster cluster =
+        TestCluster.start("full-catalog", "--masters=1", "--workers=1", memoryOption)) {
+      for (int textLength = 200_000; textLength > 0; textLength /= 10) {
+        try {
+          while (true) {
+            cluster.executeSql(
+                "CREATE VIEW report_%d AS SELECT '%s' AS note"
+                    .formatted(viewCount, "x".repeat(textLength)));
+            viewCount++;
+          }
+        } catch (SQLException failure) {
+          assertThat(failure.getSQLState()).isEqualTo("53000");
+        }
+      }
+      cluster.executeSql("BACKUP TO '%s'".formatted(backupDirectory));
+    }
+    try (TestCluster restored =
+        TestCluster.start(
+            "full-restore",
+            "--masters=1",
+            "--workers=1",
+            memoryOption,
+            "--restore-from=" + backupDirectory)) {
+      assertThat(restored.queryRows("SELECT count(*) FROM pg_views WHERE viewname LIKE 'report%'"))
+          .containsExactly(Integer.toString(viewCount));
     }
   }
 

@@ -2,6 +2,7 @@ package io.crossdock.metastore.backup;
 
 import io.crossdock.catalog.TableFileKind;
 import io.crossdock.metadata.ClusterId;
+import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.storage.BlobInfo;
@@ -14,8 +15,10 @@ import java.io.InputStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -43,6 +46,16 @@ record BackupManifest(
    */
   record CopiedFile(String path, TableFileKind kind, long sizeBytes, long checksum) {}
 
+  <V> Map<String, V> decodeEntries(Keyspace<V> keyspace) {
+    return keyspaces.stream()
+        .filter(stored -> stored.name().equals(keyspace.name()))
+        .flatMap(stored -> stored.entries().stream())
+        .collect(
+            Collectors.toMap(
+                MetadataSnapshot.StoredEntry::key,
+                entry -> keyspace.decoder().apply(entry.value())));
+  }
+
   /** A comment can resemble a location. */
   static boolean hasLocations(MetadataSnapshot.StoredKeyspace keyspace) {
     return !keyspace.name().equals("comments");
@@ -68,6 +81,14 @@ record BackupManifest(
   static String buildLocation(String backupLocation, long logIndex) {
     return String.format(
         Locale.ROOT, "%s%018d.backup", getManifestDirectory(backupLocation), logIndex);
+  }
+
+  static String getFileName(String manifestLocation) {
+    return manifestLocation.substring(manifestLocation.lastIndexOf('/') + 1);
+  }
+
+  static long parseLogIndex(String manifestLocation) {
+    return Long.parseLong(getFileName(manifestLocation).replace(".backup", ""));
   }
 
   /** Returns {@code location} if it names a manifest, and otherwise the latest one below it. */

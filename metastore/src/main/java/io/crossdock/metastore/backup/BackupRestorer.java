@@ -20,9 +20,13 @@ import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,15 +34,29 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fills a new cluster from a backup. The leader logs the chosen manifest, copies its files into the
- * warehouse and then commits all metadata in one entry. After a failure, the next leader repeats
- * the copy.
+ * warehouse and then commits the metadata, with the roles last. After a failure, the next leader
+ * repeats both.
  */
 public final class BackupRestorer {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupRestorer.class);
   private static final Keyspace<Restore> KEYSPACE = new Keyspace<>("restore", Restore.class);
   private static final String KEY = "restore";
 
+  /** A whole catalog can exceed the limit of one metadata change. */
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** The last entry has these keyspaces. The cluster starts once it has a role. */
+  private static final Set<String> FINAL_KEYSPACES =
+      Set.of(Role.KEYSPACE.name(), "cluster_version");
+
   record Restore(String manifestLocation) {}
+
+  private interface EntryChange {
+    void applyTo(
+        MetadataTransaction transaction,
+        MetadataSnapshot.StoredKeyspace keyspace,
+        MetadataSnapshot.StoredEntry entry);
+  }
 
   private final MasterConfig config;
   private final MetadataLog log;
@@ -75,17 +93,20 @@ public final class BackupRestorer {
     if (!log.isLeader()) {
       return false;
     }
-    if (!hasStarted) {
-      checkCompatibility(BackupManifest.readFrom(blobStore, latest));
+    BackupManifest manifest = BackupManifest.readFrom(blobStore, latest);
+    checkCompatibility(manifest);
+    Optional<Restore> earlier = snapshot.get(KEYSPACE, KEY);
+    Restore restore = new Restore(latest);
+    if (earlier.isPresent()) {
+      cleanUpAttempt(earlier.get(), restore);
     }
-    restoreManifest(
-        log.updateAndGet(transaction -> {
-          checkState(!hasCatalog(transaction), "another master has created the catalog");
-          Restore restore = transaction.get(KEYSPACE, KEY).orElse(new Restore(latest));
-          transaction.put(KEYSPACE, KEY, restore);
-          return restore.manifestLocation();
-        }),
-        hasStarted);
+    log.update(transaction -> {
+      checkState(!hasCatalog(transaction), "another master has created the catalog");
+      checkState(
+          transaction.get(KEYSPACE, KEY).equals(earlier), "another master has started a restore");
+      transaction.put(KEYSPACE, KEY, restore);
+    });
+    restoreManifest(restore, manifest);
     return true;
   }
 
@@ -105,34 +126,62 @@ public final class BackupRestorer {
               .formatted(manifest.clusterVersion(), VersionRange.SUPPORTED));
     }
     SecretCipher cipher = new SecretCipher(config.nodeSecret());
-    List<String> ciphertexts =
-        manifest.keyspaces().stream()
-            .filter(keyspace -> keyspace.name().equals(Secret.KEYSPACE.name()))
-            .flatMap(keyspace -> keyspace.entries().stream())
-            .map(entry -> RecordCodec.decode(entry.value(), Secret.class).ciphertext())
-            .toList();
-    if (!ciphertexts.stream().allMatch(cipher::canDecrypt)) {
+    if (!manifest.decodeEntries(Secret.KEYSPACE).values().stream()
+        .allMatch(secret -> cipher.canDecrypt(secret.ciphertext()))) {
       LOGGER.warn(
           "The backup has secrets under another node secret. Their streams wait until ALTER SECRET sets them again");
     }
   }
 
-  private void restoreManifest(String manifestLocation, boolean isRepeated) throws IOException {
-    BackupManifest manifest = BackupManifest.readFrom(blobStore, manifestLocation);
-    LOGGER.info("Restoring {} with {} files", manifestLocation, manifest.files().size());
-    if (isRepeated) {
-      // The unfinished copies have rows, which no erasure would find.
-      FileCopies.runConcurrently(
-          manifest.files().stream()
-              .map(file -> file.path().replaceFirst("/.*", ""))
-              .distinct()
-              .toList(),
-          directory -> blobStore.abortUploads(config.resolveInWarehouse(directory)));
+  /** The files of an interrupted attempt have rows, which no erasure would find. */
+  private void cleanUpAttempt(Restore earlier, Restore next) throws IOException {
+    BackupManifest manifest = readEarlierManifest(earlier, next);
+    FileCopies.runConcurrently(
+        manifest.files().stream()
+            .map(file -> file.path().replaceFirst("/.*", ""))
+            .distinct()
+            .toList(),
+        directory -> blobStore.abortUploads(config.resolveInWarehouse(directory)));
+    if (earlier.equals(next)) {
+      return;
     }
+    commitInBatches(
+        earlier,
+        manifest,
+        (transaction, keyspace, entry) -> transaction.removeEncoded(keyspace.name(), entry.key()));
+    FileCopies.runConcurrently(
+        manifest.files(),
+        file -> {
+          checkLeadership();
+          blobStore.delete(getTarget(file.path()));
+        });
+  }
+
+  private BackupManifest readEarlierManifest(Restore earlier, Restore next) throws IOException {
+    String movedLocation =
+        next.manifestLocation()
+            .replaceFirst("[^/]*$", BackupManifest.getFileName(earlier.manifestLocation()));
+    for (String location : List.of(earlier.manifestLocation(), movedLocation)) {
+      if (blobStore.findInfo(location).isPresent()) {
+        return BackupManifest.readFrom(blobStore, location);
+      }
+    }
+    throw new IOException(
+        "an interrupted restore used %s, which is missing; start with empty data directories and an unused warehouse"
+            .formatted(earlier.manifestLocation()));
+  }
+
+  private String getTarget(String path) {
+    return config.resolveInWarehouse(TableFileKind.getCopyName(path));
+  }
+
+  private void restoreManifest(Restore restore, BackupManifest manifest) throws IOException {
+    String manifestLocation = restore.manifestLocation();
+    LOGGER.info("Restoring {} with {} files", manifestLocation, manifest.files().size());
     UnaryOperator<String> relocation =
         location ->
             BackupManifest.findPath(manifest.roots(), location)
-                .map(path -> config.resolveInWarehouse(TableFileKind.getCopyName(path)))
+                .map(this::getTarget)
                 .orElse(location);
     Map<String, Long> sizesByLocation = new ConcurrentHashMap<>();
     for (TableFileKind kind : TableFileKind.values()) {
@@ -145,58 +194,83 @@ public final class BackupRestorer {
                   relocation,
                   sizesByLocation));
     }
-    log.update(transaction -> {
-      if (!hasCatalog(transaction)) {
-        manifest
-            .keyspaces()
-            .forEach(keyspace -> restoreKeyspace(keyspace, relocation, transaction));
-        resetAdminPassword(transaction);
-      }
-    });
+    EntryChange insertion =
+        (transaction, keyspace, entry) ->
+            transaction.putEncoded(
+                keyspace.name(), entry.key(), convertValue(keyspace, entry, relocation));
+    commitInBatches(restore, manifest, insertion);
+    commitStep(
+        restore,
+        transaction ->
+            manifest.keyspaces().stream()
+                .filter(keyspace -> FINAL_KEYSPACES.contains(keyspace.name()))
+                .forEach(keyspace ->
+                    keyspace
+                        .entries()
+                        .forEach(entry -> insertion.applyTo(transaction, keyspace, entry))));
     LOGGER.info("Restored {}", manifestLocation);
   }
 
-  /** The admin of every new cluster starts with the configured password. */
-  private void resetAdminPassword(MetadataTransaction transaction) {
-    transaction
-        .get(Role.KEYSPACE, config.adminUser())
-        .filter(Role::isSuperuser)
-        .ifPresent(admin ->
-            transaction.put(
-                Role.KEYSPACE,
-                admin.name(),
-                new Role(
-                    admin.id(),
-                    admin.name(),
-                    true,
-                    admin.canLogin(),
-                    ScramVerifier.fromPassword(config.adminPassword()),
-                    admin.groupNames())));
-  }
-
-  private static void restoreKeyspace(
-      MetadataSnapshot.StoredKeyspace keyspace,
-      UnaryOperator<String> relocation,
-      MetadataTransaction transaction) {
-    for (MetadataSnapshot.StoredEntry entry : keyspace.entries()) {
-      if (keyspace.name().equals(MasterRegistration.KEYSPACE.name())) {
-        // The new masters then adopt or abort what these owned, as after a crash.
-        MasterRegistration master = RecordCodec.decode(entry.value(), MasterRegistration.class);
-        transaction.put(
-            MasterRegistration.KEYSPACE,
-            entry.key(),
-            new MasterRegistration(master.name(), master.incarnation(), false));
-      } else if (keyspace.name().equals(Role.KEYSPACE.name())) {
-        transaction.put(Role.KEYSPACE, entry.key(), Role.KEYSPACE.decoder().apply(entry.value()));
-      } else {
-        transaction.putEncoded(
-            keyspace.name(),
-            entry.key(),
-            BackupManifest.hasLocations(keyspace)
-                ? RecordCodec.replaceStrings(entry.value(), relocation)
-                : entry.value());
+  /** Applies {@code change} to each entry of {@code manifest} outside the final keyspaces. */
+  private void commitInBatches(Restore restore, BackupManifest manifest, EntryChange change) {
+    List<Consumer<MetadataTransaction>> batch = new ArrayList<>();
+    Consumer<MetadataTransaction> step =
+        transaction -> batch.forEach(update -> update.accept(transaction));
+    long batchBytes = 0;
+    for (MetadataSnapshot.StoredKeyspace keyspace : manifest.keyspaces()) {
+      if (FINAL_KEYSPACES.contains(keyspace.name())) {
+        continue;
+      }
+      for (MetadataSnapshot.StoredEntry entry : keyspace.entries()) {
+        long entryBytes = (long) entry.key().length() + entry.value().length;
+        if (batchBytes + entryBytes > MAX_BATCH_BYTES) {
+          commitStep(restore, step);
+          batch.clear();
+          batchBytes = 0;
+        }
+        batch.add(transaction -> change.applyTo(transaction, keyspace, entry));
+        batchBytes += entryBytes;
       }
     }
+    commitStep(restore, step);
+  }
+
+  private void commitStep(Restore restore, Consumer<MetadataTransaction> step) {
+    log.update(transaction -> {
+      checkState(
+          !hasCatalog(transaction) && transaction.get(KEYSPACE, KEY).equals(Optional.of(restore)),
+          "another master has continued the restore");
+      step.accept(transaction);
+    });
+  }
+
+  private byte[] convertValue(
+      MetadataSnapshot.StoredKeyspace keyspace,
+      MetadataSnapshot.StoredEntry entry,
+      UnaryOperator<String> relocation) {
+    if (keyspace.name().equals(MasterRegistration.KEYSPACE.name())) {
+      // The new masters then adopt or abort what these owned, as after a crash.
+      MasterRegistration master = RecordCodec.decode(entry.value(), MasterRegistration.class);
+      return RecordCodec.encode(new MasterRegistration(master.name(), master.incarnation(), false));
+    } else if (keyspace.name().equals(Role.KEYSPACE.name())) {
+      return RecordCodec.encode(resetAdminPassword(Role.KEYSPACE.decoder().apply(entry.value())));
+    }
+    return BackupManifest.hasLocations(keyspace)
+        ? RecordCodec.replaceStrings(entry.value(), relocation)
+        : entry.value();
+  }
+
+  /** The admin of every new cluster starts with the configured password. */
+  private Role resetAdminPassword(Role role) {
+    return role.name().equals(config.adminUser()) && role.isSuperuser()
+        ? new Role(
+            role.id(),
+            role.name(),
+            true,
+            role.canLogin(),
+            ScramVerifier.fromPassword(config.adminPassword()),
+            role.groupNames())
+        : role;
   }
 
   private void restoreFile(
@@ -205,7 +279,7 @@ public final class BackupRestorer {
       UnaryOperator<String> relocation,
       Map<String, Long> sizesByLocation)
       throws IOException {
-    String target = config.resolveInWarehouse(TableFileKind.getCopyName(file.path()));
+    String target = getTarget(file.path());
     boolean isPlan = BackupManifest.isStoredPlan(file.path());
     boolean hasLocations = isPlan || file.kind() != TableFileKind.DATA;
     ByteArrayOutputStream content = new ByteArrayOutputStream();

@@ -18,6 +18,7 @@ import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.ReplacedTables;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.rpc.RecordCodec;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
@@ -25,6 +26,7 @@ import io.crossdock.storage.BlobWriter;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -76,6 +78,9 @@ public final class BackupWriter {
   private final Map<String, CopiedFile> earlierFiles = new HashMap<>();
   private final Map<String, CopiedFile> files = new ConcurrentHashMap<>();
 
+  /** Whether {@link #earlierFiles} can be of another history, and have other contents. */
+  private boolean verifiesEarlierFiles;
+
   private BackupWriter(
       BlobStore blobStore, Cancellation cancellation, List<String> roots, String manifestLocation) {
     this.blobStore = blobStore;
@@ -103,6 +108,11 @@ public final class BackupWriter {
         log.readSnapshot().get(MasterRegistration.KEYSPACE, config.name()).orElseThrow();
     String pinKey = DurablePin.generateKey(master);
     try (SnapshotPins.Pin _ = pins.acquirePin()) {
+      log.update(transaction -> {
+        if (ClusterVersion.getVersion(transaction) >= VersionRange.VERSION_5) {
+          BackupSeries.recordBackup(transaction, master);
+        }
+      });
       MetadataSnapshot snapshot =
           log.updateAndGet(transaction -> {
             // These versions can already be garbage, and their jobs can release them during the
@@ -119,6 +129,11 @@ public final class BackupWriter {
               cancellation,
               listRoots(snapshot, config),
               BackupManifest.buildLocation(location, snapshot.getIndex()));
+      Optional<String> earlierLocation = BackupManifest.findLatest(blobStore, location);
+      if (earlierLocation.isPresent()) {
+        // A concurrent backup can have a later snapshot than this one.
+        writer.loadEarlierFiles(earlierLocation.get(), log.readSnapshot());
+      }
       BackupManifest manifest = writer.copySnapshot(location, snapshot);
       if (!MasterRegistration.isCurrent(log.readSnapshot(), master.name(), master.incarnation())) {
         throw new QueryException(
@@ -165,7 +180,6 @@ public final class BackupWriter {
       Files.setPosixFilePermissions(
           Files.createDirectories(Path.of(location)), PosixFilePermissions.fromString("rwx------"));
     }
-    loadEarlierFiles(location, clusterId);
     Map<String, TableFileKind> currentVersions = new HashMap<>();
     snapshot.list(Relations.KEYSPACE).values().stream()
         .flatMap(relation -> Stream.ofNullable(relation.metadataLocation()))
@@ -192,18 +206,20 @@ public final class BackupWriter {
         List.copyOf(files.values()));
   }
 
-  private void loadEarlierFiles(String location, ClusterId clusterId) throws IOException {
-    Optional<String> latest = BackupManifest.findLatest(blobStore, location);
-    if (latest.isEmpty()) {
-      return;
-    }
-    BackupManifest earlier = BackupManifest.readFrom(blobStore, latest.get());
-    if (!earlier.clusterId().equals(clusterId)) {
+  private void loadEarlierFiles(String earlierLocation, MetadataSnapshot snapshot)
+      throws IOException {
+    BackupManifest earlier = BackupManifest.readFrom(blobStore, earlierLocation);
+    if (!earlier.clusterId().equals(ClusterId.findId(snapshot).orElseThrow())) {
       throw new QueryException(
           SqlState.OBJECT_IN_USE,
-          "%s has the backups of another cluster; a restored cluster needs a new location too"
-              .formatted(location));
+          "%s is a backup of another cluster; a restored cluster needs a new location too"
+              .formatted(earlierLocation));
     }
+    if (BackupManifest.parseLogIndex(earlierLocation) > snapshot.getIndex()
+        || !BackupSeries.containsBackups(snapshot, earlier)) {
+      throw createHistoryConflict(earlierLocation);
+    }
+    verifiesEarlierFiles = earlier.decodeEntries(BackupSeries.KEYSPACE).isEmpty();
     Map<String, Long> storedSizes =
         blobStore.list(fileDirectory).stream()
             .collect(Collectors.toMap(BlobInfo::location, BlobInfo::sizeBytes));
@@ -211,6 +227,28 @@ public final class BackupWriter {
         .filter(
             file -> storedSizes.getOrDefault(fileDirectory + file.path(), -1L) == file.sizeBytes())
         .forEach(file -> earlierFiles.put(file.path(), file));
+  }
+
+  private static QueryException createHistoryConflict(String location) {
+    return new QueryException(
+        SqlState.OBJECT_IN_USE,
+        "%s is not from this cluster's history; a cluster that was put back to an earlier state needs a new backup location"
+            .formatted(location));
+  }
+
+  private void verifyEarlierFile(CopiedFile earlier) throws IOException {
+    FileCopies.transferFile(
+        blobStore,
+        roots.getFirst(),
+        earlier.path(),
+        earlier.kind(),
+        OutputStream.nullOutputStream(),
+        cancellation::throwIfCancelled,
+        current -> {
+          if (!current.equals(earlier)) {
+            throw createHistoryConflict(fileDirectory + earlier.path());
+          }
+        });
   }
 
   /**
@@ -271,6 +309,9 @@ public final class BackupWriter {
             });
       }
     } else {
+      if (visited == null && verifiesEarlierFiles) {
+        verifyEarlierFile(file);
+      }
       files.put(path, new CopiedFile(path, kind, file.sizeBytes(), file.checksum()));
     }
     if (BackupManifest.isStoredPlan(path)) {
