@@ -1,11 +1,13 @@
 package io.crossdock.catalog;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.QueryException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -102,18 +104,26 @@ public final class ExternalDefinition {
     return metadata.schema().columns().stream().map(NestedField::name).toList();
   }
 
-  /** Like {@link TableStore#createTable}, but with the table UUID that the client expects. */
-  public String writeEmptyTable(TableStore store, String rootDirectory) {
+  /**
+   * Like {@link TableStore#createTable}, but with the table UUID that the client expects.
+   *
+   * @param replaced has the same UUID, so the requests of its clients must fail on the schema id
+   */
+  public String writeEmptyTable(
+      TableStore store, String rootDirectory, @Nullable ExternalDefinition replaced) {
     TableMetadata created =
         TableOptions.createMetadata(
             rootDirectory,
             metadata.schema().columns().stream().map(ExternalDefinition::toNewColumn).toList(),
             computeChangedOptions(null));
-    return new StagedTable(
-            store.getMetadataFiles(),
-            TableMetadata.buildFrom(created)
-                .assignUUID(Objects.requireNonNullElse(metadata.uuid(), created.uuid()))
-                .build())
+    ObjectNode root = JsonUtil.parse(TableMetadataParser.toJson(created), ObjectNode.class::cast);
+    root.put("table-uuid", Objects.requireNonNullElse(metadata.uuid(), created.uuid()));
+    if (replaced != null) {
+      int schemaId = Collections.max(replaced.metadata.schemasById().keySet()) + 1;
+      root.put("current-schema-id", schemaId);
+      ((ObjectNode) root.path("schemas").path(0)).put("schema-id", schemaId);
+    }
+    return new StagedTable(store.getMetadataFiles(), TableMetadataParser.fromJson(root))
         .writeMetadata();
   }
 
@@ -130,14 +140,19 @@ public final class ExternalDefinition {
    */
   public void checkSupported(@Nullable ExternalDefinition base) {
     Map<String, String> before = base == null ? Map.of() : base.metadata.properties();
+    Schema baseSchema = base == null ? new Schema() : base.metadata.schema();
+    // A client extends the name mapping with its columns, as SchemaEditor does with the stored one.
+    boolean extendsMapping =
+        before.containsKey(TableProperties.DEFAULT_NAME_MAPPING)
+            && !metadata.schema().sameSchema(baseSchema);
     for (String name : Sets.union(before.keySet(), metadata.properties().keySet())) {
       if (!Objects.equals(before.get(name), metadata.properties().get(name))
           && !STORED_PROPERTIES.contains(name)
+          && !(extendsMapping && name.equals(TableProperties.DEFAULT_NAME_MAPPING))
           && !CLIENT_PROPERTY.matcher(name).matches()) {
         throw QueryException.createUnsupported("changing the table property " + name);
       }
     }
-    Schema baseSchema = base == null ? new Schema() : base.metadata.schema();
     if (!metadata.schema().identifierFieldIds().equals(baseSchema.identifierFieldIds())) {
       throw QueryException.createUnsupported("Iceberg identifier fields");
     }

@@ -2,6 +2,7 @@ package io.crossdock.catalog;
 
 import com.google.common.collect.Sets;
 import io.crossdock.vector.QueryException;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +26,7 @@ public final class ExternalFiles {
   private final TableStore store;
   private final List<DataFile> addedFiles;
   private final Set<String> removedLocations;
+  private final List<Manifest> replacedManifests;
   private final Set<String> stagedLocations = new HashSet<>();
 
   /**
@@ -55,11 +57,17 @@ public final class ExternalFiles {
       newFiles = readDataFiles(newManifests);
       newFiles.keySet().stream().filter(staging::containsFile).forEach(stagedLocations::add);
     }
-    Set<String> oldLocations = readDataFiles(Sets.difference(before, after)).keySet();
+    replacedManifests = List.copyOf(Sets.difference(before, after));
+    Set<String> oldLocations = readDataFiles(replacedManifests).keySet();
     removedLocations = Set.copyOf(Sets.difference(oldLocations, newFiles.keySet()));
     newFiles.keySet().removeAll(oldLocations);
     newFiles.keySet().forEach(staging::checkContainsFile);
     addedFiles = List.copyOf(newFiles.values());
+    for (DataFile file : addedFiles) {
+      if (file.format() != FileFormat.PARQUET) {
+        throw QueryException.createUnsupported("Iceberg data files in the format " + file.format());
+      }
+    }
   }
 
   private void addStagedFile(StagingDirectory staging, String location) {
@@ -67,7 +75,7 @@ public final class ExternalFiles {
     stagedLocations.add(location);
   }
 
-  private static Map<String, DataFile> readDataFiles(Set<Manifest> manifests) {
+  private static Map<String, DataFile> readDataFiles(Collection<Manifest> manifests) {
     List<Manifest> live = manifests.stream().filter(Manifest::hasLiveFiles).toList();
     if (!live.stream().allMatch(Manifest::isDataManifest)) {
       throw QueryException.createUnsupported(
@@ -80,6 +88,18 @@ public final class ExternalFiles {
 
   public boolean hasAddedFiles() {
     return !addedFiles.isEmpty();
+  }
+
+  List<DataFile> getAddedFiles() {
+    return addedFiles;
+  }
+
+  /** Returns whether the client may have removed a file because of missing {@link NullCounts}. */
+  public boolean removesUncountedFile(IcebergTable table) {
+    return NullCounts.findUncountedFiles(
+            table, replacedManifests.stream().filter(Manifest::isDataManifest).toList())
+        .stream()
+        .anyMatch(file -> removedLocations.contains(file.location()));
   }
 
   public long countAddedRows() {
@@ -120,9 +140,6 @@ public final class ExternalFiles {
                 .build());
     AppendFiles append = staged.getTable().newAppend();
     for (DataFile file : addedFiles) {
-      if (file.format() != FileFormat.PARQUET) {
-        throw QueryException.createUnsupported("Iceberg data files in the format " + file.format());
-      }
       append.appendFile(
           SnapshotWriter.createFileBuilder(staged.current().spec(), List.of())
               .withPath(file.location())

@@ -10,9 +10,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.UpdateRequirement;
@@ -107,14 +110,32 @@ public final class ExternalUpdate {
         .anyMatch(UpdateRequirement.AssertTableDoesNotExist.class::isInstance);
   }
 
-  /** Returns whether the request is that of CREATE OR REPLACE TABLE. */
+  /**
+   * Returns whether the request is that of CREATE OR REPLACE TABLE. It removes the main branch only
+   * if the table has a snapshot, but always sets the whole definition, whatever the previous one
+   * is.
+   */
   public boolean replacesTable() {
     return !createsTable()
-        && request.updates().stream().anyMatch(MetadataUpdate.RemoveSnapshotRef.class::isInstance);
+        && (hasUpdate(MetadataUpdate.RemoveSnapshotRef.class)
+            || (hasUpdate(MetadataUpdate.SetCurrentSchema.class)
+                && hasUpdate(MetadataUpdate.SetDefaultPartitionSpec.class)
+                && hasUpdate(MetadataUpdate.SetDefaultSortOrder.class)
+                && request.requirements().stream()
+                    .noneMatch(UpdateRequirement.AssertCurrentSchemaID.class::isInstance)));
+  }
+
+  public boolean addsSnapshot() {
+    return hasUpdate(MetadataUpdate.AddSnapshot.class);
+  }
+
+  private boolean hasUpdate(Class<? extends MetadataUpdate> type) {
+    return request.updates().stream().anyMatch(type::isInstance);
   }
 
   /**
-   * Throws 40001 if {@code table} violates a requirement of the request.
+   * Throws 40001 if {@code table} violates a requirement of the request, or conflicts with its
+   * files.
    *
    * @param table null if {@link #createsTable} holds
    */
@@ -131,6 +152,9 @@ public final class ExternalUpdate {
           request.requirements().forEach(requirement -> requirement.validate(base));
           TableMetadata.Builder builder =
               base == null ? TableMetadata.buildFromEmpty() : TableMetadata.buildFrom(base);
+          if (replacesTable()) {
+            builder.removeRef(SnapshotRef.MAIN_BRANCH);
+          }
           request.updates().forEach(update -> update.applyTo(builder));
           return requireNonNull(builder.build(), "it has no update");
         });
@@ -145,9 +169,34 @@ public final class ExternalUpdate {
               ? "a rollback through the REST catalog; use CALL system.rollback_to_snapshot"
               : "Iceberg snapshots that do not become current");
     }
+    ExternalFiles files = new ExternalFiles(target, parent, addedSnapshots, staging, store);
+    if (table != null) {
+      ExternalConflicts conflicts = new ExternalConflicts(table, store);
+      if (replacesTable()) {
+        conflicts.checkReplacement(addedSnapshots);
+      } else {
+        conflicts.checkSameTable(files.getAddedFiles());
+        conflicts.checkColumnsExist(files.getAddedFiles());
+        if (addedSnapshots.stream().anyMatch(ExternalUpdate::overwritesPartitions)) {
+          files.getAddedFiles().stream()
+              .collect(Collectors.groupingBy(DataFile::specId))
+              .forEach((specId, addedFiles) ->
+                  new PartitionOverwrite(
+                          table,
+                          store.getBlobStore(),
+                          target.spec(specId),
+                          addedFiles,
+                          files.getRemovedLocations())
+                      .checkExactness());
+        }
+      }
+    }
     return new Effect(
-        base == null ? null : new ExternalDefinition(base),
-        new ExternalDefinition(target),
-        new ExternalFiles(target, parent, addedSnapshots, staging, store));
+        base == null ? null : new ExternalDefinition(base), new ExternalDefinition(target), files);
+  }
+
+  private static boolean overwritesPartitions(Snapshot snapshot) {
+    return snapshot.summary() != null
+        && Boolean.parseBoolean(snapshot.summary().get(SnapshotSummary.REPLACE_PARTITIONS_PROP));
   }
 }

@@ -154,7 +154,7 @@ final class FooterComparison {
     return columns;
   }
 
-  private List<ParquetField> applyNameMapping(ParquetFooter footer) {
+  List<ParquetField> applyNameMapping(ParquetFooter footer) {
     return nameMapping.isEmpty()
         ? footer.fields()
         : ParquetField.applyMapping(footer.fields(), nameMapping);

@@ -78,7 +78,7 @@ final class LayoutEditor {
     update.commit();
   }
 
-  private static Optional<PartitionField> findEquivalent(
+  static Optional<PartitionField> findEquivalent(
       List<PartitionField> fields, PartitionField field) {
     return fields.stream()
         .filter(other ->

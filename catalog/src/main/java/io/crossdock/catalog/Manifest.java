@@ -226,6 +226,11 @@ final class Manifest {
     readDataFiles(fields, visitor, (_, _) -> {});
   }
 
+  /** Passes each data file with everything that its entry stores. */
+  void visitCompleteFiles(Consumer<DataFile> visitor) {
+    visitEntries(() -> ManifestFiles.read(file, fileIo, specs), visitor);
+  }
+
   /** Returns the summaries of {@code fields}, which are distinct, and caches them. */
   private Map<NestedField, ColumnSummary> readDataFiles(
       Collection<NestedField> fields,

@@ -3,18 +3,11 @@ package io.crossdock.catalog;
 import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
-import io.crossdock.parquet.format.ParquetFooter.RowGroupMetadata;
-import io.crossdock.parquet.format.ParquetFormatException;
-import io.crossdock.parquet.read.FieldReader;
 import io.crossdock.parquet.read.StatisticsDecoder;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
-import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ValueOrder;
-import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.apache.iceberg.PartitionField;
@@ -52,24 +45,8 @@ record PartitionColumn(
 
   /** Reads the column, and returns whether each value belongs to the partition. */
   boolean matchesRows(BlobStore blobStore, String location, ParquetFooter footer) {
-    Predicate<ScalarValue> isInPartition = createValuePredicate();
-    try (BlobReader blob = blobStore.openReader(location)) {
-      for (RowGroupMetadata rowGroup : footer.rowGroups()) {
-        FieldReader reader = ColumnChunks.openChunk(blob, rowGroup, stored, createColumn());
-        for (int firstRow = 0; firstRow < rowGroup.rowCount(); firstRow += RowBatch.MAX_ROW_COUNT) {
-          int rowCount = Math.min(RowBatch.MAX_ROW_COUNT, rowGroup.rowCount() - firstRow);
-          ColumnVector values = reader.readRows(firstRow, null, rowCount);
-          for (int row = 0; row < rowCount; row++) {
-            if (!isInPartition.test(ScalarValue.readRow(values, row))) {
-              return false;
-            }
-          }
-        }
-      }
-      return true;
-    } catch (IOException | RuntimeException failure) {
-      throw ParquetFormatException.describeFailure(location, failure);
-    }
+    return ColumnChunks.matchesAllValues(
+        blobStore, location, footer, stored, createColumn(), createValuePredicate());
   }
 
   private Predicate<ScalarValue> createValuePredicate() {

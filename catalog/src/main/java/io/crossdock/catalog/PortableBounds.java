@@ -1,10 +1,10 @@
 package io.crossdock.catalog;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,9 +12,9 @@ import java.util.function.Consumer;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Conversions;
@@ -26,15 +26,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the bounds that Iceberg's Java library writes and PyIceberg misreads: UUID ranges in
- * signed order, and the 4-byte bounds of a column that was widened. The library has no interface
- * for either, so this edits its staged Avro files.
+ * signed order, the 4-byte bounds of a column that was widened, and those without {@link
+ * NullCounts}. The library has no interface for them, so this edits its staged Avro files.
  */
 final class PortableBounds {
+  private static final List<String> BOUND_FIELDS = List.of("lower_bounds", "upper_bounds");
+  private static final String NULL_COUNTS_FIELD = "null_value_counts";
+
   private final TableMetadata metadata;
   private final StagedFileIo fileIo;
   private final Map<Integer, Type> widenedTypes = new HashMap<>();
+  private final Map<String, Map<Integer, Long>> nullCountsByLocation;
 
-  PortableBounds(TableMetadata metadata, StagedFileIo fileIo) {
+  PortableBounds(
+      TableMetadata metadata,
+      StagedFileIo fileIo,
+      Map<String, Map<Integer, Long>> nullCountsByLocation) {
+    this.nullCountsByLocation = nullCountsByLocation;
     this.metadata = metadata;
     this.fileIo = fileIo;
     metadata.schemas().stream()
@@ -79,7 +87,7 @@ final class PortableBounds {
 
   /** Edits the staged files of the current snapshot, which must not have been read yet. */
   void editStagedFiles() {
-    if (!widenedTypes.isEmpty()
+    if (editsEntries()
         || metadata.specs().stream()
             .flatMap(spec -> spec.partitionType().fields().stream())
             .anyMatch(field -> field.type().typeId() == TypeID.UUID)) {
@@ -87,9 +95,13 @@ final class PortableBounds {
     }
   }
 
+  private boolean editsEntries() {
+    return !widenedTypes.isEmpty() || !nullCountsByLocation.isEmpty();
+  }
+
   private void editManifest(GenericRecord manifest) {
     String location = manifest.get("manifest_path").toString();
-    if (!widenedTypes.isEmpty() && fileIo.findStagedFile(location) != null) {
+    if (editsEntries() && fileIo.findStagedFile(location) != null) {
       editRecords(location, entry -> editDataFile((GenericRecord) entry.get("data_file")));
       manifest.put("manifest_length", fileIo.newInputFile(location).getLength());
     }
@@ -110,10 +122,34 @@ final class PortableBounds {
   }
 
   private void editDataFile(GenericRecord file) {
-    for (String name : List.of("lower_bounds", "upper_bounds")) {
+    for (String name : BOUND_FIELDS) {
       listRecords(file.get(name))
           .forEach(
               bound -> widenBound(bound, "value", widenedTypes.get((Integer) bound.get("key"))));
+    }
+    Map<Integer, Long> nullCounts = nullCountsByLocation.get(file.get("file_path").toString());
+    if (nullCounts != null) {
+      addNullCounts(file, nullCounts);
+    }
+  }
+
+  /** Also removes the bounds of the columns that still have no count. */
+  private static void addNullCounts(GenericRecord file, Map<Integer, Long> nullCounts) {
+    Map<Object, GenericRecord> counts = new LinkedHashMap<>();
+    listRecords(file.get(NULL_COUNTS_FIELD)).forEach(count -> counts.put(count.get("key"), count));
+    var countSchema =
+        file.getSchema().getField(NULL_COUNTS_FIELD).schema().getTypes().getLast().getElementType();
+    nullCounts.forEach((fieldId, count) ->
+        counts.putIfAbsent(
+            fieldId,
+            new GenericRecordBuilder(countSchema).set("key", fieldId).set("value", count).build()));
+    file.put(NULL_COUNTS_FIELD, List.copyOf(counts.values()));
+    for (String name : BOUND_FIELDS) {
+      file.put(
+          name,
+          listRecords(file.get(name)).stream()
+              .filter(bound -> counts.containsKey(bound.get("key")))
+              .toList());
     }
   }
 
@@ -139,8 +175,7 @@ final class PortableBounds {
     if (bytes == null) {
       return;
     }
-    try (DataFileStream<GenericRecord> reader =
-            new DataFileStream<>(new ByteArrayInputStream(bytes), new GenericDatumReader<>());
+    try (DataFileStream<GenericRecord> reader = AvroFiles.openRecords(bytes);
         DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
       reader.getMetaKeys().stream()
           .filter(key -> !DataFileWriter.isReservedMeta(key))

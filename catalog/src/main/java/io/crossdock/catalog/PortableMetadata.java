@@ -19,13 +19,15 @@ public final class PortableMetadata {
    * releases permit, and with the transform void in each partition field by which a reader prunes
    * matching files.
    *
-   * @param stagingLocation where the client writes; null if a stream maintains the table
+   * @param stagingLocation the directory below which the client writes; null if a stream maintains
+   *     the table
    */
   public static String formatMetadata(IcebergTable table, @Nullable String stagingLocation) {
     JsonNode root = JsonUtil.parse(TableMetadataParser.toJson(table.getMetadata()), node -> node);
     root.withObjectProperty("properties").put(TableProperties.GC_ENABLED, "false");
     if (stagingLocation != null) {
-      getWriterProperties(stagingLocation).forEach(root.withObjectProperty("properties")::put);
+      getWriterProperties(LoadedVersion.of(table).resolveIn(stagingLocation))
+          .forEach(root.withObjectProperty("properties")::put);
       if (!needsVersion3(table)) {
         ((ObjectNode) root).put(TableProperties.FORMAT_VERSION, 2).remove("next-row-id");
       }

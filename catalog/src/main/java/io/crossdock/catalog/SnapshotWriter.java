@@ -47,8 +47,14 @@ final class SnapshotWriter {
   }
 
   void applyChange(StagedTable staged, TableChange change) {
-    List<DataFile> changedFiles = findChangedFiles(change);
     List<DataFile> addedFiles = convertFiles(change);
+    commitSnapshot(staged, change, addedFiles);
+    ColumnTotals.updateTotals(staged, addedFiles, change.replacesAllFiles());
+  }
+
+  /** Adds the snapshot of {@code change}, with {@code addedFiles} as its new manifest entries. */
+  void commitSnapshot(StagedTable staged, TableChange change, List<DataFile> addedFiles) {
+    List<DataFile> changedFiles = findChangedFiles(change);
     if (change.replacesAllFiles()) {
       // Without a parent, the snapshot does not copy every old manifest to mark its files deleted.
       staged.commit(
@@ -69,7 +75,6 @@ final class SnapshotWriter {
     } else {
       commitRowDelta(staged, change, addedFiles, changedFiles);
     }
-    ColumnTotals.updateTotals(staged, addedFiles, change.replacesAllFiles());
   }
 
   /** Adds a snapshot with the operation {@code replace}, which incremental readers skip. */

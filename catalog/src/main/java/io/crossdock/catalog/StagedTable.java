@@ -32,6 +32,7 @@ final class StagedTable implements TableOperations {
   private final long version;
   private TableMetadata metadata;
   private UnaryOperator<String> directoryResolver = UnaryOperator.identity();
+  private Map<String, Map<Integer, Long>> nullCountsByLocation = Map.of();
 
   StagedTable(MetadataFiles metadataFiles, TableMetadata base) {
     this.fileIo = new StagedFileIo(metadataFiles);
@@ -65,6 +66,11 @@ final class StagedTable implements TableOperations {
   /** See {@link TableStore#withMetadataDirectories}. */
   void setDirectoryResolver(UnaryOperator<String> resolver) {
     directoryResolver = resolver;
+  }
+
+  /** Sets the NULL counts, by field id, that new manifests store for these data files. */
+  void setNullCounts(Map<String, Map<Integer, Long>> countsByLocation) {
+    nullCountsByLocation = countsByLocation;
   }
 
   Table getTable() {
@@ -128,7 +134,7 @@ final class StagedTable implements TableOperations {
   public void commit(TableMetadata base, TableMetadata updated) {
     Snapshot snapshot = updated.currentSnapshot();
     if (snapshot != null && base.snapshot(snapshot.snapshotId()) == null) {
-      new PortableBounds(updated, fileIo).editStagedFiles();
+      new PortableBounds(updated, fileIo, nullCountsByLocation).editStagedFiles();
     }
     metadata = updated;
   }

@@ -55,6 +55,9 @@ public sealed interface TableEdit {
    */
   record ExpireSnapshots(Instant cutoff) implements Maintenance {}
 
+  /** Adds the NULL counts that manifests lack; see {@link NullCounts}. */
+  record CompleteNullCounts() implements Maintenance {}
+
   /** An edit of one top-level column that rewrites no data file. */
   sealed interface ColumnEdit extends TableEdit {
     String columnName();

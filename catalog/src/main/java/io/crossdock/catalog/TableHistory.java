@@ -73,15 +73,18 @@ public final class TableHistory {
    */
   Stream<Snapshot> streamRecentAncestors(Instant now) {
     long cutoffMillis = now.minus(getRetention()).toEpochMilli();
-    return metadata.currentSnapshot() == null
-            || !metadata.properties().containsKey(TableProperties.MAX_SNAPSHOT_AGE_MS)
-            || getRetention().isZero()
+    return metadata.currentSnapshot() == null || !keepsAncestors()
         ? Stream.empty()
         : Streams.stream(
                 SnapshotUtil.ancestorsOf(
                     metadata.currentSnapshot().snapshotId(), metadata::snapshot))
             .limit(MAX_ANCESTOR_COUNT)
             .takeWhile(snapshot -> snapshot.timestampMillis() > cutoffMillis);
+  }
+
+  boolean keepsAncestors() {
+    return metadata.properties().containsKey(TableProperties.MAX_SNAPSHOT_AGE_MS)
+        && !getRetention().isZero();
   }
 
   /** Returns when the oldest replaced version was replaced. */

@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
@@ -208,12 +209,14 @@ final class TableImporter {
           && file.rowCount() > 0) {
         throw createMismatch(file, column, "can contain NULL");
       }
-      if (!bounds.mayHaveNulls() && !column.type().isNested()) {
-        nullCounts.put(column.fieldId(), 0L);
+      if (!column.type().isNested()) {
+        (bounds.mayHaveNulls() ? NullCounts.countNulls(footer, field) : OptionalLong.of(0))
+            .ifPresent(count -> nullCounts.put(column.fieldId(), count));
       }
       Type type = table.getMetadata().schema().findType(column.fieldId());
       // Iceberg's bounds of floating-point columns need NaN counts, which footers lack.
       if (!column.type().isFloatingPoint()
+          && nullCounts.containsKey(column.fieldId())
           && IcebergTypes.hasPortableBounds(type)
           && !bounds.min().isNull()
           && !bounds.max().isNull()) {

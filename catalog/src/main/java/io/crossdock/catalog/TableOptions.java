@@ -194,9 +194,14 @@ final class TableOptions {
     return options;
   }
 
+  /** Returns whether {@code transform} is the stored form of a partition by a UUID column. */
+  static boolean isHashedIdentity(String transform, Type type) {
+    return type.typeId() == Type.TypeID.UUID
+        && transform.equals("bucket[" + UUID_BUCKET_COUNT + "]");
+  }
+
   private static String formatPartitionTerm(String transform, Type type, String column) {
-    if (type.typeId() == Type.TypeID.UUID
-        && transform.equals("bucket[" + UUID_BUCKET_COUNT + "]")) {
+    if (isHashedIdentity(transform, type)) {
       return column;
     }
     Matcher name = TRANSFORM_NAME.matcher(transform);

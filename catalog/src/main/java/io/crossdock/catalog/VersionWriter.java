@@ -49,6 +49,7 @@ final class VersionWriter {
   private final IcebergTable base;
   private final StagedTable staged;
   private List<RestorePoint> restorePoints;
+  private Set<String> readdedFiles = Set.of();
 
   VersionWriter(
       TableStore store,
@@ -132,6 +133,11 @@ final class VersionWriter {
   TableStore.PreparedVersion writeEdit(
       TableEdit edit, boolean isBaseCommitted, @Nullable Instant replacedAt) {
     TableEdit.Operation operation = stageEdit(edit, isBaseCommitted);
+    if (!isBaseCommitted
+        && (edit instanceof TableEdit.WriteFiles || edit instanceof TableEdit.AddFiles)
+        && base.getHistory().keepsAncestors()) {
+      readdedFiles = TransactionSnapshots.mergeSnapshots(staged, restorePoints);
+    }
     ManifestClustering.clusterManifests(staged);
     Instant clockTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
     Instant now =
@@ -162,13 +168,11 @@ final class VersionWriter {
                 .map(TableMetadata.MetadataLogEntry::file)
                 .filter(staged::ownsFile)
                 .toList();
-    // No other transaction may see a snapshot between two statements of this one.
     return writeVersion(
         1,
         snapshot ->
-            (isBaseCommitted || !snapshot.equals(base.getMetadata().currentSnapshot()))
-                && !(edit instanceof TableEdit.ExpireSnapshots(Instant cutoff)
-                    && Instant.ofEpochMilli(snapshot.timestampMillis()).isBefore(cutoff)),
+            !(edit instanceof TableEdit.ExpireSnapshots(Instant cutoff)
+                && Instant.ofEpochMilli(snapshot.timestampMillis()).isBefore(cutoff)),
         () -> oldFiles);
   }
 
@@ -223,6 +227,8 @@ final class VersionWriter {
         expirePoints(cutoff);
         removeDeletedBounds();
       }
+      case TableEdit.CompleteNullCounts _ ->
+          NullCounts.completeCounts(base, staged, store.getBlobStore());
       case TableEdit.ApplyRetention _ -> {}
     }
     return null;
@@ -297,6 +303,7 @@ final class VersionWriter {
         .forEach(snapshot -> retainedIds.add(snapshot.snapshotId()));
     restorePoints.forEach(point -> retainedIds.add(point.storedSnapshotId()));
     Set<String> unreferencedFiles = SnapshotExpiry.expireSnapshots(staged, retainedIds);
+    unreferencedFiles.removeAll(readdedFiles);
     TableStore.PreparedVersion written = staged.writeVersion();
     unreferencedFiles.addAll(oldVersions.get());
     base.getHistory()

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -124,6 +125,39 @@ class TableHistoryTest {
         .forEach(remainingFiles::add);
     assertThat(remainingFiles)
         .isEqualTo(store.loadTable(location).streamReadFiles().collect(Collectors.toSet()));
+  }
+
+  @Test
+  void transactionsAddOneSnapshotEachAndKeepTheirFiles() throws IOException {
+    commitEdit(new TableEdit.SetOptions(Map.of("snapshot_retention", "1 hour")));
+    Random random = new Random(1);
+    List<Set<String>> committedFiles = new ArrayList<>();
+    for (int transactionIndex = 0; transactionIndex < 30; transactionIndex++) {
+      for (int statementIndex = 0; statementIndex < 3; statementIndex++) {
+        List<String> removedPaths =
+            liveFiles.stream().filter(_ -> random.nextInt(3 * liveFiles.size()) == 0).toList();
+        TableChange change =
+            random.nextInt(20) == 0
+                ? createChange(List.of(), true)
+                : createChange(removedPaths, false);
+        commitVersion(
+            store.prepareEdit(location, new TableEdit.WriteFiles(change), statementIndex == 0));
+      }
+      committedFiles.add(Set.copyOf(liveFiles));
+      IcebergTable table = new TableStore(blobStore).loadTable(location);
+      assertThat(table.listDataFiles())
+          .extracting(DataFileInfo::path)
+          .containsExactlyInAnyOrderElementsOf(liveFiles);
+      assertThat(table.getMetadata().snapshots())
+          .hasSameSizeAs(committedFiles)
+          .allMatch(snapshot ->
+              snapshot.parentId() == null
+                  || table.getMetadata().snapshot(snapshot.parentId()) != null);
+      assertThat(undeletedDataFiles)
+          .isEqualTo(committedFiles.stream().flatMap(Set::stream).collect(Collectors.toSet()));
+    }
+    commitEdit(new TableEdit.ExpireSnapshots(Instant.MAX));
+    assertThat(undeletedDataFiles).isEqualTo(liveFiles);
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import io.crossdock.catalog.ExternalDefinition;
 import io.crossdock.catalog.ExternalFiles;
 import io.crossdock.catalog.ExternalUpdate;
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.StagingDirectory;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableEdit;
@@ -20,7 +21,10 @@ import io.crossdock.master.statement.ddl.TableReplacement;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.ClusterVersion;
+import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
@@ -31,8 +35,10 @@ import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.transaction.FileWrites;
 import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.metastore.transaction.TableCommit;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
@@ -45,7 +51,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +70,9 @@ final class ExternalCommit {
 
   /** The definitions for the audit log. */
   private final List<String> definitions = new ArrayList<>();
+
+  /** Whether the transaction repairs the table's manifests instead of executing the request. */
+  private boolean isRepairOnly;
 
   ExternalCommit(StatementServices services, ExternalCatalog.Client client, QualifiedName name) {
     this.services = services;
@@ -97,6 +105,13 @@ final class ExternalCommit {
 
   void commitUpdate(ExternalUpdate update, StagingDirectory staging) {
     commitChanges(() -> stageUpdate(update, staging));
+    if (isRepairOnly) {
+      // After a conflict, Iceberg's Java library would remove the same files in its next attempt.
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the manifests of table %s lacked NULL counts, so the client may have selected wrong files. They have the counts now; load the table again and repeat the statement"
+              .formatted(quotedName));
+    }
   }
 
   private void commitChanges(Runnable stager) {
@@ -170,11 +185,18 @@ final class ExternalCommit {
             staging,
             services.context().tableStore());
     ExternalFiles files = effect.files();
-    if (table != null
-        && (files.hasAddedFiles() || !files.getRemovedLocations().isEmpty())
-        && !update.replacesTable()) {
-      stageConflictCheck(
-          table, scope.transaction().getSnapshot().get(Relations.LAST_REWRITES, table.id()));
+    if (table != null && update.replacesTable()) {
+      if (files.hasAddedFiles() && scope.loadTable(table).countRows() > 0) {
+        checkRewritable(scope.loadTable(table).getColumns());
+      }
+      if (update.addsSnapshot()) {
+        stageReplacementCheck(table, scope);
+      }
+    } else if (table != null && files.removesUncountedFile(scope.loadTable(table))) {
+      stageRepair(table, scope);
+      return;
+    } else if (table != null && (files.hasAddedFiles() || !files.getRemovedLocations().isEmpty())) {
+      stageConflictCheck(table, scope, files.getRemovedLocations().isEmpty());
     }
     if (effect.base() == null || update.replacesTable()) {
       stageCreation(effect.base(), effect.target());
@@ -197,7 +219,7 @@ final class ExternalCommit {
               .addWrite(view, scope.withTransaction(view).getWritableTable(name), removal));
     }
     if (files.hasAddedFiles()) {
-      copyRows(files, table != null && !update.replacesTable());
+      copyRows(files, effect.target().listColumnNames(), table != null && !update.replacesTable());
     }
     if (!files.listStagedLocations().isEmpty()) {
       List<Garbage> garbage =
@@ -230,20 +252,65 @@ final class ExternalCommit {
                 Relations.getRelation(view, table.schemaName(), table.name()), privilege));
   }
 
-  /**
-   * The client may have read any row, so its commit counts as a row change: an append that commits
-   * during the copy is ordered after it, and another row change fails it.
-   */
-  private void stageConflictCheck(Relation table, Optional<Relations.Rewrite> lastRewrite) {
-    Relations.Rewrite rewrite = new Relations.Rewrite(UUID.randomUUID().toString());
+  private void stageRepair(Relation table, StatementScope scope) {
+    stagePrivilegeCheck(table, Privilege.DELETE);
+    TableCommit repair =
+        new TableCommit(
+            transaction, services.context().tableStore(), new TableEdit.CompleteNullCounts());
+    transaction.stageChange(
+        view -> repair.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
+    isRepairOnly = true;
+  }
+
+  /** The client's query may have read the table, so no write may commit during the copy. */
+  private void stageReplacementCheck(Relation table, StatementScope scope) {
     transaction.stageChange(view -> {
-      if (!view.get(Relations.LAST_REWRITES, table.id()).equals(lastRewrite)) {
-        throw new QueryException(
-            SqlState.SERIALIZATION_FAILURE,
-            "could not commit to table %s: another write changed its rows".formatted(quotedName));
+      String location = scope.withTransaction(view).getWritableTable(name).metadataLocation();
+      if (!services.context().tableStore().hasSameContent(table.metadataLocation(), location)) {
+        throw createConflict("another write changed its rows");
       }
-      view.put(Relations.LAST_REWRITES, table.id(), rewrite);
     });
+  }
+
+  /**
+   * The client may have read any row, also for an append, such as an upsert of a new key. So a row
+   * change or another client's commit during the copy fails it. An append of SQL is ordered after
+   * it.
+   */
+  private void stageConflictCheck(Relation table, StatementScope scope, boolean isAppend) {
+    MetadataView start = scope.transaction().getSnapshot();
+    List<TableColumn> columns = scope.loadTable(table).getColumns();
+    Relations.Rewrite commit = new Relations.Rewrite(UUID.randomUUID().toString());
+    transaction.stageChange(view -> {
+      for (Keyspace<Relations.Rewrite> commits :
+          List.of(Relations.LAST_REWRITES, Relations.LAST_EXTERNAL_APPENDS)) {
+        if (!view.get(commits, table.id()).equals(start.get(commits, table.id()))) {
+          throw createConflict("another write changed its rows");
+        }
+      }
+      IcebergTable current = scope.loadTable(scope.withTransaction(view).getWritableTable(name));
+      for (TableColumn column : columns) {
+        if (current
+            .findColumn(column.name())
+            .filter(other -> other.fieldId() == column.fieldId())
+            .isEmpty()) {
+          throw createConflict(
+              "another transaction dropped or renamed column \"%s\"".formatted(column.name()));
+        }
+      }
+      view.put(
+          isAppend && ClusterVersion.getVersion(view) >= VersionRange.VERSION_5
+              ? Relations.LAST_EXTERNAL_APPENDS
+              : Relations.LAST_REWRITES,
+          table.id(),
+          commit);
+    });
+  }
+
+  private QueryException createConflict(String reason) {
+    return new QueryException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not commit to table %s: %s".formatted(quotedName, reason));
   }
 
   private void stageAlteration(ExternalDefinition base, ExternalDefinition target) {
@@ -275,7 +342,8 @@ final class ExternalCommit {
         CatalogStatements.createTableEntry(
             name,
             scope,
-            directory -> target.writeEmptyTable(services.context().tableStore(), directory));
+            directory ->
+                target.writeEmptyTable(services.context().tableStore(), directory, replaced));
     if (replaced == null) {
       CatalogStatements.stageTable(table, false, scope, transaction);
     } else {
@@ -300,11 +368,12 @@ final class ExternalCommit {
   }
 
   /** The source table exists only within the transaction. */
-  private void copyRows(ExternalFiles files, boolean keepsEncodings) {
+  private void copyRows(ExternalFiles files, List<String> columnNames, boolean keepsEncodings) {
     StatementScope scope = createScope();
     QualifiedName sourceName = new QualifiedName(name.schema(), "staged_" + UUID.randomUUID());
     String values =
         scope.loadTable(scope.getWritableTable(name)).getColumns().stream()
+            .filter(column -> columnNames.contains(column.name()))
             .map(column ->
                 quoteIdentifier(column.name())
                     + (column.type().toString().startsWith("json") ? "::" + column.type() : ""))
@@ -317,8 +386,14 @@ final class ExternalCommit {
         transaction);
     String commandTag =
         executeSql(
-            "INSERT INTO %s SELECT %s FROM %s"
-                .formatted(quotedName, values, quoteName(sourceName)));
+            "INSERT INTO %s (%s) SELECT %s FROM %s"
+                .formatted(
+                    quotedName,
+                    columnNames.stream()
+                        .map(QualifiedName::quoteIdentifier)
+                        .collect(Collectors.joining(", ")),
+                    values,
+                    quoteName(sourceName)));
     if (!commandTag.equals("INSERT 0 " + files.countAddedRows())) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE,

@@ -36,6 +36,10 @@ public final class Relations {
   public static final Keyspace<Rewrite> LAST_REWRITES =
       new Keyspace<>("last_rewrites", Rewrite.class);
 
+  /** The last append through the REST catalog, by relation id. */
+  public static final Keyspace<Rewrite> LAST_EXTERNAL_APPENDS =
+      new Keyspace<>("last_external_appends", Rewrite.class);
+
   /** The last committed rollback to a snapshot, by relation id. */
   public static final Keyspace<Rewrite> LAST_ROLLBACKS =
       new Keyspace<>("last_rollbacks", Rewrite.class);
@@ -123,6 +127,7 @@ public final class Relations {
     transaction.remove(Comments.KEYSPACE, relation.id());
     transaction.remove(ViewBinding.KEYSPACE, relation.id());
     transaction.remove(LAST_REWRITES, relation.id());
+    transaction.remove(LAST_EXTERNAL_APPENDS, relation.id());
     transaction.remove(LAST_ROLLBACKS, relation.id());
     transaction.remove(STARTED_REWRITES, relation.id());
   }

@@ -1,0 +1,73 @@
+package io.crossdock.catalog;
+
+import io.crossdock.parquet.format.ParquetField;
+import io.crossdock.parquet.format.ParquetFooter;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * The conflicts between a client's files and the commits to {@code table} since the client loaded
+ * it. The requirements of a request do not cover them. Each check throws 40001.
+ */
+record ExternalConflicts(IcebergTable table, TableStore store) {
+  /** The query of a replacement may have read the table. */
+  void checkReplacement(List<Snapshot> addedSnapshots) {
+    for (Snapshot snapshot : addedSnapshots) {
+      if (LoadedVersion.findVersion(snapshot.manifestListLocation())
+          .filter(version -> version.hasSameContentAs(table, store))
+          .isEmpty()) {
+        throw createConflict("the table has changed since the client loaded it");
+      }
+    }
+  }
+
+  /** A replacement keeps the UUID that its client expects, but assigns new field ids. */
+  void checkSameTable(List<DataFile> addedFiles) {
+    if (addedFiles.stream()
+        .flatMap(file -> LoadedVersion.findVersion(file.location()).stream())
+        .anyMatch(version -> !version.isVersionOf(table))) {
+      throw createConflict("the table was replaced since the client loaded it");
+    }
+  }
+
+  /**
+   * The transaction that dropped a column can have copied its values, without those of the files.
+   */
+  void checkColumnsExist(List<DataFile> addedFiles) {
+    TableMetadata metadata = table.getMetadata();
+    Map<Integer, String> droppedNames = new HashMap<>();
+    metadata.schemas().stream()
+        .flatMap(schema -> schema.columns().stream())
+        .filter(field -> metadata.schema().findField(field.fieldId()) == null)
+        .forEach(field -> droppedNames.put(field.fieldId(), field.name()));
+    if (droppedNames.isEmpty()) {
+      return;
+    }
+    var _ =
+        ConcurrentCalls.mapAll(
+            addedFiles,
+            file -> {
+              ParquetFooter footer =
+                  ParquetFooter.readFooter(
+                      store.getBlobStore(), file.location(), file.fileSizeInBytes());
+              for (ParquetField field : footer.fields()) {
+                String name = droppedNames.get(field.fieldId());
+                if (name != null
+                    && NullCounts.countNulls(footer, field).orElse(0) < file.recordCount()) {
+                  throw createConflict("another transaction dropped column \"%s\"".formatted(name));
+                }
+              }
+              return file;
+            });
+  }
+
+  private static QueryException createConflict(String reason) {
+    return new QueryException(SqlState.SERIALIZATION_FAILURE, "could not commit: " + reason);
+  }
+}

@@ -1,0 +1,197 @@
+package io.crossdock.master.catalog;
+
+import static io.crossdock.master.InProcessCluster.runSql;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.crossdock.master.session.Session;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.Transactions;
+import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.LocationProvider;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the requests of Iceberg's Java library for one table, as Spark does, but without HTTP. */
+final class IcebergClient implements TableOperations {
+  private static final class LocalFileIo implements FileIO {
+    @Override
+    public InputFile newInputFile(String location) {
+      return org.apache.iceberg.Files.localInput(location);
+    }
+
+    @Override
+    public OutputFile newOutputFile(String location) {
+      return org.apache.iceberg.Files.localOutput(location);
+    }
+
+    @Override
+    public void deleteFile(String location) {
+      // The test's directory is temporary.
+    }
+  }
+
+  private final ExternalCatalog catalog;
+  private final Session session;
+  private final ExternalCatalog.Client login;
+  private final String tableName;
+  private TableMetadata metadata;
+  private @Nullable TableMetadata replacedMetadata;
+
+  IcebergClient(ExternalCatalog catalog, Session session, String tableName) {
+    this.catalog = catalog;
+    this.session = session;
+    this.tableName = tableName;
+    login =
+        new ExternalCatalog.Client(runSql(session, "SELECT current_user").getFirst(), "127.0.0.1");
+    metadata = loadMetadata();
+  }
+
+  private TableMetadata loadMetadata() {
+    ExternalCatalog.TableVersion version = catalog.loadTable(login.userName(), "public", tableName);
+    return TableMetadataParser.fromJson(version.metadataLocation(), version.metadataJson());
+  }
+
+  Table getTable() {
+    return new BaseTable(this, tableName);
+  }
+
+  /** Starts CREATE OR REPLACE TABLE on the loaded version. */
+  Transaction startReplacement(Schema schema) {
+    replacedMetadata = metadata;
+    return Transactions.replaceTableTransaction(
+        tableName,
+        this,
+        metadata.buildReplacement(
+            schema,
+            PartitionSpec.unpartitioned(),
+            SortOrder.unsorted(),
+            metadata.location(),
+            Map.of(TableProperties.COMMIT_NUM_RETRIES, "1")));
+  }
+
+  /** Writes the one row of {@code query}, with the field ids 1, 2 and so on. */
+  DataFile writeFile(String query, Object... partitionValues) throws IOException {
+    runSql(session, "CREATE TABLE client_rows AS " + query);
+    Path source =
+        Path.of(
+            Iterables.getOnlyElement(
+                runSql(session, "SELECT file_path FROM \"client_rows$files\"")));
+    Path file = Path.of(locationProvider().newDataLocation(UUID.randomUUID() + ".parquet"));
+    Files.createDirectories(file.getParent());
+    Files.copy(source, file);
+    runSql(session, "DROP TABLE client_rows");
+    PartitionSpec spec =
+        partitionValues.length == 0 ? PartitionSpec.unpartitioned() : metadata.spec();
+    DataFiles.Builder builder =
+        DataFiles.builder(spec)
+            .withPath(file.toString())
+            .withFormat(FileFormat.PARQUET)
+            .withFileSizeInBytes(Files.size(file))
+            .withRecordCount(1);
+    if (partitionValues.length > 0) {
+      PartitionData partition = new PartitionData(spec.partitionType());
+      for (int i = 0; i < partitionValues.length; i++) {
+        partition.set(i, partitionValues[i]);
+      }
+      builder.withPartition(partition);
+    }
+    return builder.build();
+  }
+
+  @Override
+  public TableMetadata current() {
+    return metadata;
+  }
+
+  @Override
+  public TableMetadata refresh() {
+    TableMetadata loaded = loadMetadata();
+    if (!loaded.metadataFileLocation().equals(metadata.metadataFileLocation())) {
+      metadata = loaded;
+    }
+    return metadata;
+  }
+
+  @Override
+  public void commit(TableMetadata base, TableMetadata updated) {
+    List<MetadataUpdate> updates = new ArrayList<>(updated.changes());
+    if (replacedMetadata != null) {
+      for (MetadataUpdate selection :
+          List.of(
+              new MetadataUpdate.SetCurrentSchema(updated.currentSchemaId()),
+              new MetadataUpdate.SetDefaultPartitionSpec(updated.defaultSpecId()),
+              new MetadataUpdate.SetDefaultSortOrder(updated.defaultSortOrderId()))) {
+        if (updates.stream().noneMatch(selection.getClass()::isInstance)) {
+          updates.addFirst(selection);
+        }
+      }
+    }
+    UpdateTableRequest request =
+        new UpdateTableRequest(
+            replacedMetadata == null
+                ? UpdateRequirements.forUpdateTable(base, updates)
+                : UpdateRequirements.forReplaceTable(replacedMetadata, updates),
+            updates);
+    try {
+      catalog.updateTable(
+          login, new QualifiedName("public", tableName), UpdateTableRequestParser.toJson(request));
+    } catch (QueryException failure) {
+      throw failure.getSqlState() == SqlState.SERIALIZATION_FAILURE
+          ? new CommitFailedException(failure, "%s", failure.getMessage())
+          : failure;
+    }
+    replacedMetadata = null;
+    metadata = loadMetadata();
+  }
+
+  @Override
+  public FileIO io() {
+    return new LocalFileIo();
+  }
+
+  @Override
+  public String metadataFileLocation(String fileName) {
+    return requireNonNull(
+            (replacedMetadata == null ? metadata : replacedMetadata)
+                .properties()
+                .get(TableProperties.WRITE_METADATA_LOCATION))
+        + "/"
+        + fileName;
+  }
+
+  @Override
+  public LocationProvider locationProvider() {
+    return LocationProviders.locationsFor(metadata.location(), metadata.properties());
+  }
+}
