@@ -118,7 +118,8 @@ public sealed interface Statement {
       List<QualifiedName> names,
       boolean ifExists,
       boolean isRestrict,
-      boolean isCascade)
+      boolean isCascade,
+      boolean isForced)
       implements Statement {}
 
   record Rename(ObjectKind kind, QualifiedName name, String newName) implements Statement {}
@@ -209,7 +210,8 @@ public sealed interface Statement {
 
   record PauseJob(QualifiedName name) implements Statement {}
 
-  record ResumeJob(QualifiedName name, boolean skipsMissingOffsets) implements Statement {}
+  record ResumeJob(QualifiedName name, boolean skipsMissingOffsets, boolean isForced)
+      implements Statement {}
 
   /** A procedure call, whose arguments are literals. */
   record Call(QualifiedName name, List<String> arguments) implements Statement {}

@@ -3,6 +3,7 @@ package io.crossdock.faulttests.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** A Kafka sink publishes each committed message once, from its creation to its drop. */
 class KafkaSinkLifecycleTest {
+  private static final String RESUME = "startup_mode = 'resume'";
   private static StreamFixture fixture;
 
   @BeforeAll
@@ -46,5 +48,93 @@ class KafkaSinkLifecycleTest {
     assertThat(topic.readRecords().stream().map(ConsumerRecord::key))
         .hasSize(3600)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void dropWaitsForThePublicationOfCommittedMessages() throws Exception {
+    fixture.createSource("seeds", 1, "v INTEGER");
+    fixture.sendValues("seeds", 1);
+    SinkTopic topic = new SinkTopic(fixture, "drained", 1);
+    fixture.executeSql(
+        "CREATE TABLE numbers AS SELECT 1 AS v, i FROM generate_series(1, 200000) AS i",
+        topic.formatCreateSink("SELECT i FROM seeds JOIN numbers USING (v)"));
+    fixture.waitUntilCommitted("drained");
+    fixture.executeSql("PAUSE JOB drained", "DROP SINK drained");
+    assertThat(topic.readPublishedRecords().size()).isEqualTo(200_000);
+  }
+
+  @Test
+  void dropDiscardsUnpublishedMessagesOnlyIfItIsForced() throws Exception {
+    fixture.createSource("blocked_events", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "blocked", 1);
+    String query = "SELECT v FROM blocked_events";
+    fixture.executeSql(topic.formatCreateSink(query));
+    fixture.sendValues("blocked_events", 1);
+    assertThat(topic.readMessages()).hasSize(1);
+    loseProgress("blocked", "blocked_events");
+
+    fixture.assertRefused("DROP SINK blocked", "55000");
+    fixture.assertRefused("DROP SOURCE blocked_events CASCADE", "55000");
+    fixture.executeSql("DROP SINK blocked FORCE");
+    fixture.assertRefused(topic.formatCreateSink(query, RESUME), "0A000");
+  }
+
+  @Test
+  void continuesADroppedSinkWithoutRepeatingMessages() throws Exception {
+    fixture.createSource("notices", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "continued", 1);
+    String query = "SELECT v FROM notices";
+    fixture.assertRefused(topic.formatCreateSink(query, RESUME), "55000");
+    fixture.executeSql(topic.formatCreateSink(query));
+    fixture.sendValues("notices", 1);
+    fixture.waitUntilCommitted("continued");
+    fixture.executeSql("DROP SINK continued");
+    fixture.sendValues("notices", 2);
+
+    fixture.assertRefused(topic.formatCreateSink(query), "55000");
+    fixture.executeSql(topic.formatCreateSink("SELECT -v AS v FROM notices", RESUME));
+    assertThat(topic.readMessages()).containsExactly("null {'v':1}", "null {'v':-2}");
+    fixture.executeSql(
+        "DROP SINK continued", topic.formatCreateSink(query, "allow_duplicates = true"));
+    assertThat(topic.readMessages()).hasSize(4);
+  }
+
+  @Test
+  void upsertSinkWithStateNeedsANewTopicAfterItLosesItsProgress() throws Exception {
+    fixture.createSource("parcels", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "counts", 1);
+    String createSink =
+        topic.formatCreateSink(
+            "SELECT v, count(*) FROM parcels GROUP BY v", "envelope = 'upsert'", "key = 'v'");
+    fixture.executeSql(createSink);
+    fixture.sendValues("parcels", 1);
+    assertThat(topic.readMessages()).hasSize(1);
+    loseProgress("counts", "parcels");
+
+    fixture.assertRefused("RESUME JOB counts SKIP MISSING OFFSETS", "55000");
+    fixture.executeSql("RESUME JOB counts SKIP MISSING OFFSETS FORCE");
+    assertThat(topic.readMessages()).hasSize(2);
+    fixture.executeSql("DROP SINK counts");
+    fixture.assertRefused(createSink, "55000");
+    recreateTopic("counts");
+    fixture.executeSql(createSink);
+    assertThat(topic.readLatestValues()).hasSize(2);
+  }
+
+  private static void recreateTopic(String topic) throws Exception {
+    fixture.getAdmin().deleteTopics(List.of(topic)).all().get();
+    TestCluster.waitUntil(
+        "topic %s is deleted".formatted(topic),
+        () -> !fixture.getAdmin().listTopics().names().get().contains(topic));
+    fixture.createTopic(topic, 1);
+  }
+
+  /** Leaves the sink failed, with the unpublished message of the value 2. */
+  private static void loseProgress(String sinkName, String sourceName) throws Exception {
+    fixture.executeSql("PAUSE JOB " + sinkName);
+    recreateTopic("crossdock-progress-" + sinkName);
+    fixture.sendValues(sourceName, 2);
+    fixture.executeSql("RESUME JOB " + sinkName);
+    assertThat(fixture.waitForFailure(sinkName)).contains("progress record");
   }
 }

@@ -62,6 +62,11 @@ final class SinkTopic {
           assertThat(state).doesNotContain("|failed|");
           return state.startsWith("0|");
         });
+    return readPublishedRecords();
+  }
+
+  /** Returns the messages that the topic has now. */
+  List<ConsumerRecord<String, String>> readPublishedRecords() throws Exception {
     try (KafkaConsumer<String, String> consumer =
         new KafkaConsumer<>(
             Map.of(

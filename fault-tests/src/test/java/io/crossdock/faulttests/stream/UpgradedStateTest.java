@@ -41,6 +41,7 @@ class UpgradedStateTest {
           sendEvents(fixture, 30, 40);
           checkOutputs(fixture);
           checkKafkaSinks(fixture);
+          checkTablesOfSinks(fixture);
           checkJobs(fixture);
 
           Path backup = fixture.getCluster().getCommands().getDirectory().resolve("backup");
@@ -128,6 +129,16 @@ class UpgradedStateTest {
             "envelope = 'upsert'"));
     waitForEqualRows(fixture, "SELECT * FROM published_orders", "SELECT id FROM orders");
     waitForEqualRows(fixture, "SELECT * FROM published_totals", "SELECT * FROM hub_totals");
+  }
+
+  /** The release has marked these tables as error tables. */
+  private static void checkTablesOfSinks(StreamFixture fixture) throws Exception {
+    fixture.executeSql(
+        "CREATE SINK dropped_sink INTO order_ids WITH (startup_mode = 'resume') AS SELECT id FROM orders");
+    waitForEqualRows(fixture, "SELECT * FROM order_ids", "SELECT id FROM orders");
+    for (String table : List.of("order_ids", "order_history", "scan_history", "scanned_ids")) {
+      fixture.executeSql("INSERT INTO %1$s SELECT * FROM %1$s LIMIT 1".formatted(table));
+    }
   }
 
   private static void checkJobs(StreamFixture fixture) throws Exception {

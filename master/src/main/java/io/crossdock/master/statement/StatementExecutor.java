@@ -769,10 +769,14 @@ public final class StatementExecutor {
         StagedStatement stager =
             new StagedStatement(
                 services.context(), services.streams().getTopicInspector(), copiedTables);
-        transaction.stageChange(view ->
-            commandTag.set(
-                stager.stageStatement(
-                    SecretStatements.resolveSecrets(parsed, view), scope.withTransaction(view))));
+        stager.stageChange(
+            transaction,
+            view ->
+                commandTag.set(
+                    stager.stageStatement(
+                        SecretStatements.resolveSecrets(parsed, view),
+                        scope.withTransaction(view))),
+            cancellation);
         yield requireNonNull(commandTag.get());
       }
       case Statement.Call call -> {

@@ -4,6 +4,7 @@ import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
@@ -19,10 +20,22 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No statement about a table sink or its table loses or repeats events. */
 @Timeout(300)
 class SinkLifecycleTest {
+  private static final String RESUME = "WITH (startup_mode = 'resume')";
+  private static final String CREATE_SINK = "CREATE SINK ingest INTO history AS TABLE events";
+  private static final String RESUME_SINK =
+      "CREATE SINK ingest INTO history " + RESUME + " AS TABLE events";
+
+  /** Replaces the table {@code @} as dbt does. */
+  private static final String REBUILD =
+      "CREATE TABLE @_new AS TABLE @; ALTER TABLE @ RENAME TO @_backup; ALTER TABLE @_new RENAME TO @";
+
   @TempDir static Path directory;
   private static InProcessCluster cluster;
   private static int schemaCount;
@@ -90,6 +103,200 @@ class SinkLifecycleTest {
     runSql(session, "INSERT INTO history VALUES (0)");
     assertSqlState(session, "DROP TABLE ingest_errors", "55006");
     appendAndAssertHistory(1, "0", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ingest", "renamed"})
+  void resumedSinkContinuesTheErrorTable(String sinkName) {
+    createSinkWithErrorRow();
+    runSql(session, "DROP SINK ingest; ALTER TABLE history ALTER id TYPE bigint");
+    runSql(session, "CREATE SINK %s INTO history %s AS TABLE events".formatted(sinkName, RESUME));
+    broker.appendEvent("not JSON");
+    appendAndAssertHistory(3_000_000_001L, "1", "3000000001");
+    assertThat(runSql(session, "SELECT \"offset\" FROM %s_errors".formatted(sinkName)))
+        .containsExactlyInAnyOrder("0", "2");
+    assertSqlState(session, "TABLE ingest_dropped_errors", "42P01");
+    assertSqlState(session, "DROP TABLE %s_errors".formatted(sinkName), "55006");
+  }
+
+  @Test
+  void dropKeepsErrorRowsUnlessItIsForced() {
+    createSinkWithErrorRow();
+    runSql(session, "GRANT SELECT ON ingest_errors TO public; DROP SINK ingest; TRUNCATE history");
+    assertThat(runSql(session, "SELECT count(*) FROM ingest_dropped_errors")).containsExactly("1");
+    runSql(session, "CREATE ROLE reader LOGIN PASSWORD 'secret'");
+    runSql(session, "GRANT USAGE ON SCHEMA s%d TO reader".formatted(schemaCount));
+    try (Session reader = cluster.openSession("master-1", "reader")) {
+      assertSqlState(reader, "TABLE s%d.ingest_dropped_errors".formatted(schemaCount), "42501");
+    }
+
+    runSql(session, CREATE_SINK);
+    appendAndAssertHistory(2, "1", "2");
+    assertThat(runSql(session, "SELECT count(*) FROM ingest_errors")).containsExactly("1");
+    runSql(session, "DROP TABLE ingest_dropped_errors; DROP SINK ingest FORCE");
+    assertSqlState(session, "TABLE ingest_dropped_errors", "42P01");
+  }
+
+  @Test
+  void cascadingDropOfSourceKeepsErrorRows() {
+    createSinkWithErrorRow();
+    runSql(session, "CREATE TABLE ingest_dropped_errors (id int); DROP SOURCE events CASCADE");
+    assertThat(runSql(session, "SELECT count(*) FROM ingest_dropped_errors_2"))
+        .containsExactly("1");
+    createSource("events", "earliest");
+    runSql(session, RESUME_SINK);
+    assertThat(runSql(session, "SELECT count(*) FROM ingest_errors")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT DISTINCT id FROM events", "TABLE received"})
+  void refusesToResumeSinkThatHadStateOrReadAView(String query) {
+    runSql(session, "CREATE MATERIALIZED VIEW received AS TABLE events");
+    runSql(session, "CREATE SINK ingest INTO history AS " + query);
+    appendAndAssertHistory(1, "1");
+    runSql(session, "DROP SINK ingest");
+    assertSqlState(session, RESUME_SINK, "0A000");
+    assertThatThrownBy(() -> runSql(session, CREATE_SINK))
+        .hasMessageContaining("TRUNCATE")
+        .hasMessageNotContaining("'resume'");
+    runSql(session, "TRUNCATE history; " + CREATE_SINK);
+    appendAndAssertHistory(2, "1", "2");
+  }
+
+  @Test
+  void successorOfPausedReaderOfViewStartsAtItsOffsets() {
+    runSql(session, "CREATE MATERIALIZED VIEW received AS TABLE events");
+    runSql(session, "CREATE SINK ingest INTO history AS TABLE received");
+    appendAndAssertHistory(1, "1");
+    runSql(session, "PAUSE JOB ingest");
+    createSource("other_events", "latest");
+    broker.appendEvents(2);
+    waitUntil(() -> runSql(session, "TABLE received").size() == 2);
+    runSql(session, "CREATE SINK successor INTO history AS TABLE other_events");
+    assertSqlState(session, "RESUME JOB ingest", "55000");
+    appendAndAssertHistory(3, "1", "2", "3");
+    runSql(session, "DROP SINK successor");
+    assertSqlState(session, "RESUME JOB ingest", "55000");
+  }
+
+  @Test
+  void resumesEachSourceOfOneTopicAtItsOwnOffsets() {
+    broker.appendEvents(0, 1);
+    createSource("other_events", "latest");
+    String evens = "SELECT id FROM events WHERE id % 2 = 0";
+    String odds = "SELECT id FROM other_events WHERE id % 2 = 1";
+    String sink = "CREATE SINK ingest INTO history %s AS %s UNION ALL %s; PAUSE JOB ingest";
+    runSql(session, sink.formatted("", evens, odds));
+    runSql(session, "DROP SINK ingest");
+    assertSqlState(session, RESUME_SINK, "55000");
+    runSql(session, sink.formatted(RESUME, odds, evens));
+    runSql(session, "DROP SINK ingest");
+    runSql(session, sink.formatted(RESUME, evens, odds));
+    runSql(session, "RESUME JOB ingest");
+    broker.appendEvents(2, 3);
+    waitUntil(() -> runSql(session, "TABLE history").containsAll(List.of("2", "3")));
+    assertThat(runSql(session, "TABLE history")).containsExactlyInAnyOrder("0", "2", "3");
+  }
+
+  /** In {@code statements}, {@code @} stands for the rebuild of the table {@code facts}. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE history RENAME TO facts; @; DROP SINK ingest",
+        "DROP SINK ingest; ALTER TABLE history RENAME TO facts; @",
+        "ALTER TABLE history RENAME TO facts; CREATE OR REPLACE SINK ingest INTO facts AS TABLE events; @; DROP SINK ingest"
+      })
+  void tableThatIsRebuiltByRenamesKeepsItsDroppedSink(String statements) {
+    runSql(session, CREATE_SINK);
+    appendAndAssertHistory(1, "1");
+    runSql(session, "PAUSE JOB ingest");
+    runSql(session, statements.replace("@", REBUILD.replace("@", "facts")));
+    runSql(session, "DROP TABLE facts_backup");
+    assertSqlState(session, "CREATE SINK ingest INTO facts AS TABLE events", "55000");
+    runSql(session, "CREATE SINK ingest INTO facts %s AS TABLE events".formatted(RESUME));
+    runSql(session, "ALTER TABLE facts RENAME TO history");
+    appendAndAssertHistory(2, "1", "2");
+  }
+
+  @Test
+  void refusesRebuildThatLeavesARunningSinkOnTheBackup() {
+    runSql(session, CREATE_SINK);
+    appendAndAssertHistory(1, "1");
+    assertSqlState(session, REBUILD.replace("@", "history"), "2BP01");
+    runSql(session, "PAUSE JOB ingest");
+    runSql(session, REBUILD.replace("@", "history"));
+    assertSqlState(session, "CREATE SINK second INTO history AS TABLE events", "55000");
+    runSql(
+        session, "CREATE OR REPLACE SINK ingest INTO history AS TABLE events; RESUME JOB ingest");
+    appendAndAssertHistory(2, "1", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          id > 5 | id > 10 | true
+          id > 5 | id < 7 | true
+          id > 5 | id < 6 | false
+          id > 5.5 | id <= 5.5 | false
+          id % 2 = 0 | id % 3 = 1 | true
+          id % 2 = 0 | id % 2 <> 0 | false
+          id > 5 | kind = 'a' | true
+          kind = 'a' | kind IN ('a', 'b') | true
+          kind = 'a' | kind IN ('b', 'c') | false
+          kind IN ('a', 'b') | kind NOT IN ('a', 'b') OR kind IS NULL | false
+          kind = 'a' | kind IS DISTINCT FROM 'a' | false
+          kind IS NULL | kind IS DISTINCT FROM 'a' | true
+          kind = 'a' AND id > 1 | kind = 'b' OR id = 2 | true
+          kind = 'a' AND id > 1 | NOT (kind = 'a' AND id > 1) | false
+          kind LIKE 'a%' | kind LIKE 'b%' | false
+          kind LIKE 'a%' | kind LIKE 'ab%' | true
+          kind LIKE '%a' | kind NOT LIKE '%a' | false
+          kind::char(2) = 'a' | kind::char(2) = 'b' | false
+          weight > 1.5 | weight <= 1.5 | false
+          weight > 1 | weight < 2 | true
+          weight::int = 1 | weight > 1 | true
+          id < weight | weight <= id | false
+          id <= weight | weight <= id | true
+          is_late | NOT is_late | false
+          is_late = true | is_late = false | false
+          is_late | is_late IS NOT TRUE | false
+          id > 1 AND kind = 'a' | (id > 1 AND kind = 'a') IS NOT TRUE | false
+          kind IS NULL | (kind = 'a') IS NOT TRUE | true
+          day < '2026-01-01' | day >= '2026-01-01' | false
+          """)
+  void refusesSinksWhoseFiltersCanOverlap(String filter, String otherFilter, boolean canOverlap) {
+    runSql(
+        session,
+        "CREATE SOURCE other_events (id int, kind text, weight float8, is_late boolean, day date) WITH (%s)"
+            .formatted(broker.formatSourceOptions()));
+    String sink = "CREATE SINK %s INTO history AS SELECT id FROM other_events WHERE %s";
+    String sinks = sink.formatted("first", filter) + "; " + sink.formatted("second", otherFilter);
+    if (canOverlap) {
+      assertSqlState(session, sinks, "55000");
+    } else {
+      runSql(session, sinks);
+    }
+  }
+
+  @Test
+  void refusesToResumeBehindADroppedSinkWithAnOverlappingFilter() {
+    String sink = "CREATE SINK %s INTO history %s AS SELECT id FROM events WHERE %s";
+    runSql(session, sink.formatted("low", "", "id < 0") + "; PAUSE JOB low");
+    runSql(session, sink.formatted("high", "", "id > 0"));
+    appendAndAssertHistory(1, "1");
+    runSql(session, "DROP SINK high, low");
+    assertSqlState(session, sink.formatted("low", RESUME, "id < 2"), "55000");
+    runSql(session, sink.formatted("low", RESUME, "id < 1"));
+  }
+
+  /** The event at offset 0 overflows the table's column. */
+  private void createSinkWithErrorRow() {
+    runSql(session, CREATE_SINK);
+    broker.appendEvent("{\"id\": 3000000000}");
+    appendAndAssertHistory(1, "1");
   }
 
   private void openSession() {

@@ -2,27 +2,33 @@ package io.crossdock.metastore.stream;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The range of a topic that a dropped sink, or an earlier query of a sink, has left in its table.
+ * The range of one input that a dropped sink, or an earlier query of a sink, has left in its
+ * target.
  *
- * @param tableName the qualified name, which also identifies a table that has replaced the target
+ * @param tableId for a Kafka sink, the same as {@code tableName}
+ * @param tableName the qualified name, which also identifies a table that has replaced the target.
+ *     For a Kafka sink, see {@link SinkTargets#describeTopic}
  * @param offsets the end of the range
  * @param filter see {@link SinkFilters#computeFingerprint}
  * @param isReplaced true if the sink continued in the same table with another filter
  * @param isSuperseded true if a sink with another name and filter started at {@code offsets},
  *     advanced and was dropped
  * @param emptyGeneration the generation of the table that was seen empty after the drop, if any
+ * @param otherTableNames the table's names before and after {@code tableName}; since version 5
+ * @param details null before version 5
  */
 public record DroppedSink(
     String sinkName,
@@ -34,26 +40,88 @@ public record DroppedSink(
     boolean allowsDuplicates,
     boolean isReplaced,
     boolean isSuperseded,
-    @Nullable String emptyGeneration) {
+    @Nullable String emptyGeneration,
+    List<String> otherTableNames,
+    @Nullable Details details) {
+  /**
+   * What the sink was.
+   *
+   * @param isResumable whether the target has the rows of all events before the offsets
+   * @param condition see {@link SinkFilter}
+   */
+  public record Details(
+      String outputId,
+      String errorTableId,
+      String sourceId,
+      String sourceName,
+      boolean isResumable,
+      Expression condition) {}
+
   public DroppedSink {
     // A stored record can lack these components. It then overlaps every filter.
     startOffsets = requireNonNullElse(startOffsets, SourceOffsets.UNRESOLVED);
     filter = requireNonNullElse(filter, "");
+    otherTableNames = requireNonNullElse(otherTableNames, List.of());
   }
 
-  public boolean hasTarget(Relation table) {
-    return tableId.equals(table.id()) || tableName.equals(table.getQualifiedName());
+  public SinkFilter getFilter() {
+    return new SinkFilter(filter, details == null ? null : details.condition());
+  }
+
+  public boolean isOfKafkaSink() {
+    return tableId.equals(tableName);
+  }
+
+  public boolean isResumable() {
+    return details == null || details.isResumable();
+  }
+
+  public List<String> listTableNames() {
+    return Stream.concat(Stream.of(tableName), otherTableNames.stream()).toList();
+  }
+
+  public boolean hasTarget(String targetId, String targetName) {
+    return tableId.equals(targetId) || listTableNames().contains(targetName);
+  }
+
+  /** Returns whether both ranges are inputs of one query of one sink. */
+  public boolean isSiblingOf(DroppedSink other) {
+    return details != null
+        && other.details != null
+        && details.outputId().equals(other.details.outputId())
+        && tableId.equals(other.tableId)
+        && filter.equals(other.filter)
+        && isReplaced == other.isReplaced;
+  }
+
+  /** Returns the one of a sink's {@code inputs} that has this range's source, or else its name. */
+  public Optional<SourceInput> findInput(List<SourceInput> inputs) {
+    if (details == null) {
+      return Optional.empty();
+    }
+    return Stream.concat(
+            inputs.stream().filter(input -> input.sourceId().equals(details.sourceId())),
+            inputs.stream().filter(input -> input.definition().name().equals(details.sourceName())))
+        .findFirst();
   }
 
   public DroppedSink withEmptyGeneration(String generation) {
-    return withState(isSuperseded, generation);
+    return withState(isSuperseded, generation, otherTableNames);
   }
 
   public DroppedSink markSuperseded() {
-    return withState(true, emptyGeneration);
+    return withState(true, emptyGeneration, otherTableNames);
   }
 
-  private DroppedSink withState(boolean hasSuccessor, @Nullable String generation) {
+  DroppedSink withOtherTableName(String name) {
+    return withState(
+        isSuperseded,
+        emptyGeneration,
+        Stream.concat(otherTableNames.stream(), Stream.of(name)).distinct().toList());
+  }
+
+  private DroppedSink withState(
+      boolean hasSuccessor, @Nullable String generation, List<String> tableNames) {
     return new DroppedSink(
         sinkName,
         tableId,
@@ -64,12 +132,13 @@ public record DroppedSink(
         allowsDuplicates,
         isReplaced,
         hasSuccessor,
-        generation);
+        generation,
+        tableNames,
+        details);
   }
 
-  private boolean hasSameTopicAndTable(DroppedSink other) {
-    return (tableId.equals(other.tableId) || tableName.equals(other.tableName))
-        && offsets.hasSameTopic(other.offsets);
+  private boolean hasSameTopicAndTable(DroppedSink earlier) {
+    return earlier.hasTarget(tableId, tableName) && offsets.hasSameTopic(earlier.offsets);
   }
 
   public boolean startsAtEndOf(DroppedSink earlier) {
@@ -98,17 +167,17 @@ public record DroppedSink(
   }
 
   /**
-   * Returns the offsets of the one of {@code droppedSinks} that a new sink continues: that with its
-   * name and filter, else those with either, else any. A superseded one counts only if all
-   * candidates are, and only with {@code allowsDuplicates}. Throws 55000 if there is none, or if
-   * the candidates have different offsets.
+   * Returns the one of {@code droppedSinks} that a new sink continues: that with its name and
+   * filter, else those with either, else any. A superseded one counts only if all candidates are,
+   * and only with {@code allowsDuplicates}. Throws 55000 if there is none, or if the candidates
+   * have different offsets, and 0A000 if one is not resumable.
    */
-  public static SourceOffsets findResumeOffsets(
+  public static DroppedSink findPredecessor(
       List<DroppedSink> droppedSinks,
       String sinkName,
       String filter,
       boolean allowsDuplicates,
-      Relation table) {
+      String targetDescription) {
     // Earlier releases kept the record of each drop.
     Map<List<String>, DroppedSink> latest = new LinkedHashMap<>();
     droppedSinks.forEach(dropped ->
@@ -131,8 +200,8 @@ public record DroppedSink(
     if (candidates.isEmpty()) {
       throw new QueryException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "startup_mode 'resume' requires a dropped sink of the same topic into table \"%s\""
-              .formatted(table.name()));
+          "startup_mode 'resume' requires a dropped sink of the same topic into %s"
+              .formatted(targetDescription));
     }
     if (!candidates.stream().allMatch(DroppedSink::isSuperseded)) {
       candidates = candidates.stream().filter(dropped -> !dropped.isSuperseded).toList();
@@ -142,14 +211,25 @@ public record DroppedSink(
           "startup_mode 'resume' is ambiguous, because another dropped sink has continued sink \"%s\"; use that sink's name to start at its offsets, or WITH (%s = true) to start at the earlier ones"
               .formatted(candidates.getFirst().sinkName, StreamOptions.ALLOW_DUPLICATES));
     }
-    SourceOffsets offsets = candidates.getFirst().offsets;
-    if (candidates.stream()
-        .anyMatch(other -> other.offsets.isPast(offsets) || offsets.isPast(other.offsets))) {
-      throw new QueryException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "startup_mode 'resume' is ambiguous, because the dropped sinks %s of table \"%s\" have different offsets; use the name and the filter of the one to continue"
-              .formatted(candidates.stream().map(DroppedSink::sinkName).toList(), table.name()));
+    DroppedSink predecessor = candidates.getFirst();
+    for (DroppedSink candidate : candidates) {
+      if (!candidate.isResumable()) {
+        throw QueryException.createUnsupported(
+            "startup_mode 'resume' after sink \"%s\", which had state, read a view or discarded messages, so that %s can lack rows of events before its offsets; create the sink without that option"
+                .formatted(candidate.sinkName, targetDescription));
+      }
+      if (droppedSinks.stream()
+          .filter(other -> other.equals(candidate) || other.isSiblingOf(candidate))
+          .anyMatch(other ->
+              other.offsets.isPast(predecessor.offsets)
+                  || predecessor.offsets.isPast(other.offsets))) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "startup_mode 'resume' is ambiguous, because the inputs of the dropped sinks %s of %s have different offsets; use the name, the filter and the sources of the one to continue"
+                .formatted(
+                    candidates.stream().map(DroppedSink::sinkName).toList(), targetDescription));
+      }
     }
-    return offsets;
+    return predecessor;
   }
 }

@@ -26,7 +26,7 @@ public final class SinkFilters {
   private final Map<Column, Expression> definitions = new HashMap<>();
   private final Map<Column, String> columnDigests = new HashMap<>();
 
-  private SinkFilters(StreamPlan plan) {
+  SinkFilters(StreamPlan plan) {
     plan.stages().forEach(stage -> addDefinitions(stage.transform()));
   }
 
@@ -53,14 +53,14 @@ public final class SinkFilters {
         : new SinkFilters(plan).computeDigest(new Expression.And(conjuncts));
   }
 
-  /** Sinks that both filter, by different conditions, divide a topic between them. */
-  public static boolean canOverlap(String fingerprint, String otherFingerprint) {
+  /** Returns true if a filter is absent or both are equal. See also {@link SinkFilter}. */
+  static boolean canOverlap(String fingerprint, String otherFingerprint) {
     return fingerprint.isEmpty()
         || otherFingerprint.isEmpty()
         || fingerprint.equals(otherFingerprint);
   }
 
-  private String computeDigest(Expression expression) {
+  String computeDigest(Expression expression) {
     List<String> operands = expression.getChildren().stream().map(this::computeDigest).toList();
     return switch (expression) {
       case Column column -> getColumnDigest(column);

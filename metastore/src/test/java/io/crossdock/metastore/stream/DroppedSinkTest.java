@@ -13,7 +13,8 @@ class DroppedSinkTest {
   void hasUnresolvedStartIfAnEarlierReleaseStoredIt() {
     SourceOffsets end = new SourceOffsets("topic", Map.of(0, new SourceOffsets.Position(5, 0, 0)));
     DroppedSink stored =
-        new DroppedSink("sink", "id", "public.target", end, null, null, false, false, false, null);
+        new DroppedSink(
+            "sink", "id", "public.target", end, null, null, false, false, false, null, null, null);
     assertThat(stored.startOffsets()).isEqualTo(SourceOffsets.UNRESOLVED);
   }
 }

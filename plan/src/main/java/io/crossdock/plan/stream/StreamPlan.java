@@ -140,6 +140,11 @@ public record StreamPlan(List<StreamStage> stages, EvaluationContext context) {
     return stages.stream().anyMatch(StreamStage::readsCheckpointId);
   }
 
+  /** Returns true if the plan has no state and reads no changes, so that offsets continue it. */
+  public boolean readsOnlyEvents() {
+    return listStages(StageHead.SourceEvents.class).size() == stages.size();
+  }
+
   public boolean readsOnlyTables() {
     return listStages(StageHead.SourceEvents.class).isEmpty() && listViewIds().isEmpty();
   }

@@ -168,7 +168,12 @@ final class DefinitionParser {
     List<QualifiedName> names = cursor.parseList(() -> parseObjectName(kind));
     boolean isRestrict = cursor.acceptTokens("restrict");
     return new Statement.Drop(
-        kind, names, ifExists, isRestrict, !isRestrict && cursor.acceptTokens("cascade"));
+        kind,
+        names,
+        ifExists,
+        isRestrict,
+        !isRestrict && cursor.acceptTokens("cascade"),
+        kind == ObjectKind.SINK && cursor.acceptTokens("force"));
   }
 
   Statement parseAlter() throws ParseException {

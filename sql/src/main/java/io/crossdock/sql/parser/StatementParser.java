@@ -264,8 +264,10 @@ final class StatementParser {
     } else if (cursor.acceptTokens("pause", "job")) {
       return new Statement.PauseJob(cursor.parseQualifiedName());
     } else if (cursor.acceptTokens("resume", "job")) {
+      QualifiedName name = cursor.parseQualifiedName();
+      boolean skipsMissingOffsets = cursor.acceptTokens("skip", "missing", "offsets");
       return new Statement.ResumeJob(
-          cursor.parseQualifiedName(), cursor.acceptTokens("skip", "missing", "offsets"));
+          name, skipsMissingOffsets, skipsMissingOffsets && cursor.acceptTokens("force"));
     }
     return null;
   }

@@ -302,6 +302,9 @@ public final class CatalogStatements {
       relation.checkKind(toRelationKind(rename.kind()));
     }
     relation.checkNotMaintained();
+    if (relation.kind() == Relation.Kind.TABLE) {
+      SinkTargets.recordRename(scope.transaction(), relation, rename.newName());
+    }
     Relations.renameRelation(scope.transaction(), relation, rename.newName());
   }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.function.FunctionRegistry;
+import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
@@ -56,6 +57,8 @@ final class KafkaSinkPlanner {
             "sasl_username",
             "sasl_password",
             StreamOptions.ALLOWED_LATENESS,
+            StreamOptions.ALLOW_DUPLICATES,
+            StartupOptions.MODE,
             ENVELOPE,
             KEY,
             PROGRESS_TOPIC,

@@ -13,6 +13,7 @@ import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.catalog.ViewBinding;
 import io.crossdock.metastore.stream.Dependency;
+import io.crossdock.metastore.stream.DroppedSink;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamCatalog;
@@ -162,16 +163,10 @@ final class OutputCreator {
   StreamOutput createSink(QualifiedName name, Statement.CreateSink statement, Relation table) {
     StreamPlan plan = planSink(statement, table);
     String outputId = staged.getNewObjectId();
-    history.startSink(
-        outputId, name.name(), plan, listInputs(outputId, plan), table, statement.options());
+    Relation errorTable =
+        startSink(outputId, name, plan, new SinkTarget.Table(table), statement.options());
     return createOutput(
-        outputId,
-        name,
-        plan,
-        table,
-        createErrorTable(name, outputId, plan),
-        getKeyGroupCount(Map.of(), plan),
-        Map.of());
+        outputId, name, plan, table, errorTable, getKeyGroupCount(Map.of(), plan), Map.of());
   }
 
   StreamOutput createKafkaSink(QualifiedName name, Statement.CreateKafkaSink statement) {
@@ -190,9 +185,9 @@ final class OutputCreator {
     }
     TopicTarget topic = planner.createTarget(plan);
     String outputId = staged.getNewObjectId();
-    history.startOutput(listInputs(outputId, plan));
     staged.prepareSink(topic);
-    Relation errorTable = createErrorTable(name, outputId, plan);
+    Relation errorTable =
+        startSink(outputId, name, plan, new SinkTarget.Topic(topic), statement.options());
     StreamOutput sink =
         createOutput(
             outputId,
@@ -203,6 +198,29 @@ final class OutputCreator {
             getKeyGroupCount(Map.of(), plan),
             Map.of());
     return sink.withSpec(sink.spec().withTopic(topic));
+  }
+
+  /** Returns the sink's error table, which is that of the dropped sink that it resumes, if any. */
+  private Relation startSink(
+      String outputId,
+      QualifiedName name,
+      StreamPlan plan,
+      SinkTarget target,
+      Map<String, String> options) {
+    List<DroppedSink> predecessors =
+        history.startSink(outputId, name.name(), plan, listInputs(outputId, plan), target, options);
+    DroppedErrorTables errorTables = new DroppedErrorTables(master.tableStore(), transaction);
+    return errorTables
+        .findTable(predecessors, requireNonNull(name.schema()), ownerName)
+        // The privilege check of an error table follows the error tables that its output joins.
+        .filter(table ->
+            !table.id().equals(target.getId())
+                && listJoinedTables(plan).values().stream()
+                    .noneMatch(joined -> joined.isErrorTable() || joined.id().equals(table.id())))
+        .map(table ->
+            errorTables.attachTable(
+                table, getErrorTableName(name.name()), ownerName, findJobId(outputId, plan)))
+        .orElseGet(() -> createErrorTable(name, outputId, plan));
   }
 
   private int getKeyGroupCount(Map<String, String> options, StreamPlan plan) {
@@ -347,8 +365,11 @@ final class OutputCreator {
       Relation errorTable,
       int keyGroupCount,
       Map<String, String> options) {
+    // A resumed sink can have the error table of one whose state directory is still to be deleted.
     String stateDirectory =
-        requireNonNull((sinkName == null ? table : errorTable).directory()) + "/state";
+        sinkName == null
+            ? requireNonNull(table.directory()) + "/state"
+            : requireNonNull(errorTable.directory()) + "/state-" + outputId;
     OutputSpec spec =
         new OutputSpec(
             outputId,

@@ -1,8 +1,13 @@
 package io.crossdock.master.statement.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.master.statement.dml.CopiedTables;
 import io.crossdock.master.statement.query.StatementContext;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.TopicTarget;
@@ -12,11 +17,15 @@ import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicInspector;
+import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,17 +42,42 @@ public final class StagedStatement {
   private final TopicInspector topics;
   private final CopiedTables copiedTables;
   private final String newObjectId;
+  private final PublicationWait publicationWait;
+  private final Set<String> notices = new HashSet<>();
   private final Map<TableRequest, CreatedTable> createdTables = new HashMap<>();
   private final Map<SourceDefinition, SourceOffsets> startOffsets = new HashMap<>();
   private final Map<SourceOffsets, SourceOffsets> offsetsAfterSkip = new HashMap<>();
   private @Nullable Map<String, String> startupOptions;
   private boolean hasPreparedSink;
+  private @Nullable Boolean isUnusedTopic;
 
   public StagedStatement(MasterContext master, TopicInspector topics, CopiedTables copiedTables) {
     this.master = master;
     this.topics = topics;
     this.copiedTables = copiedTables;
     newObjectId = master.ownership().generateJobId();
+    publicationWait = new PublicationWait(master.log());
+  }
+
+  /**
+   * Stages {@code change}, which calls {@link #stageStatement}. If it drops a Kafka sink that is
+   * still publishing, it is staged again after the publication.
+   */
+  public void stageChange(
+      SqlTransaction transaction, Consumer<MetadataTransaction> change, Cancellation cancellation) {
+    SqlTransaction.Mark mark = transaction.createMark();
+    while (true) {
+      try {
+        transaction.stageChange(change);
+        return;
+      } catch (QueryException e) {
+        if (!publicationWait.waitForPublication(cancellation)) {
+          throw e;
+        }
+        transaction.rollBackTo(mark, e);
+        transaction.refreshView();
+      }
+    }
   }
 
   /**
@@ -105,6 +139,32 @@ public final class StagedStatement {
       topics.prepareSink(target, Duration.ofSeconds(10));
       hasPreparedSink = true;
     }
+  }
+
+  /** Returns true if no record was ever written to the topic. */
+  boolean isUnusedTopic(TopicTarget target) {
+    if (isUnusedTopic == null) {
+      SourceOffsets ends =
+          requireNonNull(
+              topics
+                  .readEndOffsets(Map.of("", target.connection()), Duration.ofSeconds(10))
+                  .get(""));
+      isUnusedTopic =
+          ends.topicId() != null
+              && ends.positions().values().stream().allMatch(end -> end.nextOffset() == 0);
+    }
+    return isUnusedTopic;
+  }
+
+  /** Adds {@code notice} once, however often the statement is applied. */
+  void addNotice(StatementContext context, String notice) {
+    if (notices.add(notice)) {
+      context.addNotice(notice);
+    }
+  }
+
+  PublicationWait getPublicationWait() {
+    return publicationWait;
   }
 
   CopiedTables getCopiedTables() {

@@ -6,11 +6,10 @@ import io.crossdock.master.statement.query.StatementContext;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
-import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.DroppedSink;
 import io.crossdock.metastore.stream.JobProgress;
-import io.crossdock.metastore.stream.RelationIndex;
-import io.crossdock.metastore.stream.SinkFilters;
+import io.crossdock.metastore.stream.SinkFilter;
+import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamCatalog;
@@ -19,12 +18,9 @@ import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
-import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.scheduler.MasterContext;
-import io.crossdock.sql.Statement;
-import io.crossdock.sql.Statement.Privilege;
-import io.crossdock.sql.api.SqlParser;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -38,6 +34,26 @@ import java.util.stream.Stream;
  * twice. Methods block.
  */
 final class StartOffsetValidator {
+  /** The sink that a statement starts or continues. */
+  private record Writer(
+      String outputId,
+      StreamPlan plan,
+      SinkFilter filter,
+      List<SourceInput> inputs,
+      SinkTarget target) {
+    static Writer ofSink(StreamOutput sink, StreamPlan plan, Relation table) {
+      return new Writer(
+          sink.getId(),
+          plan,
+          SinkFilter.ofPlan(plan),
+          sink.listInputs(),
+          new SinkTarget.Table(table));
+    }
+
+    boolean canOverlap(DroppedSink dropped) {
+      return filter.canOverlap(dropped.getFilter());
+    }
+  }
 
   private final MasterContext master;
   private final StagedStatement staged;
@@ -90,89 +106,94 @@ final class StartOffsetValidator {
   }
 
   /**
-   * Starts a new sink. Throws 55000 if it would repeat another sink's events without permission.
+   * Starts a new sink, and returns the dropped ones that it continues. Throws 55000 if it would
+   * repeat another sink's events without permission.
    */
-  void startSink(
+  List<DroppedSink> startSink(
       String outputId,
       String name,
       StreamPlan plan,
       List<SourceInput> inputs,
-      Relation table,
+      SinkTarget target,
       Map<String, String> options) {
+    Writer writer = new Writer(outputId, plan, SinkFilter.ofPlan(plan), inputs, target);
     if (StreamOptions.isResumed(options)) {
       requireStateless(plan, "startup_mode 'resume'");
+      return inputs.stream()
+          .map(input -> resumeInput(writer, name, input, StreamOptions.allowsDuplicates(options)))
+          .toList();
     }
-    String filter = SinkFilters.computeFingerprint(plan);
-    for (SourceInput input : inputs) {
-      StreamCatalog.putStartOffsets(
-          transaction, input, chooseSinkOffsets(outputId, name, filter, input, table, options));
+    startOutput(inputs);
+    if (!listDroppedSinks(writer).isEmpty() && isEmpty(target)) {
+      markEmpty(target);
     }
-    for (String viewId : plan.listViewIds()) {
-      for (SourceInput input :
-          StreamCatalog.listAllInputs(
-              transaction, transaction.get(StreamCatalog.OUTPUTS, viewId).orElseThrow())) {
-        chooseSinkOffsets(outputId, name, filter, input, table, options);
+    if (!StreamOptions.allowsDuplicates(options)) {
+      Stream<SourceInput> viewInputs =
+          plan.listViewIds().stream()
+              .map(viewId -> transaction.get(StreamCatalog.OUTPUTS, viewId).orElseThrow())
+              .flatMap(view -> StreamCatalog.listAllInputs(transaction, view).stream());
+      for (SourceInput input : Stream.concat(inputs.stream(), viewInputs).toList()) {
+        SourceOffsets start = StreamCatalog.getStartOffsets(transaction, input);
+        checkDroppedSinks(listDroppedSinks(writer).stream(), start, writer);
+        // Several sinks can publish different messages about one event to a topic.
+        if (target instanceof SinkTarget.Table) {
+          checkOtherSinks(listOverlappingSinks(writer).stream(), _ -> true, input, start, target);
+        }
       }
     }
+    return List.of();
   }
 
   /** Offsets alone do not let a sink continue if it has state or reads a view. */
   static void requireStateless(StreamPlan plan, String featureName) {
-    if (plan.listStages(StageHead.SourceEvents.class).size() < plan.stages().size()) {
+    if (!plan.readsOnlyEvents()) {
       throw QueryException.createUnsupported(
           featureName + " for a sink that has state or reads the changes of a view");
     }
   }
 
-  /** For the input of a view, returns the offsets at which that view began. */
-  private SourceOffsets chooseSinkOffsets(
-      String outputId,
-      String name,
-      String filter,
-      SourceInput input,
-      Relation table,
-      Map<String, String> options) {
-    List<DroppedSink> droppedSinks = listDroppedSinks(table, filter);
-    List<StreamOutput> otherSinks = listOverlappingSinks(outputId, table, filter);
-    boolean isResumed = StreamOptions.isResumed(options);
-    if (!isResumed && !droppedSinks.isEmpty() && isEmpty(table)) {
-      markEmpty(table);
-      droppedSinks = List.of();
+  /** Starts {@code input} at the end of a dropped sink's range, and returns that range. */
+  private DroppedSink resumeInput(
+      Writer writer, String name, SourceInput input, boolean allowsDuplicates) {
+    SinkTarget target = writer.target();
+    String topicId = readTopicId(input);
+    // Without a topic id, only the sink's name relates its offsets to this topic.
+    List<DroppedSink> droppedSinks =
+        listDroppedSinks(writer, input).stream()
+            .filter(dropped ->
+                dropped.offsets().hasZeroTopicId()
+                    ? dropped.sinkName().equals(name)
+                    : topicId.equals(dropped.offsets().topicId()))
+            .toList();
+    DroppedSink predecessor =
+        DroppedSink.findPredecessor(
+            droppedSinks,
+            name,
+            writer.filter().fingerprint(),
+            allowsDuplicates,
+            target.describeTarget());
+    SourceOffsets start = predecessor.offsets().assignTopicId(topicId);
+    droppedSinks.stream()
+        .map(DroppedSink::tableId)
+        .filter(tableId -> !tableId.equals(target.getId()))
+        .forEach(staged.getCopiedTables()::requireCurrentCopy);
+    if (!allowsDuplicates) {
+      if (predecessor.details() == null
+          && writer.inputs().stream().map(this::readTopicId).filter(topicId::equals).count() > 1) {
+        throw new QueryException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "startup_mode 'resume' is ambiguous, because sink \"%s\" was dropped before cluster version 5, which records the offsets of each source of a topic; WITH (%s = true) accepts missing or repeated events"
+                .formatted(predecessor.sinkName(), StreamOptions.ALLOW_DUPLICATES));
+      }
+      checkDroppedSinks(droppedSinks.stream().filter(writer::canOverlap), start, writer);
+      checkOtherSinks(listOverlappingSinks(writer).stream(), _ -> true, input, start, target);
     }
-    SourceOffsets start;
-    if (input.outputId().equals(outputId)) {
-      start = isResumed ? staged.readStartOffsets(input.definition()) : readStartOffsets(input);
-    } else {
-      start = StreamCatalog.getStartOffsets(transaction, input);
-    }
-    if (isResumed) {
-      String topicId = requireNonNull(start.topicId());
-      // Without a topic id, only the sink's name relates its offsets to this topic.
-      droppedSinks =
-          droppedSinks.stream()
-              .filter(dropped ->
-                  dropped.offsets().hasZeroTopicId()
-                      ? dropped.sinkName().equals(name)
-                      : topicId.equals(dropped.offsets().topicId()))
-              .toList();
-      start =
-          DroppedSink.findResumeOffsets(
-                  droppedSinks, name, filter, StreamOptions.allowsDuplicates(options), table)
-              .assignTopicId(topicId);
-      droppedSinks.stream()
-          .map(DroppedSink::tableId)
-          .filter(tableId -> !tableId.equals(table.id()))
-          .forEach(staged.getCopiedTables()::requireCurrentCopy);
-    }
-    if (!StreamOptions.allowsDuplicates(options)) {
-      checkDroppedSinks(
-          droppedSinks.stream()
-              .filter(dropped -> !isResumed || SinkFilters.canOverlap(filter, dropped.filter())),
-          start,
-          table);
-      checkOtherSinks(otherSinks.stream(), _ -> true, input, start, table);
-    }
-    return start;
+    StreamCatalog.putStartOffsets(transaction, input, start);
+    return predecessor;
+  }
+
+  private String readTopicId(SourceInput input) {
+    return requireNonNull(staged.readStartOffsets(input.definition()).topicId());
   }
 
   /**
@@ -186,43 +207,46 @@ final class StartOffsetValidator {
           "startup_mode 'source' for a replaced sink, which keeps its offsets");
     }
     boolean isMoved = !previous.tableId().equals(table.id());
-    String filter = SinkFilters.computeFingerprint(plan);
-    String previousFilter = computeFilter(previous);
-    for (SourceInput input :
-        StreamOptions.allowsDuplicates(options) ? List.<SourceInput>of() : previous.listInputs()) {
-      SourceOffsets start = StreamCatalog.getOffsets(transaction, input);
-      checkDroppedSinks(
-          listDroppedSinks(table, filter).stream()
-              .filter(dropped ->
-                  isMoved
-                      || (SinkFilters.canOverlap(filter, dropped.filter())
-                          && !SinkFilters.canOverlap(previousFilter, dropped.filter()))),
-          start,
-          table);
-      for (StreamOutput other : listOverlappingSinks(previous.getId(), table, filter)) {
-        if (StreamCatalog.listAllInputs(transaction, other).stream()
-                .anyMatch(otherInput -> hasSameTopic(otherInput, input, start))
-            && (isMoved || !SinkFilters.canOverlap(previousFilter, computeFilter(other)))) {
-          throw createOverlapError(table, other);
+    Writer writer = Writer.ofSink(previous, plan, table);
+    SinkFilter previousFilter = computeFilter(previous);
+    if (!StreamOptions.allowsDuplicates(options)) {
+      for (SourceInput input : previous.listInputs()) {
+        SourceOffsets start = StreamCatalog.getOffsets(transaction, input);
+        checkDroppedSinks(
+            listDroppedSinks(writer, input).stream()
+                .filter(dropped ->
+                    isMoved
+                        || (writer.canOverlap(dropped)
+                            && !previousFilter.canOverlap(dropped.getFilter()))),
+            start,
+            writer);
+        for (StreamOutput other : listOverlappingSinks(writer)) {
+          if (StreamCatalog.listAllInputs(transaction, other).stream()
+                  .anyMatch(otherInput -> hasSameTopic(otherInput, input, start))
+              && (isMoved || !previousFilter.canOverlap(computeFilter(other)))) {
+            throw createOverlapError(writer.target(), other);
+          }
         }
       }
       if (!isMoved && previous.status() == StreamOutput.Status.FAILED) {
-        checkSuccessors(previous, plan, table);
+        checkSuccessors(previous, writer);
       }
     }
     if (isMoved) {
-      recordDroppedSink(previous);
-    } else if (!filter.equals(previousFilter)) {
-      recordRange(previous, true);
+      stopSink(previous);
+      new DroppedSinkRecorder(transaction).recordDrop(previous, false);
+    } else if (!writer.filter().fingerprint().equals(previousFilter.fingerprint())) {
+      new DroppedSinkRecorder(transaction).recordReplacement(previous);
     }
   }
 
   /** Throws 55000 if another sink has taken over the events of the stopped {@code sink}. */
   void resumeSink(StreamOutput sink) {
-    if (!sink.isRunning() && !allowsDuplicates(sink)) {
+    if (!sink.isRunning() && !DroppedSinkRecorder.allowsDuplicates(sink)) {
       StreamCatalog.findRelationById(transaction.getSnapshot(), sink.tableId())
           .or(() -> StreamCatalog.findRelationById(transaction, sink.tableId()))
-          .ifPresent(table -> checkSuccessors(sink, sink.spec().plan(), table));
+          .ifPresent(
+              table -> checkSuccessors(sink, Writer.ofSink(sink, sink.spec().plan(), table)));
     }
   }
 
@@ -236,170 +260,111 @@ final class StartOffsetValidator {
     staged.getCopiedTables().requireCurrentCopy(sink.tableId());
   }
 
-  /**
-   * Records the offsets of a sink that stops appending to its table, and removes the records of
-   * dropped tables.
-   */
-  void recordDroppedSink(StreamOutput sink) {
-    stopSink(sink);
-    RelationIndex relations = new RelationIndex(transaction.getSnapshot());
-    transaction
-        .getSnapshot()
-        .list(StreamCatalog.DROPPED_SINKS)
-        .forEach((id, dropped) -> {
-          if (relations.findByNameOrId(dropped.tableName(), dropped.tableId()).isEmpty()) {
-            transaction.remove(StreamCatalog.DROPPED_SINKS, id);
-          }
-        });
-    recordRange(sink, false);
-  }
-
-  private void recordRange(StreamOutput sink, boolean isReplaced) {
-    String tableName =
-        StreamCatalog.findRelationById(transaction.getSnapshot(), sink.tableId())
-            .map(Relation::getQualifiedName)
-            .or(() ->
-                sink.dependencies().stream()
-                    .filter(dependency -> dependency.privilege() == Privilege.INSERT)
-                    .map(Dependency::qualifiedName)
-                    .findFirst())
-            .orElse(null);
-    if (tableName == null) {
-      return;
-    }
-    List<SourceInput> inputs = StreamCatalog.listAllInputs(transaction, sink);
-    for (int i = 0; i < inputs.size(); i++) {
-      recordRange(sink, inputs.get(i), tableName, isReplaced, i == 0 ? "" : "/" + i);
-    }
-  }
-
-  private void recordRange(
-      StreamOutput sink,
-      SourceInput input,
-      String tableName,
-      boolean isReplaced,
-      String keySuffix) {
-    DroppedSink range =
-        new DroppedSink(
-            requireNonNull(sink.sinkName()).name(),
-            sink.tableId(),
-            tableName,
-            StreamCatalog.getOffsets(transaction, input),
-            StreamCatalog.getStartOffsets(transaction, input),
-            computeFilter(sink),
-            allowsDuplicates(sink),
-            isReplaced,
-            false,
-            null);
-    markPredecessor(range);
-    transaction
-        .list(StreamCatalog.DROPPED_SINKS)
-        .forEach((id, earlier) -> {
-          if (range.isSuccessorOf(earlier)) {
-            transaction.remove(StreamCatalog.DROPPED_SINKS, id);
-          }
-        });
-    transaction.put(
-        StreamCatalog.DROPPED_SINKS,
-        sink.getId() + "/" + sink.tableId() + (isReplaced ? "/" + range.filter() : "") + keySuffix,
-        range);
-  }
-
-  /** If several sinks ended where {@code range} starts, the one that it continued is unknown. */
-  private void markPredecessor(DroppedSink range) {
-    if (range.isReplaced() || !range.offsets().isPast(range.startOffsets())) {
-      return;
-    }
-    List<Map.Entry<String, DroppedSink>> predecessors =
-        transaction.list(StreamCatalog.DROPPED_SINKS).entrySet().stream()
-            .filter(
-                entry -> !entry.getValue().isReplaced() && range.startsAtEndOf(entry.getValue()))
-            .toList();
-    if (predecessors.size() == 1) {
-      transaction.put(
-          StreamCatalog.DROPPED_SINKS,
-          predecessors.getFirst().getKey(),
-          predecessors.getFirst().getValue().markSuperseded());
-    }
-  }
-
   /** Checks the sinks that were accepted because they start where {@code sink} has stopped. */
-  private void checkSuccessors(StreamOutput sink, StreamPlan plan, Relation table) {
-    sink.listInputs()
-        .forEach(input -> checkSuccessors(input, SinkFilters.computeFingerprint(plan), table));
-  }
-
-  private void checkSuccessors(SourceInput input, String filter, Relation table) {
-    SourceOffsets start = StreamCatalog.getOffsets(transaction, input);
-    checkDroppedSinks(
-        listDroppedSinks(table, filter).stream()
-            .filter(dropped ->
-                !dropped.allowsDuplicates()
-                    && SinkFilters.canOverlap(filter, dropped.filter())
-                    && isAtOrAfter(dropped.startOffsets(), start)),
-        start,
-        table);
-    checkOtherSinks(
-        listOverlappingSinks(input.outputId(), table, filter).stream()
-            .filter(other -> !allowsDuplicates(other)),
-        other -> isAtOrAfter(StreamCatalog.getStartOffsets(transaction, other), start),
-        input,
-        start,
-        table);
+  private void checkSuccessors(StreamOutput sink, Writer writer) {
+    for (SourceInput input : StreamCatalog.listAllInputs(transaction, sink)) {
+      SourceOffsets start = DroppedSinkRecorder.getReadOffsets(transaction, sink, input);
+      checkDroppedSinks(
+          listDroppedSinks(writer, input).stream()
+              .filter(dropped ->
+                  !dropped.allowsDuplicates()
+                      && writer.canOverlap(dropped)
+                      && isAtOrAfter(dropped.startOffsets(), start)),
+          start,
+          writer);
+      checkOtherSinks(
+          listOverlappingSinks(writer).stream()
+              .filter(other -> !DroppedSinkRecorder.allowsDuplicates(other)),
+          other -> isAtOrAfter(StreamCatalog.getStartOffsets(transaction, other), start),
+          input,
+          start,
+          writer.target());
+    }
   }
 
   private static boolean isAtOrAfter(SourceOffsets offsets, SourceOffsets other) {
     return offsets.topicId() != null && !other.isPast(offsets);
   }
 
-  /** Returns the ranges in {@code table} that concern a new sink with {@code filter}. */
-  private List<DroppedSink> listDroppedSinks(Relation table, String filter) {
-    String generation = getGeneration(table);
+  /** Returns the ranges in the target that concern {@code writer}. */
+  private List<DroppedSink> listDroppedSinks(Writer writer) {
+    String generation = getGeneration(writer.target());
     return transaction.list(StreamCatalog.DROPPED_SINKS).values().stream()
         .filter(dropped ->
-            dropped.hasTarget(table)
+            writer.target().hasRange(dropped)
                 && !generation.equals(dropped.emptyGeneration())
-                && (!dropped.isReplaced() || SinkFilters.canOverlap(filter, dropped.filter())))
+                && (!dropped.isReplaced() || writer.canOverlap(dropped)))
         .toList();
   }
 
-  /** The records are kept, because a later generation of the table can have their rows again. */
-  private void markEmpty(Relation table) {
+  /** Of a dropped sink that also read {@code input}, omits the ranges of the other inputs. */
+  private List<DroppedSink> listDroppedSinks(Writer writer, SourceInput input) {
+    List<DroppedSink> ranges = listDroppedSinks(writer);
+    List<DroppedSink> ownRanges =
+        ranges.stream()
+            .filter(range -> range.findInput(writer.inputs()).filter(input::equals).isPresent())
+            .toList();
+    return ranges.stream()
+        .filter(range ->
+            ownRanges.contains(range)
+                || range.findInput(writer.inputs()).isEmpty()
+                || ownRanges.stream().noneMatch(range::isSiblingOf))
+        .toList();
+  }
+
+  /** The records are kept, because a later generation of a table can have their rows again. */
+  private void markEmpty(SinkTarget target) {
     transaction
         .list(StreamCatalog.DROPPED_SINKS)
         .forEach((id, dropped) -> {
-          if (dropped.hasTarget(table)) {
+          if (target.hasRange(dropped)) {
             transaction.put(
-                StreamCatalog.DROPPED_SINKS, id, dropped.withEmptyGeneration(getGeneration(table)));
+                StreamCatalog.DROPPED_SINKS,
+                id,
+                dropped.withEmptyGeneration(getGeneration(target)));
           }
         });
   }
 
-  /** Returns a value that changes with each rollback or replacement of the table. */
-  private String getGeneration(Relation table) {
+  /** Returns a value that changes with each rollback or replacement of a table. */
+  private String getGeneration(SinkTarget target) {
     return transaction
-        .get(Relations.LAST_ROLLBACKS, table.id())
+        .get(Relations.LAST_ROLLBACKS, target.getId())
         .map(Relations.Rewrite::writeId)
-        .orElse(table.id());
+        .orElse(target.getId());
   }
 
-  private List<StreamOutput> listOverlappingSinks(String outputId, Relation table, String filter) {
+  private List<StreamOutput> listOverlappingSinks(Writer writer) {
     return transaction.list(StreamCatalog.OUTPUTS).values().stream()
         .filter(other ->
-            other.tableId().equals(table.id())
-                && !other.getId().equals(outputId)
-                && SinkFilters.canOverlap(filter, computeFilter(other)))
+            !other.getId().equals(writer.outputId())
+                && hasRowsIn(other, writer.target())
+                && writer.filter().canOverlap(computeFilter(other)))
         .toList();
   }
 
+  /** A table that has taken the name of a stopped sink's table may be a copy of it. */
+  private boolean hasRowsIn(StreamOutput other, SinkTarget target) {
+    TopicTarget topic = other.spec().topic();
+    if (topic != null) {
+      return SinkTargets.describeTopic(topic).equals(target.getId());
+    }
+    return other.tableId().equals(target.getId())
+        || (!other.isRunning()
+            && SinkTargets.listFormerNames(transaction, other).contains(target.getName())
+            && !isEmpty(target));
+  }
+
   private static void checkDroppedSinks(
-      Stream<DroppedSink> droppedSinks, SourceOffsets start, Relation table) {
+      Stream<DroppedSink> droppedSinks, SourceOffsets start, Writer writer) {
     droppedSinks.forEach(dropped -> {
       if (dropped.offsets().isPast(start)) {
         throw createDuplicateError(
-            table,
+            writer.target(),
             dropped.sinkName(),
-            "a new sink with that name and WITH (startup_mode = 'resume') to continue at its offsets");
+            dropped.isResumable() && writer.plan().readsOnlyEvents()
+                ? "a new sink with that name and WITH (startup_mode = 'resume') to continue at its offsets"
+                : writer.target().describeReset());
       }
     });
   }
@@ -409,15 +374,16 @@ final class StartOffsetValidator {
       Predicate<SourceInput> isSelected,
       SourceInput input,
       SourceOffsets start,
-      Relation table) {
+      SinkTarget target) {
     otherSinks.forEach(other -> {
       if (StreamCatalog.listAllInputs(transaction, other).stream()
           .filter(isSelected)
           .anyMatch(otherInput ->
               other.isRunning()
                   ? hasSameTopic(otherInput, input, start)
-                  : StreamCatalog.getCommittedOffsets(transaction, otherInput).isPast(start))) {
-        throw createOverlapError(table, other);
+                  : DroppedSinkRecorder.getReadOffsets(transaction, other, otherInput)
+                      .isPast(start))) {
+        throw createOverlapError(target, other);
       }
     });
   }
@@ -432,33 +398,33 @@ final class StartOffsetValidator {
         : committed.hasSameTopic(start);
   }
 
-  private static QueryException createOverlapError(Relation table, StreamOutput other) {
+  private static QueryException createOverlapError(SinkTarget target, StreamOutput other) {
     return createDuplicateError(
-        table,
+        target,
         requireNonNull(other.sinkName()).name(),
-        "CREATE OR REPLACE SINK to change its query");
+        other.isTableSink() && other.spec().plan().readsOnlyEvents()
+            ? "filters that exclude each other, CREATE OR REPLACE SINK to change its query"
+            : "filters that exclude each other");
   }
 
   private static QueryException createDuplicateError(
-      Relation table, String sinkName, String remedy) {
+      SinkTarget target, String sinkName, String remedy) {
     return new QueryException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        "table \"%s\" would get the events of sink \"%s\" again; use %s, or WITH (%s = true)"
-            .formatted(table.name(), sinkName, remedy, StreamOptions.ALLOW_DUPLICATES));
+        "%s would get the events of sink \"%s\" again; use %s, or WITH (%s = true)"
+            .formatted(target.describeTarget(), sinkName, remedy, StreamOptions.ALLOW_DUPLICATES));
   }
 
-  private static String computeFilter(StreamOutput sink) {
-    return SinkFilters.computeFingerprint(sink.spec().plan());
+  private static SinkFilter computeFilter(StreamOutput sink) {
+    return SinkFilter.ofPlan(sink.spec().plan());
   }
 
-  private static boolean allowsDuplicates(StreamOutput sink) {
-    return SqlParser.parseStatements(sink.sql()).getFirst().statement()
-            instanceof Statement.CreateSink create
-        && StreamOptions.allowsDuplicates(create.options());
-  }
-
-  private boolean isEmpty(Relation table) {
-    return master.tableStore().loadTable(requireNonNull(table.metadataLocation())).countDataFiles()
-        == 0;
+  private boolean isEmpty(SinkTarget target) {
+    return switch (target) {
+      case SinkTarget.Table(Relation table) ->
+          master.tableStore().loadTable(requireNonNull(table.metadataLocation())).countDataFiles()
+              == 0;
+      case SinkTarget.Topic(TopicTarget topic) -> staged.isUnusedTopic(topic);
+    };
   }
 }

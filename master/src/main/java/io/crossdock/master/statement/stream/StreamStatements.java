@@ -15,6 +15,7 @@ import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
+import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.metastore.stream.SourceInput;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
@@ -149,7 +150,7 @@ final class StreamStatements {
         }
         if (resume.skipsMissingOffsets()) {
           output.listInputs().forEach(this::skipMissingOffsets);
-          output = resetProgress(output);
+          output = resetProgress(output, resume.isForced());
         }
         putOutput(output.withStatus(StreamOutput.Status.RUNNING, null));
         yield "RESUME JOB";
@@ -235,7 +236,7 @@ final class StreamStatements {
   }
 
   private void dropObject(Statement.Drop drop, QualifiedName name) {
-    if (drop.ifExists() && findRelation(name).isEmpty() && findSink(name).isEmpty()) {
+    if (drop.ifExists() && !isNameUsed(name)) {
       context.addNotice(
           "%s \"%s\" does not exist, skipping"
               .formatted(formatKind(drop.kind()).toLowerCase(Locale.ROOT), name.name()));
@@ -249,7 +250,8 @@ final class StreamStatements {
                   drop.kind() == ObjectKind.SINK
                       && createAccessControl().canActAs(getTable(sink.tableId()).ownerName()))
               .orElseGet(() -> getOutput(name, drop.kind())),
-          drop.isCascade());
+          drop.isCascade(),
+          drop.isForced());
     }
   }
 
@@ -291,11 +293,11 @@ final class StreamStatements {
             "cannot drop %s because %s depends on it; use CASCADE"
                 .formatted(description, StreamCatalog.getOutputName(transaction, reader)));
       }
-      dropOutput(reader, true);
+      dropOutput(reader, /* isCascade= */ true, /* isForced= */ false);
     }
   }
 
-  private void dropOutput(StreamOutput target, boolean isCascade) {
+  private void dropOutput(StreamOutput target, boolean isCascade, boolean isForced) {
     if (target.sinkName() == null) {
       dropReaders(
           "materialized view " + getTable(target.tableId()).name(),
@@ -314,18 +316,10 @@ final class StreamStatements {
     if (output.sinkName() == null) {
       staged.getCopiedTables().requireCurrentCopy(output.tableId());
       Relations.dropRelation(transaction, getTable(output.tableId()));
-    } else if (output.isTableSink()) {
-      history.recordDroppedSink(output);
+      Relations.dropRelation(transaction, getTable(output.errorTableId()));
     } else {
-      if (!Outbox.listBatches(transaction.getSnapshot(), output.getId()).isEmpty()) {
-        context.addNotice(
-            "the messages of the last checkpoints of sink %s may not have reached Kafka"
-                .formatted(output.sinkName()));
-      }
-      Outbox.removeBatches(transaction, output.getId(), Long.MAX_VALUE);
-      Outbox.removeProgress(transaction, output.getId());
+      releaseSink(output, isForced);
     }
-    Relations.dropRelation(transaction, getTable(output.errorTableId()));
     for (SourceInput input : output.listInputs()) {
       transaction.remove(StreamCatalog.OFFSETS, input.key());
       transaction.remove(StreamCatalog.START_OFFSETS, input.key());
@@ -349,6 +343,39 @@ final class StreamStatements {
     if (output.spec().plan().readsOnlyTables()) {
       removeJob(output.getId());
     }
+  }
+
+  /** Discards a dropped sink's unpublished messages and error rows only if {@code isForced}. */
+  private void releaseSink(StreamOutput sink, boolean isForced) {
+    QualifiedName name = requireNonNull(sink.sinkName());
+    boolean hasMessages = !Outbox.listBatches(transaction.getSnapshot(), sink.getId()).isEmpty();
+    if (sink.isTableSink()) {
+      history.stopSink(sink);
+    } else {
+      if (!isForced) {
+        staged.getPublicationWait().checkPublished(transaction.getSnapshot(), sink);
+      }
+      Outbox.removeBatches(transaction, sink.getId(), Long.MAX_VALUE);
+      Outbox.removeProgress(transaction, sink.getId());
+    }
+    new DroppedSinkRecorder(transaction).recordDrop(sink, hasMessages);
+    if (!sink.spec().plan().readsOnlyEvents()) {
+      staged.addNotice(
+          context,
+          "sink %s has state or reads a view, so no sink can resume it, and the rows that it has not written yet are discarded"
+              .formatted(name));
+    }
+    Relation errorTable = getTable(sink.errorTableId());
+    DroppedErrorTables errorTables = new DroppedErrorTables(master.tableStore(), transaction);
+    if (isForced || !errorTables.hasRows(errorTable)) {
+      Relations.dropRelation(transaction, errorTable);
+      return;
+    }
+    String tableName =
+        errorTables.detachTable(
+            sink, errorTable, candidate -> isNameUsed(new QualifiedName(name.schema(), candidate)));
+    staged.addNotice(
+        context, "table \"%s\" keeps the error rows of sink %s".formatted(tableName, name));
   }
 
   private void renameObject(ObjectKind kind, QualifiedName name, String newName) {
@@ -457,14 +484,20 @@ final class StreamStatements {
 
   /**
    * Returns {@code output}, without its progress in Kafka if it has failed because that contradicts
-   * the log.
+   * the log. Throws 55000 for a sink that publishes differences, unless {@code isForced}.
    */
-  private StreamOutput resetProgress(StreamOutput output) {
+  private StreamOutput resetProgress(StreamOutput output, boolean isForced) {
     TopicTarget topic = output.spec().topic();
     if (topic == null
         || output.error() == null
         || !output.error().startsWith(TopicTarget.PROGRESS_ERROR)) {
       return output;
+    }
+    if (topic.isWeighted() && !isForced) {
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s may have other rows than sink %s has published, and the sink would correct only the keys that change again; run DROP SINK ... FORCE and create the sink with a new topic, or add FORCE to accept outdated keys"
+              .formatted(SinkTargets.describeTopic(topic), output.sinkName()));
     }
     Outbox.removeProgress(transaction, output.getId());
     return output.withSpec(output.spec().withTopic(topic.withNewTransactionalId()));
@@ -493,7 +526,7 @@ final class StreamStatements {
    * one namespace.
    */
   private boolean claimName(QualifiedName name, boolean ifNotExists) {
-    if (findRelation(name).isEmpty() && findSink(name).isEmpty()) {
+    if (!isNameUsed(name)) {
       return true;
     }
     if (!ifNotExists) {
@@ -502,6 +535,10 @@ final class StreamStatements {
     }
     context.addNotice("relation \"%s\" already exists, skipping".formatted(name.name()));
     return false;
+  }
+
+  private boolean isNameUsed(QualifiedName name) {
+    return findRelation(name).isPresent() || findSink(name).isPresent();
   }
 
   private StreamOutput getJob(QualifiedName jobName) {

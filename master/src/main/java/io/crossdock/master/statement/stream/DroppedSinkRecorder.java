@@ -1,0 +1,167 @@
+package io.crossdock.master.statement.stream;
+
+import static java.util.Objects.requireNonNull;
+
+import io.crossdock.metadata.ClusterVersion;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.stream.DroppedSink;
+import io.crossdock.metastore.stream.RelationIndex;
+import io.crossdock.metastore.stream.SinkFilter;
+import io.crossdock.metastore.stream.SinkTargets;
+import io.crossdock.metastore.stream.SourceInput;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOptions;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.ViewCursor;
+import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.TopicTarget;
+import io.crossdock.rpc.VersionRange;
+import io.crossdock.sql.Statement;
+import io.crossdock.sql.api.SqlParser;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Stores the ranges of events that a sink leaves in its target. */
+final class DroppedSinkRecorder {
+  private final MetadataTransaction transaction;
+
+  /** Whether the cluster version has the details of a range, and the ranges of Kafka sinks. */
+  private final boolean storesDetails;
+
+  DroppedSinkRecorder(MetadataTransaction transaction) {
+    this.transaction = transaction;
+    storesDetails = ClusterVersion.getVersion(transaction) >= VersionRange.VERSION_5;
+  }
+
+  /**
+   * Returns the offsets of {@code input} that {@code sink} has read. Those of a view's input lag
+   * behind the view's own while the sink is stopped.
+   */
+  static SourceOffsets getReadOffsets(MetadataView view, StreamOutput sink, SourceInput input) {
+    return input.outputId().equals(sink.getId())
+        ? StreamCatalog.getOffsets(view, input)
+        : requireNonNull(ViewCursor.findOffsets(view, sink).get(input.sourceId()));
+  }
+
+  static boolean allowsDuplicates(StreamOutput sink) {
+    TopicTarget topic = sink.spec().topic();
+    return StreamOptions.allowsDuplicates(
+        topic != null
+            ? topic.connection().options()
+            : ((Statement.CreateSink) SqlParser.parseStatements(sink.sql()).getFirst().statement())
+                .options());
+  }
+
+  /** Records a sink that stops writing its target, and removes the records of dropped tables. */
+  void recordDrop(StreamOutput sink, boolean discardsMessages) {
+    RelationIndex relations = new RelationIndex(transaction.getSnapshot());
+    transaction
+        .getSnapshot()
+        .list(StreamCatalog.DROPPED_SINKS)
+        .forEach((key, dropped) -> {
+          if (!dropped.isOfKafkaSink()
+              && dropped.listTableNames().stream()
+                  .allMatch(name -> relations.findByNameOrId(name, dropped.tableId()).isEmpty())) {
+            transaction.remove(StreamCatalog.DROPPED_SINKS, key);
+          }
+        });
+    recordRanges(sink, false, sink.spec().plan().readsOnlyEvents() && !discardsMessages);
+    SinkTargets.removeFormerNames(transaction, sink.getId());
+  }
+
+  /** Records a sink that continues in the same table with another filter. */
+  void recordReplacement(StreamOutput sink) {
+    recordRanges(sink, true, sink.spec().plan().readsOnlyEvents());
+  }
+
+  private void recordRanges(StreamOutput sink, boolean isReplaced, boolean isResumable) {
+    List<String> names = listTargetNames(sink);
+    if (names.isEmpty()) {
+      return;
+    }
+    SinkFilter filter = SinkFilter.ofPlan(sink.spec().plan());
+    String key =
+        sink.getId() + "/" + sink.tableId() + (isReplaced ? "/" + filter.fingerprint() : "");
+    Map<String, DroppedSink> ranges = new LinkedHashMap<>();
+    for (SourceInput input : StreamCatalog.listAllInputs(transaction, sink)) {
+      DroppedSink.Details details =
+          new DroppedSink.Details(
+              sink.getId(),
+              sink.errorTableId(),
+              input.sourceId(),
+              transaction.get(StreamCatalog.SOURCES, input.sourceId()).orElseThrow().name(),
+              isResumable,
+              requireNonNull(filter.condition()));
+      ranges.put(
+          ranges.isEmpty() ? key : key + "/" + ranges.size(),
+          new DroppedSink(
+              requireNonNull(sink.sinkName()).name(),
+              sink.isTableSink() ? sink.tableId() : names.getFirst(),
+              names.getFirst(),
+              getReadOffsets(transaction, sink, input),
+              StreamCatalog.getStartOffsets(transaction, input),
+              filter.fingerprint(),
+              allowsDuplicates(sink),
+              isReplaced,
+              false,
+              null,
+              storesDetails ? names.stream().skip(1).toList() : List.of(),
+              storesDetails ? details : null));
+    }
+    // The ranges are stored last, because two of one topic would count as each other's successor.
+    ranges.values().forEach(this::retirePredecessors);
+    ranges.forEach(
+        (rangeKey, range) -> transaction.put(StreamCatalog.DROPPED_SINKS, rangeKey, range));
+  }
+
+  /** Returns the committed name first, and none if the target cannot have a record. */
+  private List<String> listTargetNames(StreamOutput sink) {
+    TopicTarget topic = sink.spec().topic();
+    if (topic != null) {
+      return storesDetails ? List.of(SinkTargets.describeTopic(topic)) : List.of();
+    }
+    return Stream.concat(
+            Stream.of(
+                    StreamCatalog.findRelationById(transaction.getSnapshot(), sink.tableId()),
+                    StreamCatalog.readCurrentRelation(transaction, sink.tableId()))
+                .flatMap(Optional::stream)
+                .map(Relation::getQualifiedName),
+            SinkTargets.listFormerNames(transaction, sink).stream())
+        .distinct()
+        .toList();
+  }
+
+  private void retirePredecessors(DroppedSink range) {
+    markPredecessor(range);
+    transaction
+        .list(StreamCatalog.DROPPED_SINKS)
+        .forEach((key, earlier) -> {
+          if (range.isSuccessorOf(earlier)) {
+            transaction.remove(StreamCatalog.DROPPED_SINKS, key);
+          }
+        });
+  }
+
+  /** If several sinks ended where {@code range} starts, the one that it continued is unknown. */
+  private void markPredecessor(DroppedSink range) {
+    if (range.isReplaced() || !range.offsets().isPast(range.startOffsets())) {
+      return;
+    }
+    List<Map.Entry<String, DroppedSink>> predecessors =
+        transaction.list(StreamCatalog.DROPPED_SINKS).entrySet().stream()
+            .filter(
+                entry -> !entry.getValue().isReplaced() && range.startsAtEndOf(entry.getValue()))
+            .toList();
+    if (predecessors.size() == 1) {
+      transaction.put(
+          StreamCatalog.DROPPED_SINKS,
+          predecessors.getFirst().getKey(),
+          predecessors.getFirst().getValue().markSuperseded());
+    }
+  }
+}
