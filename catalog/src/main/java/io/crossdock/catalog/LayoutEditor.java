@@ -1,10 +1,13 @@
 package io.crossdock.catalog;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
@@ -46,6 +49,20 @@ final class LayoutEditor {
           Map.of(FIRST_SPEC_PROPERTY, Integer.toString(getSpec(staged.current(), null).specId())));
       replaceSpec(staged, layout.spec());
     }
+  }
+
+  /**
+   * Removes all fields from specs that no manifest uses. Their ids remain, because an uncommitted
+   * write can have one. Its files then count as unpartitioned.
+   */
+  static void clearSpecs(StagedTable staged, Set<Integer> specIds) {
+    staged.editSpecs(specs -> {
+      for (JsonNode spec : specs) {
+        if (specIds.contains(spec.get("spec-id").asInt())) {
+          ((ArrayNode) spec.get("fields")).removeAll();
+        }
+      }
+    });
   }
 
   /** A field that both specs have keeps its id and its position. */

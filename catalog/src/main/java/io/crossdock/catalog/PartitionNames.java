@@ -7,8 +7,6 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
-import org.apache.iceberg.util.JsonUtil;
 
 /** Iceberg refuses a partition field that has the name of a column other than its source. */
 final class PartitionNames {
@@ -39,12 +37,12 @@ final class PartitionNames {
             name,
             other -> fieldNames.contains(other) || metadata.schema().findField(other) != null);
     // The library's own rename adds a spec, and keeps the conflicting one for the existing files.
-    JsonNode json = JsonUtil.parse(TableMetadataParser.toJson(metadata), node -> node);
-    for (JsonNode field : json.get("partition-specs").findParents("name")) {
-      if (field.get("name").asText().equals(name)) {
-        ((ObjectNode) field).put("name", newName);
+    staged.editSpecs(specs -> {
+      for (JsonNode field : specs.findParents("name")) {
+        if (field.get("name").asText().equals(name)) {
+          ((ObjectNode) field).put("name", newName);
+        }
       }
-    }
-    staged.commit(metadata, TableMetadataParser.fromJson(metadata.metadataFileLocation(), json));
+    });
   }
 }

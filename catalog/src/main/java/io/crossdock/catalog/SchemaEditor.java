@@ -9,10 +9,10 @@ import io.crossdock.vector.TypeKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
-import org.apache.iceberg.PartitionField;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.SortField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.UpdateSchema;
@@ -77,16 +77,31 @@ final class SchemaEditor {
     }
     TableMetadata metadata = base.getMetadata();
     Schema dropped = new Schema(metadata.schema().findField(column.fieldId()));
-    if (Stream.concat(
-            metadata.specs().stream()
-                .flatMap(spec -> spec.fields().stream())
-                .map(PartitionField::sourceId),
-            metadata.sortOrder().fields().stream().map(SortField::sourceId))
-        .anyMatch(sourceId -> dropped.findField(sourceId) != null)) {
+    Set<Integer> specIds =
+        metadata.specs().stream()
+            .filter(spec ->
+                spec.fields().stream()
+                    .anyMatch(field -> dropped.findField(field.sourceId()) != null))
+            .map(PartitionSpec::specId)
+            .collect(Collectors.toSet());
+    if (specIds.contains(metadata.defaultSpecId())
+        || metadata.sortOrder().fields().stream()
+            .anyMatch(field -> dropped.findField(field.sourceId()) != null)) {
       throw new QueryException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot drop column \"%s\" because the table's files are partitioned or sorted by it"
               .formatted(column.name()));
+    }
+    if (!specIds.isEmpty()) {
+      if (metadata.snapshots().stream()
+          .flatMap(snapshot -> staged.listManifests(snapshot).stream())
+          .anyMatch(manifest -> specIds.contains(manifest.getFile().partitionSpecId()))) {
+        throw new QueryException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop column \"%s\" because files of a retained snapshot are partitioned by it; call system.rewrite_data_files and then system.expire_snapshots"
+                .formatted(column.name()));
+      }
+      LayoutEditor.clearSpecs(staged, specIds);
     }
     startUpdate().deleteColumn(column.name()).commit();
   }

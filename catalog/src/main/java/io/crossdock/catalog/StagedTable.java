@@ -1,10 +1,12 @@
 package io.crossdock.catalog;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -21,6 +23,7 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** A private copy of a table to which Iceberg's operations commit, until {@link #writeMetadata}. */
@@ -89,6 +92,15 @@ final class StagedTable implements TableOperations {
                     .filter(nameFilter)
                     .collect(Collectors.toSet()))
             .build();
+  }
+
+  /**
+   * Applies {@code edit} to the JSON array of the partition specs, which the library cannot change.
+   */
+  void editSpecs(Consumer<JsonNode> edit) {
+    JsonNode json = JsonUtil.parse(TableMetadataParser.toJson(metadata), node -> node);
+    edit.accept(json.get("partition-specs"));
+    metadata = TableMetadataParser.fromJson(metadata.metadataFileLocation(), json);
   }
 
   /** Returns the current state, whose new manifests are readable before they are written. */

@@ -100,8 +100,8 @@ public final class TableHistory {
   }
 
   /**
-   * Returns whether only expiries and changes of options lie between {@code location} and this
-   * version.
+   * Returns whether only expiries, compactions and changes of options lie between {@code location}
+   * and this version.
    */
   boolean hasSameContentAs(String location) {
     long version = StagedTable.parseVersion(location);

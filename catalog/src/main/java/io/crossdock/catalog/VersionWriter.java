@@ -9,6 +9,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -78,6 +79,9 @@ final class VersionWriter {
   }
 
   VersionWriter stageCompaction(TableChange compaction) {
+    if (Objects.equals(staged.current().currentSnapshot(), base.getMetadata().currentSnapshot())) {
+      staged.setProperties(base.getHistory().recordEqualVersion());
+    }
     // A staged append can have merged the manifests of the compacted files.
     new SnapshotWriter(staged.toVersion()).applyCompaction(staged.getTable(), compaction);
     return this;
@@ -145,14 +149,16 @@ final class VersionWriter {
             .findCurrentVersion()
             .map(point -> ClockSkew.orderAfter(point.validFrom(), clockTime))
             .orElse(clockTime);
-    if (operation == null) {
+    if (operation == null
+        || (edit instanceof TableEdit.WriteFiles(TableChange change) && change.keepsRows())) {
       staged.setProperties(base.getHistory().recordEqualVersion());
-    } else if (replacedAt == null) {
-      restorePoints = base.getHistory().addCurrentVersion(operation, now, isBaseCommitted);
-    } else {
+    }
+    if (operation != null) {
       restorePoints =
-          base.getHistory()
-              .addCurrentVersion(TableEdit.Operation.REPLACE, replacedAt, isBaseCommitted);
+          replacedAt == null
+              ? base.getHistory().addCurrentVersion(operation, now, isBaseCommitted)
+              : base.getHistory()
+                  .addCurrentVersion(TableEdit.Operation.REPLACE, replacedAt, isBaseCommitted);
     }
     recordCurrentVersion(edit, now);
     // A table that stays replaced has the retention of its successor.

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class TableMaintenanceTest {
@@ -137,5 +140,62 @@ class TableMaintenanceTest {
 
     assertThat(definition).contains("bigint NOT NULL", "varchar(5)", "bucket(");
     assertThat(runSql(session, "SHOW CREATE TABLE public.\"a'b\"")).containsExactly(definition);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OVERWRITE merged SELECT id + 1 FROM merged",
+        "CREATE OR REPLACE TABLE merged AS SELECT id + 1 AS id FROM merged",
+        "CREATE TEMP TABLE next AS SELECT id + 1 FROM merged; TRUNCATE merged; INSERT INTO merged TABLE next"
+      })
+  void compactionDoesNotFailAStatementThatReplacesAllRows(String replacement) {
+    runSql(session, "CREATE OR REPLACE TABLE merged AS SELECT 1 AS id");
+    runSql(session, "INSERT INTO merged SELECT 2");
+    try (Session writer = cluster.openSession("master-1")) {
+      runSql(writer, "BEGIN; " + replacement);
+      runSql(session, "CALL system.rewrite_data_files('merged')");
+      runSql(writer, "COMMIT");
+      assertThat(runSql(session, "TABLE merged ORDER BY 1")).containsExactly("2", "3");
+
+      runSql(writer, "DROP TABLE IF EXISTS next");
+      runSql(writer, "BEGIN; " + replacement);
+      runSql(session, "INSERT INTO merged SELECT 7");
+      runSql(session, "CALL system.rewrite_data_files('merged')");
+      assertSqlState(writer, "COMMIT", "40001");
+    }
+  }
+
+  @Test
+  void dropsAFormerPartitionColumnOnceNoSnapshotUsesIt() {
+    runSql(
+        session,
+        "CREATE TABLE parcels (id int, customer text, hub int) WITH (partitioning = 'customer')");
+    runSql(session, "INSERT INTO parcels VALUES (1, 'a', 1), (2, 'b', 1)");
+    String drop = "ALTER TABLE parcels DROP COLUMN customer";
+    try (Session writer = cluster.openSession("master-1")) {
+      runSql(writer, "BEGIN; INSERT INTO parcels SELECT 3, NULL, 2");
+      for (String step :
+          List.of(
+              "ALTER TABLE parcels SET (partitioning = 'hub')",
+              "CALL system.rewrite_data_files('parcels', true)",
+              "CALL system.expire_snapshots('parcels')")) {
+        assertSqlState(session, drop, "2BP01");
+        runSql(session, step);
+      }
+      runSql(session, drop);
+      runSql(writer, "COMMIT");
+    }
+    runSql(
+        session,
+        "ALTER TABLE parcels ADD COLUMN customer int; ALTER TABLE parcels SET (partitioning = 'customer')");
+    runSql(session, "INSERT INTO parcels VALUES (4, 2, 9)");
+    runSql(
+        session,
+        "ALTER TABLE parcels SET (partitioning = ''); INSERT INTO parcels VALUES (5, 2, 9)");
+    assertThat(runSql(session, "SELECT id, customer FROM parcels WHERE hub = 2 ORDER BY 1"))
+        .containsExactly("3|NULL", "4|9", "5|9");
+    assertThat(runSql(session, "SELECT sum(row_count) FROM \"parcels$partitions\""))
+        .containsExactly("5");
   }
 }
