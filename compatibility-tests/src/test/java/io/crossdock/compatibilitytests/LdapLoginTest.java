@@ -18,6 +18,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -97,8 +98,18 @@ class LdapLoginTest {
                   requestUser(cluster, "ana:"),
                   requestUser(cluster, "bo:directory")))
           .containsExactly(200, 401, 401);
+      String token = requestToken(cluster, "ana", "directory");
+      assertThat(listNamespaces(cluster, token)).isEqualTo(200);
+      cluster.executeSql("REVOKE ldap_users FROM ana");
+      assertThat(listNamespaces(cluster, token)).isEqualTo(401);
+      String localToken = requestToken(cluster, "ana", "local");
+      cluster.executeSql("GRANT ldap_users TO ana");
+      assertThat(listNamespaces(cluster, localToken)).isEqualTo(401);
+      assertThat(listNamespaces(cluster, token)).isEqualTo(200);
+
       server.destroyForcibly().waitFor();
       assertThat(tryLogIn(cluster, "ana", "directory")).isEqualTo("57P03");
+      assertThat(listNamespaces(cluster, token)).as("each request binds again").isEqualTo(503);
       assertThat(
               cluster.queryRows(
                   "SELECT DISTINCT kind, client_address, outcome, sql_state FROM system.audit_log WHERE user_name = 'bo' ORDER BY 1"))
@@ -118,18 +129,47 @@ class LdapLoginTest {
     }
   }
 
+  private static String requestToken(TestCluster cluster, String userName, String password)
+      throws Exception {
+    String form =
+        "grant_type=client_credentials&client_id=%s&client_secret=%s".formatted(userName, password);
+    String reply =
+        sendRequest(
+                createRequest(cluster, "/iceberg/v1/oauth/tokens")
+                    .POST(HttpRequest.BodyPublishers.ofString(form)))
+            .body();
+    return Pattern.compile("\"access_token\" *: *\"([^\"]+)")
+        .matcher(reply)
+        .results()
+        .findFirst()
+        .orElseThrow()
+        .group(1);
+  }
+
+  private static int listNamespaces(TestCluster cluster, String token) throws Exception {
+    return sendRequest(
+            createRequest(cluster, "/iceberg/v1/namespaces")
+                .header("Authorization", "Bearer " + token))
+        .statusCode();
+  }
+
   private static int requestUser(TestCluster cluster, String credentials) throws Exception {
+    return sendRequest(
+            createRequest(cluster, "/api/user")
+                .header(
+                    "Authorization",
+                    "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8))))
+        .statusCode();
+  }
+
+  private static HttpRequest.Builder createRequest(TestCluster cluster, String path) {
+    return HttpRequest.newBuilder(
+        URI.create(cluster.getEnvironment().get("CROSSDOCK_HTTP_URL") + path));
+  }
+
+  private static HttpResponse<String> sendRequest(HttpRequest.Builder request) throws Exception {
     try (HttpClient client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
-      return client
-          .send(
-              HttpRequest.newBuilder(
-                      URI.create(cluster.getEnvironment().get("CROSSDOCK_HTTP_URL") + "/api/user"))
-                  .header(
-                      "Authorization",
-                      "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
-                  .build(),
-              HttpResponse.BodyHandlers.discarding())
-          .statusCode();
+      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     }
   }
 }

@@ -59,6 +59,15 @@ class ResourceGroupTest {
         endless.get();
         assertThat(queued.get()).containsExactly("200000");
 
+        runSql(admin, "GRANT CREATE ON SCHEMA public TO team");
+        runSql(ana, "CREATE JOB first AS " + ENDLESS_QUERY);
+        waitUntil(() -> !runSql(admin, "TABLE system.tasks").isEmpty());
+        runSql(bo, "CREATE JOB second AS " + SHORT_QUERY);
+        waitUntil(() ->
+            runSql(admin, "SELECT name, queue_reason FROM system.jobs")
+                .contains("second|resource group finance runs its max_running_queries"));
+        runSql(admin, "CANCEL JOB first; WAIT FOR JOB second; DROP JOB first, second");
+
         runSql(admin, "ALTER RESOURCE GROUP finance SET (max_statement_timeout = '3s')");
         runSql(ana, "SET statement_timeout = 0");
         assertSqlState(ana, ENDLESS_QUERY, "57014");

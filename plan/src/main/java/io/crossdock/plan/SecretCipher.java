@@ -76,11 +76,16 @@ public final class SecretCipher {
 
   public boolean canDecrypt(String encryptedValue) {
     try {
-      decryptOption("", "", encryptedValue);
+      decryptValue(encryptedValue);
       return true;
     } catch (QueryException _) {
       return false;
     }
+  }
+
+  /** Requires a value that this node secret has encrypted. */
+  public String decryptValue(String encryptedValue) {
+    return decryptOption("", "", encryptedValue);
   }
 
   private String decryptOption(String sourceName, String optionName, String encryptedValue) {

@@ -37,8 +37,20 @@ final class CatalogLogin {
   Optional<String> findUserName(String clientAddress, @Nullable String authorization) {
     return authorization != null
             && authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-        ? tokens.findUserName(authorization.substring(BEARER_PREFIX.length()), Instant.now())
+        ? tokens
+            .findClaims(authorization.substring(BEARER_PREFIX.length()), Instant.now())
+            .filter(claims ->
+                claims.credentials() == null
+                    ? !needsCredentials(claims.userName())
+                    : needsCredentials(claims.userName())
+                        && verifyPassword(clientAddress, claims.credentials()).isPresent())
+            .map(AccessTokens.Claims::userName)
         : verifyPassword(clientAddress, authorization);
+  }
+
+  /** A directory does not report a change of a password, so each request binds again. */
+  private boolean needsCredentials(String userName) {
+    return sessionFactory.findDirectory(userName).isPresent() && tokens.supportsCredentials();
   }
 
   private Optional<String> verifyPassword(String clientAddress, @Nullable String authorization) {
@@ -66,7 +78,11 @@ final class CatalogLogin {
                           .encodeToString((clientId + ":" + secret).getBytes(UTF_8)))
               .orElse(authorization);
       return verifyPassword(clientAddress, credentials)
-          .flatMap(userName -> tokens.issueToken(userName, Instant.now()))
+          .flatMap(userName ->
+              tokens.issueToken(
+                  new AccessTokens.Claims(
+                      userName, needsCredentials(userName) ? credentials : null),
+                  Instant.now()))
           .map(token ->
               Reply.ofJson(
                   200,

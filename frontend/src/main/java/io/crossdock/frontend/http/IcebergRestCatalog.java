@@ -120,7 +120,7 @@ final class IcebergRestCatalog {
       case "GET /v1/namespaces/*" -> loadNamespace(segments.get(2), isHead);
       case "GET /v1/namespaces/*/tables" -> listTables(segments.get(2));
       case "GET /v1/namespaces/*/tables/*" ->
-          loadTable(client.userName(), segments.get(2), segments.get(4), isHead);
+          loadTable(client, segments.get(2), segments.get(4), isHead);
       case "POST /v1/namespaces" -> {
         String schemaName = parseSchemaName(parseJson(body));
         catalog.createSchema(client, schemaName);
@@ -204,7 +204,7 @@ final class IcebergRestCatalog {
   private Reply loadCommittedTable(
       ExternalCatalog.Client client, String schemaName, String tableName) {
     try {
-      return loadTable(client.userName(), schemaName, tableName, false);
+      return loadTable(client, schemaName, tableName, false);
     } catch (QueryException failure) {
       return createError(
           500,
@@ -240,12 +240,13 @@ final class IcebergRestCatalog {
                 .toList()));
   }
 
-  private Reply loadTable(String userName, String schemaName, String tableName, boolean isHead) {
+  private Reply loadTable(
+      ExternalCatalog.Client client, String schemaName, String tableName, boolean isHead) {
     if (isHead) {
       catalog.checkTableExists(schemaName, tableName);
       return NO_CONTENT;
     }
-    ExternalCatalog.TableVersion version = catalog.loadTable(userName, schemaName, tableName);
+    ExternalCatalog.TableVersion version = catalog.loadTable(client, schemaName, tableName);
     return Reply.ofJson(
         200,
         Map.of(

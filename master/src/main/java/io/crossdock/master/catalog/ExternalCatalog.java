@@ -10,6 +10,8 @@ import io.crossdock.catalog.ExternalDefinition;
 import io.crossdock.catalog.ExternalUpdate;
 import io.crossdock.catalog.PortableMetadata;
 import io.crossdock.catalog.StagingDirectory;
+import io.crossdock.master.history.AuditEvent;
+import io.crossdock.master.history.ClusterHistory;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
@@ -34,6 +36,8 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Iceberg tables, materialized views included, as other engines see them. As in {@code
@@ -47,7 +51,17 @@ public final class ExternalCatalog implements AutoCloseable {
   public record TableVersion(String metadataLocation, String metadataJson) {}
 
   /** The authenticated user of a request, and its address. */
-  public record Client(String userName, String address) {}
+  public record Client(String userName, String address) {
+    /** Adds a row to the audit log. {@code failure} is null for a success. */
+    void recordRequest(ClusterHistory history, String description, @Nullable SqlState failure) {
+      history.recordEvent(
+          AuditEvent.Kind.STATEMENT,
+          userName,
+          address,
+          "/* Iceberg REST */ " + description,
+          failure);
+    }
+  }
 
   private final StatementServices services;
   private final MasterContext context;
@@ -86,8 +100,11 @@ public final class ExternalCatalog implements AutoCloseable {
   /** Returns the metadata for a CreateTableRequest whose table a later commit creates. */
   public String prepareTable(Client client, String schemaName, String requestJson) {
     checkSchemaExists(schemaName);
-    new AccessControl(context.log().getLocalSnapshot(), client.userName())
-        .checkSchema(schemaName, Privilege.CREATE);
+    checkAccess(
+        client,
+        context.log().getLocalSnapshot(),
+        "create a table in " + quoteIdentifier(schemaName),
+        access -> access.checkSchema(schemaName, Privilege.CREATE));
     ExternalDefinition definition = parseCreation(client, requestJson);
     definition.checkSupported(null);
     return definition.formatJson();
@@ -163,14 +180,14 @@ public final class ExternalCatalog implements AutoCloseable {
   }
 
   /** Returns the current version, which requires the privilege SELECT. */
-  public TableVersion loadTable(String userName, String schemaName, String tableName) {
+  public TableVersion loadTable(Client client, String schemaName, String tableName) {
     // The first check keeps a user without privileges from delaying the deletion of files.
-    var _ = authorizeRead(userName, schemaName, tableName);
+    var _ = authorizeRead(client, schemaName, tableName);
     leases.acquireLease();
     String location;
     boolean isWritable;
     try (SnapshotPins.Pin _ = context.pins().acquirePin()) {
-      Relation table = authorizeRead(userName, schemaName, tableName);
+      Relation table = authorizeRead(client, schemaName, tableName);
       location = requireNonNull(table.metadataLocation());
       unpackVersion(table.id(), location);
       isWritable = table.kind() == Relation.Kind.TABLE && table.jobId() == null;
@@ -179,7 +196,7 @@ public final class ExternalCatalog implements AutoCloseable {
         location,
         PortableMetadata.formatMetadata(
             context.tableStore().loadTable(location),
-            isWritable ? getStagingDirectory(userName).getCurrentLocation() : null));
+            isWritable ? getStagingDirectory(client.userName()).getCurrentLocation() : null));
   }
 
   /** Other engines need each file at its own location. */
@@ -211,11 +228,26 @@ public final class ExternalCatalog implements AutoCloseable {
     }
   }
 
-  private Relation authorizeRead(String userName, String schemaName, String tableName) {
+  private Relation authorizeRead(Client client, String schemaName, String tableName) {
     MetadataSnapshot snapshot = context.log().readSnapshot();
     Relation table = getTable(snapshot, schemaName, tableName);
-    new AccessControl(snapshot, userName).checkRelation(table, Privilege.SELECT);
+    checkAccess(
+        client,
+        snapshot,
+        "load " + ExternalCommit.quoteName(new QualifiedName(schemaName, tableName)),
+        access -> access.checkRelation(table, Privilege.SELECT));
     return table;
+  }
+
+  /** Runs {@code check}, and adds a denial to the audit log. */
+  private void checkAccess(
+      Client client, MetadataSnapshot snapshot, String description, Consumer<AccessControl> check) {
+    try {
+      check.accept(new AccessControl(snapshot, client.userName()));
+    } catch (QueryException e) {
+      client.recordRequest(services.history(), description, e.getSqlState());
+      throw e;
+    }
   }
 
   private static Relation getTable(MetadataSnapshot snapshot, String schemaName, String tableName) {

@@ -12,7 +12,6 @@ import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.StagingDirectory;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableEdit;
-import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.StatementExecutor;
 import io.crossdock.master.statement.authorization.StatementAuthorizer;
@@ -29,6 +28,7 @@ import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.RoleOptions;
 import io.crossdock.metastore.garbage.SnapshotPins;
@@ -46,6 +46,7 @@ import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +116,8 @@ final class ExternalCommit {
   }
 
   private void commitChanges(Runnable stager) {
+    ResourceGroup.resolveGroup(services.context().log().getLocalSnapshot(), client.userName())
+        .applyTimeout(cancellation, Duration.ZERO);
     SqlState failureState = null;
     try (SnapshotPins.Pin _ = transaction.acquireStatementPin()) {
       stager.run();
@@ -130,14 +133,7 @@ final class ExternalCommit {
     } finally {
       cancellation.close();
       for (String sql : definitions) {
-        services
-            .history()
-            .recordEvent(
-                AuditEvent.Kind.STATEMENT,
-                client.userName(),
-                client.address(),
-                "/* Iceberg REST */ " + sql,
-                failureState);
+        client.recordRequest(services.history(), sql, failureState);
       }
     }
   }

@@ -130,13 +130,22 @@ public final class ClusterHistory implements AutoCloseable {
             Ascii.truncate(userName, MAX_USER_NAME_LENGTH, "..."),
             clientAddress,
             context.config().name(),
-            sql == null ? null : Ascii.truncate(sql, MAX_SQL_LENGTH, "..."),
+            sql == null ? null : abbreviateSql(sql),
             switch (failure) {
               case null -> AuditEvent.Outcome.SUCCEEDED;
               case STATEMENT_COMPLETION_UNKNOWN -> AuditEvent.Outcome.UNKNOWN;
               default -> AuditEvent.Outcome.FAILED;
             },
             failure == null ? null : failure.getCode()));
+  }
+
+  /** Keeps the end too, which has the roles of a GRANT and the path of an export. */
+  private static String abbreviateSql(String sql) {
+    int endLength = MAX_SQL_LENGTH / 4;
+    return sql.length() <= MAX_SQL_LENGTH
+        ? sql
+        : Ascii.truncate(sql, MAX_SQL_LENGTH - endLength, "...")
+            + sql.substring(sql.length() - endLength);
   }
 
   private <R extends Record> List<R> readRows(EventLog<R> eventLog) {

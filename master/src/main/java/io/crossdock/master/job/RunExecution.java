@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.result.StatementResult;
+import io.crossdock.master.session.StatementAudit;
 import io.crossdock.master.statement.StatementExecutor;
 import io.crossdock.master.statement.dml.WritePlan;
 import io.crossdock.master.statement.query.StatementScope;
@@ -96,6 +97,7 @@ final class RunExecution {
   private final WorkloadClass workloadClass;
   private final Cancellation cancellation = new Cancellation();
   private final JobRegistry.RunQueries queries;
+  private final StatementAudit audit;
   private volatile @Nullable RunningJob running;
   private volatile DemandQueue.@Nullable Permit demandPermit;
   private volatile @Nullable String retryReason;
@@ -116,6 +118,9 @@ final class RunExecution {
     log = services.context().log();
     runId = job.getRunId(run);
     queries = new JobRegistry.RunQueries(runId);
+    audit =
+        new StatementAudit(
+            services.history(), job.userName(), "/* Job %s */ ".formatted(job.name()));
     workloadClass = job.getDefinition(run).settings().getWorkloadClass(WorkloadClass.BATCH);
     permit = admission.requestAdmission(workloadClass, job.userName(), false);
   }
@@ -190,6 +195,7 @@ final class RunExecution {
     } catch (RuntimeException | Error e) {
       QueryException error = QueryException.from(e);
       transaction.rollBack(error);
+      audit.finishStatements(0, error.getSqlState());
       if (INTERRUPTIONS.contains(error.getSqlState())) {
         LOGGER.info("Run {} is interrupted: {}", runId, error.getMessage());
       } else if (retriesIoError && error.getSqlState() == SqlState.IO_ERROR) {
@@ -213,39 +219,17 @@ final class RunExecution {
   }
 
   private void executeStatement(SqlTransaction transaction) {
-    try (SnapshotPins.Pin pin = transaction.acquireStatementPin()) {
+    try (SnapshotPins.Pin _ = transaction.acquireStatementPin()) {
       List<ParsedStatement> statements = SqlParser.parseStatements(job.getDefinition(run).sql());
       ParsedStatement parsed = statements.get(run.statementIndex());
-      log.readSnapshot();
-      StatementScope scope =
-          new StatementScope(
-              services,
-              transaction.startStatement(parsed.statement(), true),
-              job.userName(),
-              job.getDefinition(run).settings().withValue("workload_class", workloadClass.name()),
-              transaction.getStartTime(),
-              run.scheduledTime(),
-              _ -> {});
-      if (!SqlTransaction.isTableWrite(parsed.statement())) {
-        // A query asks for admission itself, and must not wait for this run's own permit.
-        permit.close();
-        log.update(view -> recordStart(view, null));
-        try (StatementResult result =
-            new StatementExecutor(services, transaction)
-                .execute(parsed, List.of(), scope, cancellation)) {
-          result.skipRows();
-        }
-        pin.widen();
-        transaction.refreshView();
-      } else {
-        Optional<WritePlan> plan =
-            run.planLocation() == null
-                ? createPlan(parsed, scope.suspendCompaction(parsed.statement(), transaction))
-                : Optional.of(loadPlan(run.planLocation()));
-        if (plan.isPresent()) {
-          runTasks(plan.get(), transaction);
-        }
-      }
+      audit.auditStatement(
+          parsed,
+          true,
+          0,
+          () -> {
+            stageStatement(parsed, transaction);
+            return true;
+          });
       JobCounters counters = getCounters();
       transaction.stageChange(view -> {
         if (run.statementIndex() == statements.size() - 1) {
@@ -257,6 +241,41 @@ final class RunExecution {
         }
       });
       transaction.commit();
+      audit.finishStatements(0, null);
+    }
+  }
+
+  private void stageStatement(ParsedStatement parsed, SqlTransaction transaction) {
+    log.readSnapshot();
+    StatementScope scope =
+        new StatementScope(
+            services,
+            transaction.startStatement(parsed.statement(), true),
+            job.userName(),
+            job.getDefinition(run).settings().withValue("workload_class", workloadClass.name()),
+            transaction.getStartTime(),
+            run.scheduledTime(),
+            _ -> {});
+    if (!SqlTransaction.isTableWrite(parsed.statement())) {
+      // A query asks for admission itself, and must not wait for this run's own permit.
+      permit.close();
+      queries.markPermitReleased();
+      log.update(view -> recordStart(view, null));
+      try (StatementResult result =
+          new StatementExecutor(services, transaction)
+              .execute(parsed, List.of(), scope, cancellation)) {
+        result.skipRows();
+      }
+      transaction.getStatementPin().widen();
+      transaction.refreshView();
+    } else {
+      Optional<WritePlan> plan =
+          run.planLocation() == null
+              ? createPlan(parsed, scope.suspendCompaction(parsed.statement(), transaction))
+              : Optional.of(loadPlan(run.planLocation()));
+      if (plan.isPresent()) {
+        runTasks(plan.get(), transaction);
+      }
     }
   }
 

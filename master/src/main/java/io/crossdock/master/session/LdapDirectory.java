@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 public record LdapDirectory(List<String> urls, String userDnTemplate) {
   public static final String USER_PLACEHOLDER = "{user}";
 
-  /** The members of this role log in through the directory. */
-  static final String ROLE_NAME = "ldap_users";
-
   private static final Logger LOGGER = LoggerFactory.getLogger(LdapDirectory.class);
   private static final String TIMEOUT_MILLIS = "5000";
 

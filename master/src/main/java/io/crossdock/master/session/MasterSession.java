@@ -133,7 +133,7 @@ final class MasterSession implements Session {
     this.groupCommitter = groupCommitter;
     this.user = user;
     temporaryTables = new TemporaryTables(services);
-    audit = new StatementAudit(services.history(), user.name());
+    audit = new StatementAudit(services.history(), user.name(), "");
     this.settings = settings;
     initialSettings = settings;
   }
@@ -224,7 +224,9 @@ final class MasterSession implements Session {
     }
     if (StatementExecutor.isSmallInsert(parsed)
         && (parsed.parameterCount() > 0 || transaction == null)) {
-      StatementResult result = tryBufferInsert(parsed, parameters);
+      StatementResult result =
+          audit.<@Nullable StatementResult>auditStatement(
+              parsed, true, createdSavepointCount, () -> tryBufferInsert(parsed, parameters));
       if (result != null) {
         return result;
       }
@@ -336,8 +338,11 @@ final class MasterSession implements Session {
 
   /** A definition can contain credentials, so only its first word is shown. */
   private static String getPublicText(ParsedStatement parsed) {
-    return StatementExecutor.isReadOnly(parsed.statement())
-            || SqlTransaction.isTableWrite(parsed.statement())
+    Statement statement =
+        parsed.statement() instanceof Statement.Explain explain
+            ? explain.statement()
+            : parsed.statement();
+    return StatementExecutor.isReadOnly(statement) || SqlTransaction.isTableWrite(statement)
         ? parsed.sql()
         : parsed.sql().split("\\W", 2)[0];
   }
@@ -451,8 +456,16 @@ final class MasterSession implements Session {
       OpenResult result = new OpenResult();
       OpenTransaction open = getTransaction();
       try {
-        open.executor.flushInserts(
-            createScope(buffer.getFirstStatement().statement(), true), result.cancellation);
+        ParsedStatement insert = buffer.getFirstStatement();
+        audit.auditStatement(
+            insert,
+            true,
+            createdSavepointCount,
+            () -> {
+              open.executor.flushInserts(
+                  createScope(insert.statement(), true), result.cancellation);
+              return true;
+            });
       } catch (RuntimeException e) {
         open.savepoints.clear();
         deferredError = open.changes.isExplicit() ? QueryException.from(e) : null;

@@ -65,7 +65,7 @@ public final class MasterSessionFactory implements SessionFactory {
 
   private static boolean usesDirectory(MetadataView view, String userName) {
     return view.get(Role.KEYSPACE, userName).filter(Role::canLogin).isPresent()
-        && new AccessControl(view, userName).isMemberOf(LdapDirectory.ROLE_NAME);
+        && new AccessControl(view, userName).isMemberOf(Role.DIRECTORY_USERS);
   }
 
   @Override

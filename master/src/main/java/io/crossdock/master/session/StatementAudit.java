@@ -2,7 +2,9 @@ package io.crossdock.master.session;
 
 import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.history.ClusterHistory;
+import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.ParsedStatement;
+import io.crossdock.sql.Redaction;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.QueryException;
@@ -13,10 +15,14 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Records a session's definitions, grants and denied statements, once their outcome is known. */
-final class StatementAudit {
+/**
+ * Records the definitions, grants and denied statements of a session or job, once their outcome is
+ * known.
+ */
+public final class StatementAudit {
   private final ClusterHistory history;
   private final String userName;
+  private final String sqlPrefix;
 
   /** The statements of the open transaction, each with the id of the last savepoint before it. */
   private final List<PendingStatement> pendingStatements = new ArrayList<>();
@@ -25,7 +31,9 @@ final class StatementAudit {
 
   private record PendingStatement(String sql, long savepointId) {}
 
-  StatementAudit(ClusterHistory history, String userName) {
+  /** {@code sqlPrefix} precedes each statement, to name its origin. */
+  public StatementAudit(ClusterHistory history, String userName, String sqlPrefix) {
+    this.sqlPrefix = sqlPrefix;
     this.history = history;
     this.userName = userName;
   }
@@ -35,7 +43,7 @@ final class StatementAudit {
   }
 
   /** Runs {@code action}, which describes or executes {@code parsed}. */
-  <T> T auditStatement(
+  public <T extends @Nullable Object> T auditStatement(
       ParsedStatement parsed, boolean isExecution, long savepointId, Supplier<T> action) {
     boolean isAudited = isExecution && isAudited(parsed.statement());
     T result;
@@ -44,16 +52,17 @@ final class StatementAudit {
     } catch (RuntimeException e) {
       SqlState state = QueryException.from(e).getSqlState();
       if (isAudited || state == SqlState.INSUFFICIENT_PRIVILEGE) {
-        recordStatement(redactSql(parsed), state);
+        recordStatement(redactSql(parsed, true), state);
       }
       throw e;
     }
     if (isAudited
         && (parsed.statement() instanceof Statement.ClusterCommand
-            || parsed.statement() instanceof Statement.CopyTo)) {
-      recordStatement(redactSql(parsed), null);
+            || parsed.statement() instanceof Statement.CopyTo
+            || parsed.statement() instanceof Statement.Query)) {
+      recordStatement(redactSql(parsed, false), null);
     } else if (isAudited) {
-      pendingStatements.add(new PendingStatement(redactSql(parsed), savepointId));
+      pendingStatements.add(new PendingStatement(redactSql(parsed, false), savepointId));
     }
     return result;
   }
@@ -62,7 +71,7 @@ final class StatementAudit {
    * Records the statements since a savepoint, or all if {@code savepointId} is 0. {@code failure}
    * is null after a commit.
    */
-  void finishStatements(long savepointId, @Nullable SqlState failure) {
+  public void finishStatements(long savepointId, @Nullable SqlState failure) {
     Predicate<PendingStatement> isFinished = statement -> statement.savepointId() >= savepointId;
     pendingStatements.stream()
         .filter(isFinished)
@@ -71,13 +80,16 @@ final class StatementAudit {
   }
 
   private void recordStatement(String sql, @Nullable SqlState failure) {
-    history.recordEvent(AuditEvent.Kind.STATEMENT, userName, clientAddress, sql, failure);
+    history.recordEvent(
+        AuditEvent.Kind.STATEMENT, userName, clientAddress, sqlPrefix + sql, failure);
   }
 
   private static boolean isAudited(Statement statement) {
     return switch (statement) {
-      case Statement.Query _,
-          Statement.Insert _,
+      case Statement.Query query ->
+          query.query().operations().stream()
+              .anyMatch(ParsedQuery.SignalSessions.class::isInstance);
+      case Statement.Insert _,
           Statement.ChangeRows _,
           Statement.CopyFrom _,
           Statement.RefreshView _,
@@ -89,13 +101,23 @@ final class StatementAudit {
     };
   }
 
-  private static String redactSql(ParsedStatement parsed) {
-    return switch (parsed.statement()) {
-      case Statement.Call _, Statement.CopyTo _, Statement.Backup _, Statement.AddMaster _ ->
-          parsed.sql();
+  private static String redactSql(ParsedStatement parsed, boolean hasFailed) {
+    return SqlParser.redactLiterals(parsed.sql(), selectRedaction(parsed.statement(), hasFailed));
+  }
+
+  /** A statement with options can fail because it has a password where none belongs. */
+  private static Redaction selectRedaction(Statement statement, boolean hasFailed) {
+    return switch (statement) {
+      case Statement.Explain explain -> selectRedaction(explain.statement(), hasFailed);
+      case Statement.Call _, Statement.Backup _, Statement.AddMaster _ -> Redaction.COMMENTS;
+      case Statement.CopyTo _ -> Redaction.NESTED_STRINGS;
       case Statement.CreateSource _, Statement.CreateKafkaSink _, Statement.SetOptions _ ->
-          SqlParser.redactLiterals(parsed.sql(), true);
-      default -> SqlParser.redactLiterals(parsed.sql(), false);
+          hasFailed ? Redaction.ALL_VALUES : Redaction.OPTION_VALUES;
+      case Statement.CreateSink _,
+          Statement.CreateMaterializedView _,
+          Statement.SetRoleVariable _ ->
+          hasFailed ? Redaction.ALL_VALUES : Redaction.STRINGS;
+      default -> Redaction.STRINGS;
     };
   }
 }

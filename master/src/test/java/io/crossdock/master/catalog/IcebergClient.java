@@ -78,7 +78,7 @@ final class IcebergClient implements TableOperations {
   }
 
   private TableMetadata loadMetadata() {
-    ExternalCatalog.TableVersion version = catalog.loadTable(login.userName(), "public", tableName);
+    ExternalCatalog.TableVersion version = catalog.loadTable(login, "public", tableName);
     return TableMetadataParser.fromJson(version.metadataLocation(), version.metadataJson());
   }
 

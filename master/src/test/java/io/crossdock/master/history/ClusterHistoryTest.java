@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.catalog.ExternalCatalog;
 import io.crossdock.master.session.Session;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.vector.QueryException;
@@ -69,6 +70,58 @@ class ClusterHistoryTest {
                         .formatted(directory)))
             .containsExactly("2");
       }
+    }
+  }
+
+  @Test
+  void auditsJobsAndDeniedInsertsWithoutCommentsOrValues() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1);
+        Session admin = cluster.openSession("master-1")) {
+      runSql(
+          admin,
+          "CREATE USER ana PASSWORD 'x'; GRANT CREATE ON SCHEMA public TO ana; CREATE TABLE t (name text)");
+      try (Session ana = cluster.openSession("master-1", "ana");
+          ExternalCatalog catalog =
+              cluster
+                  .getMaster("master-1")
+                  .getSessionFactory()
+                  .openExternalCatalog(Duration.ZERO)) {
+        runSql(
+            ana,
+            "CREATE JOB script AS $$ CREATE TABLE u AS SELECT 'hunter2' AS n; DROP TABLE u; TABLE t $$");
+        assertSqlState(ana, "WAIT FOR JOB script", "42501");
+        assertSqlState(ana, "INSERT INTO t VALUES ('hunter2')", "42501");
+        assertThatThrownBy(() ->
+                catalog.loadTable(new ExternalCatalog.Client("ana", "127.0.0.1"), "public", "t"))
+            .isInstanceOf(QueryException.class);
+      }
+      Path file = directory.resolve("export.csv");
+      runSql(
+          admin,
+          "COPY (SELECT * FROM t WHERE name = 'hunter2') /* hunter2 */ TO '%s'".formatted(file));
+      runSql(admin, "CALL system.expire_snapshots(/* hunter2 */ 't')");
+      runSql(admin, "SELECT pg_cancel_backend(0)");
+      runSql(admin, "GRANT SELECT ON %s t TO ana".formatted("t, ".repeat(2000)));
+      for (String sql :
+          List.of(
+              "ALTER USER ana SET password = hunter2",
+              "ALTER USER ana SET password TO hunter2",
+              "CREATE SOURCE s (id int) WITH (sasl_password = SECRET hunter2)",
+              "CREATE SINK s INTO t WITH (sasl_password = hunter2) AS TABLE t")) {
+        assertThatThrownBy(() -> runSql(admin, sql)).isInstanceOf(QueryException.class);
+      }
+      assertThat(runSql(admin, "SELECT user_name, sql, sql_state FROM system.audit_log"))
+          .noneMatch(row -> row.contains("hunter2"))
+          .anyMatch(row -> row.endsWith("t, t TO ana|NULL"))
+          .contains(
+              "ana|/* Job script */ CREATE TABLE u AS SELECT '...' AS n|NULL",
+              "ana|/* Job script */ DROP TABLE u|NULL",
+              "ana|/* Job script */ TABLE t|42501",
+              "ana|INSERT INTO t VALUES ('...')|42501",
+              "ana|/* Iceberg REST */ load \"public\".\"t\"|42501",
+              "admin|COPY (SELECT * FROM t WHERE name = '...') TO '%s'|NULL".formatted(file),
+              "admin|CALL system.expire_snapshots( 't')|NULL",
+              "admin|SELECT pg_cancel_backend(0)|NULL");
     }
   }
 

@@ -175,4 +175,16 @@ class OwnershipTest {
     assertThat(runSql(ana, "SELECT count(*) FROM system.job_runs WHERE job_name = 'follower'"))
         .containsExactly("1");
   }
+
+  @Test
+  void lastSuperuserWithALocalPasswordCannotJoinTheDirectoryRole() {
+    runSql(
+        admin,
+        "CREATE ROLE ldap_users; CREATE ROLE team; GRANT ldap_users TO etl; GRANT team TO admin");
+    assertSqlState(admin, "GRANT etl TO admin", "55006");
+    assertSqlState(admin, "GRANT ldap_users TO team", "55006");
+    runSql(admin, "CREATE USER root SUPERUSER PASSWORD 'x'; GRANT etl TO admin");
+    assertSqlState(admin, "DROP ROLE root", "55006");
+    assertSqlState(admin, "ALTER ROLE root NOLOGIN", "55006");
+  }
 }

@@ -28,6 +28,9 @@ public record Role(
   /** The grantee that stands for every role. */
   public static final String PUBLIC = "public";
 
+  /** The members of this role log in through the LDAP directory, if there is one. */
+  public static final String DIRECTORY_USERS = "ldap_users";
+
   /** Returns the role, or throws 42704. */
   public static Role getRole(MetadataView view, String name) {
     return view.get(KEYSPACE, name)

@@ -70,9 +70,17 @@ public final class JobRegistry {
 
     private final String runId;
     private volatile @Nullable TrackedJob latest;
+    private volatile boolean holdsPermit = true;
 
     public RunQueries(String runId) {
       this.runId = runId;
+    }
+
+    /**
+     * Makes the later queries count towards the resource group, as the run's permit no longer does.
+     */
+    public void markPermitReleased() {
+      holdsPermit = false;
     }
 
     /** Runs {@code action}, and takes the jobs that it enqueues. */
@@ -125,9 +133,9 @@ public final class JobRegistry {
       this.roleId = roleId;
       this.sql = Ascii.truncate(sql, MAX_REMEMBERED_SQL_LENGTH, "...");
       permit =
-          RunQueries.CURRENT.isBound()
+          RunQueries.CURRENT.isBound() && RunQueries.CURRENT.get().holdsPermit
               ? admission.requestNestedAdmission(workloadClass, userName)
-              : admission.requestAdmission(workloadClass, userName, /* canBeRefused= */ true);
+              : admission.requestAdmission(workloadClass, userName, /* canBeRefused= */ isListed);
     }
 
     public String getJobId() {

@@ -4,6 +4,7 @@ import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Redaction;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.parser.TextParser;
 import java.util.List;
@@ -45,11 +46,8 @@ public final class SqlParser {
     return TextParser.parseColumns(text);
   }
 
-  /**
-   * Returns {@code text} without its comments and the contents of its strings. {@code hidesOptions}
-   * also hides each token after "=".
-   */
-  public static String redactLiterals(String text, boolean hidesOptions) {
-    return TextParser.redactLiterals(text, hidesOptions);
+  /** Returns {@code text} without what {@code redaction} omits. */
+  public static String redactLiterals(String text, Redaction redaction) {
+    return TextParser.redactLiterals(text, redaction);
   }
 }

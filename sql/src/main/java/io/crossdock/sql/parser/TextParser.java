@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.sql.Redaction;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.parser.SqlToken.Category;
 import io.crossdock.sql.syntax.Construct;
@@ -77,7 +78,8 @@ public final class TextParser {
     return names;
   }
 
-  public static String redactLiterals(String text, boolean hidesOptions) {
+  public static String redactLiterals(String text, Redaction redaction) {
+    int depth = 0;
     StringBuilder redacted = new StringBuilder();
     SqlToken previous = null;
     for (SqlToken token = Lexer.tokenize(text);
@@ -86,12 +88,16 @@ public final class TextParser {
       if (previous != null && previous.endOffset < token.startOffset) {
         redacted.append(' ');
       }
+      depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
       boolean isHidden =
           token.category == Category.STRING
-              || (hidesOptions
-                  && previous != null
-                  && previous.matches("=")
-                  && !token.matches("secret"));
+              ? redaction.includesLevel(depth > 0 ? Redaction.NESTED_STRINGS : Redaction.STRINGS)
+              : switch (previous == null ? "" : previous.getKeyword()) {
+                case "=" ->
+                    redaction.includesLevel(Redaction.OPTION_VALUES) && !token.matches("secret");
+                case "secret", "to" -> redaction.includesLevel(Redaction.ALL_VALUES);
+                default -> false;
+              };
       redacted.append(isHidden ? "'...'" : text.substring(token.startOffset, token.endOffset));
       previous = token;
     }

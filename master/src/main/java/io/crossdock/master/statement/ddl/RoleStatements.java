@@ -84,12 +84,29 @@ public final class RoleStatements {
         RoleOptions.KEYSPACE, name, new RoleOptions(options.connectionLimit(), settings.values()));
   }
 
-  private static void checkSuperuserRemains(MetadataView view) {
-    if (view.list(Role.KEYSPACE).values().stream()
-        .noneMatch(role -> role.isSuperuser() && role.canLogin() && role.verifier() != null)) {
+  /**
+   * Whether the directory knows a role cannot be checked, so the last other superuser stays too.
+   */
+  private static void checkSuperuserRemains(MetadataTransaction transaction) {
+    if (streamLoginSuperusers(transaction).findAny().isEmpty()) {
       throw new QueryException(
           SqlState.OBJECT_IN_USE, "at least one superuser must be able to log in");
+    } else if (!hasLocalSuperuser(transaction) && hasLocalSuperuser(transaction.getSnapshot())) {
+      throw new QueryException(
+          SqlState.OBJECT_IN_USE,
+          "at least one superuser must be able to log in without being a member of role \"%s\""
+              .formatted(Role.DIRECTORY_USERS));
     }
+  }
+
+  private static Stream<Role> streamLoginSuperusers(MetadataView view) {
+    return view.list(Role.KEYSPACE).values().stream()
+        .filter(role -> role.isSuperuser() && role.canLogin() && role.verifier() != null);
+  }
+
+  private static boolean hasLocalSuperuser(MetadataView view) {
+    return streamLoginSuperusers(view)
+        .anyMatch(role -> !new AccessControl(view, role.name()).isMemberOf(Role.DIRECTORY_USERS));
   }
 
   public static void dropRoles(Statement.Drop drop, StatementScope scope) {
@@ -166,6 +183,7 @@ public final class RoleStatements {
         changeMembership(transaction, member, groupName, grant.isRevoke());
       }
     }
+    checkSuperuserRemains(transaction);
   }
 
   private static void changeMembership(
