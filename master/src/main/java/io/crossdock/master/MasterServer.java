@@ -18,6 +18,7 @@ import io.crossdock.master.migration.CatalogUpgrade;
 import io.crossdock.master.migration.UuidFileUpgrade;
 import io.crossdock.master.session.MasterSessionFactory;
 import io.crossdock.master.session.SessionFactory;
+import io.crossdock.master.statement.query.ScheduleClock;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.system.ClusterTables;
 import io.crossdock.master.system.NodeVersions;
@@ -79,6 +80,7 @@ import io.crossdock.streaming.StreamService;
 import io.crossdock.vector.QueryException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -228,7 +230,11 @@ public final class MasterServer implements AutoCloseable {
             new SessionDirectory(transport, masters, log, systemCatalog),
             streams,
             segments,
-            derivedCatalog);
+            derivedCatalog,
+            new ScheduleClock(
+                InstantSource.system(),
+                Ticker.systemTicker(),
+                context.membership()::listWorkerClocks));
     InterruptedJobs interruptedJobs = new InterruptedJobs(context, masters, services.jobs());
     TableCompactor compactor = new TableCompactor(services);
     LoadSampler loadSampler = new LoadSampler(config.name(), workers);

@@ -92,21 +92,23 @@ public final class DurableJobManager implements AutoCloseable {
     Map<String, RunExecution> executions = Map.copyOf(executionsByJobId);
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     executions.values().forEach(execution -> execution.stopIfObsolete(snapshot));
+    // The clock must also see the steps while this master has no job.
+    Instant now = services.scheduleClock().getConfirmedTime();
     for (DurableJob job : snapshot.list(DurableJob.KEYSPACE).values()) {
       JobLease lease = snapshot.get(JobLease.KEYSPACE, job.jobId()).orElseThrow();
       if (lease.masterName().equals(services.masters().getLocalName())
           && lease.masterIncarnation() == services.masters().getIncarnation()
           && !executions.containsKey(job.jobId())) {
-        advanceJob(job, lease);
+        advanceJob(job, lease, now);
       }
     }
   }
 
-  private void advanceJob(DurableJob job, JobLease lease) {
+  private void advanceJob(DurableJob job, JobLease lease, Instant now) {
     List<JobRun> unfinished = job.getUnfinishedRuns();
     if (unfinished.isEmpty()) {
       // Missed due times become runs one at a time, so an outage cannot grow the job's record.
-      if (job.nextDueTime() != null && !job.nextDueTime().isAfter(Instant.now())) {
+      if (job.nextDueTime() != null && !job.nextDueTime().isAfter(now)) {
         log.update(transaction -> {
           if (transaction.get(DurableJob.KEYSPACE, job.name()).equals(Optional.of(job))) {
             transaction.put(DurableJob.KEYSPACE, job.name(), job.withDueRun(Instant.now()));

@@ -157,7 +157,11 @@ final class JobDefinitions {
             : new CronSchedule(
                 trigger.schedule(), Objects.requireNonNullElse(trigger.timeZone(), "UTC"));
     // The due times of the previous schedule run the previous definition.
-    return job.withTrigger(schedule, trigger.predecessorName(), job.isPaused(), Instant.now())
+    return job.withTrigger(
+            schedule,
+            trigger.predecessorName(),
+            job.isPaused(),
+            scope.services().scheduleClock().getConfirmedTime())
         .withDefinition(
             sql,
             trigger.timeZone() == null
@@ -187,6 +191,10 @@ final class JobDefinitions {
         .put(
             DurableJob.KEYSPACE,
             name,
-            job.withTrigger(job.schedule(), job.predecessorName(), isPaused, Instant.now()));
+            job.withTrigger(
+                job.schedule(),
+                job.predecessorName(),
+                isPaused,
+                scope.services().scheduleClock().getConfirmedTime()));
   }
 }

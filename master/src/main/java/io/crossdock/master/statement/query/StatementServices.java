@@ -24,7 +24,8 @@ public record StatementServices(
     SessionDirectory sessions,
     StreamService streams,
     SegmentClient segments,
-    DerivedCatalog derivedCatalog) {
+    DerivedCatalog derivedCatalog,
+    ScheduleClock scheduleClock) {
 
   /** Returns the intent of a write that ends with this master process. */
   public WriteIntent createIntent(String directory, @Nullable String rewrittenTableId) {
