@@ -67,7 +67,7 @@ class ErasureTest {
   private static void eraseValue(String tableName, String value) throws Exception {
     assertThat(isInWarehouse(value)).isTrue();
     fixture.executeSql("CALL system.expire_snapshots('%s')".formatted(tableName));
-    TestCluster.waitUntil("no file has " + value, () -> !isInWarehouse(value));
+    waitUntilErased(value);
   }
 
   @Test
@@ -119,6 +119,100 @@ class ErasureTest {
         "logins", 0, event.formatted(42, "x"), event.formatted(43, "x"), event.formatted(43, "x"));
     fixture.waitUntilCommitted("frequent");
     fixture.assertRows("SELECT * FROM frequent", "42||3", "43|c43|3");
+  }
+
+  /** The statement has the email in reverse, because the query history keeps its literals. */
+  private static void createOrders(String tableName, String email) throws Exception {
+    fixture.executeSql(
+        "CREATE TABLE %s WITH (compression = 'uncompressed') AS SELECT id, CASE id WHEN 42 THEN reverse('%s') ELSE 'c' || id END AS email FROM generate_series(1, 300) id"
+            .formatted(tableName, new StringBuilder(email).reverse()));
+  }
+
+  private static void expireSnapshots(String... names) throws Exception {
+    for (String name : names) {
+      fixture.executeSql("CALL system.expire_snapshots('%s')".formatted(name));
+    }
+  }
+
+  @Test
+  void erasesTheKeyOfAnEmptyGroup() throws Exception {
+    createOrders("group_orders", "Hx3#Lm5!Vb");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW order_counts AS SELECT email, count(*) FROM group_orders GROUP BY 1",
+        "CREATE MATERIALIZED VIEW order_emails AS SELECT DISTINCT email FROM group_orders");
+    String[] refreshes = {
+      "REFRESH MATERIALIZED VIEW order_counts", "REFRESH MATERIALIZED VIEW order_emails"
+    };
+    fixture.executeSql(refreshes);
+    fixture.executeSql("DELETE FROM group_orders WHERE id = 42");
+    fixture.executeSql(refreshes);
+
+    expireSnapshots("group_orders", "order_counts", "order_emails");
+
+    waitUntilErased("Hx3#Lm5!Vb");
+    fixture.assertRows(
+        "SELECT count(*), (SELECT count(*) FROM order_emails) FROM order_counts", "299|299");
+  }
+
+  @Test
+  void erasesARowThatTheViewsReceiveAfterTheCall() throws Exception {
+    createOrders("late_orders", "Rt6#Nd2!Fs");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW late_customers AS SELECT id, email FROM late_orders",
+        "CREATE MATERIALIZED VIEW late_emails AS SELECT email FROM late_customers WHERE id = 42",
+        "REFRESH MATERIALIZED VIEW late_emails",
+        "PAUSE JOB late_customers",
+        "DELETE FROM late_orders WHERE id = 42");
+    expireSnapshots("late_orders", "late_customers", "late_emails");
+    assertThat(isInWarehouse("Rt6#Nd2!Fs")).isTrue();
+
+    fixture.executeSql("RESUME JOB late_customers");
+
+    waitUntilErased("Rt6#Nd2!Fs");
+    fixture.assertRows(
+        "SELECT count(*), (SELECT count(*) FROM late_emails) FROM late_customers", "299|0");
+  }
+
+  @Test
+  void erasesARowThatTheTransactionOfTheCallDeletes() throws Exception {
+    createOrders("prompt_orders", "Wc8#Gk1!Jy");
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW prompt_customers AS SELECT id, email FROM prompt_orders",
+        "REFRESH MATERIALIZED VIEW prompt_customers");
+
+    fixture.executeSql(
+        "DELETE FROM prompt_orders WHERE id = 42; CALL system.expire_snapshots('prompt_customers')");
+    expireSnapshots("prompt_orders");
+
+    waitUntilErased("Wc8#Gk1!Jy");
+    fixture.assertRows("SELECT count(*) FROM prompt_customers", "299");
+  }
+
+  @Test
+  void keepsTheSnapshotsOfTheTableOfASinkWhoseStateIsErased() throws Exception {
+    fixture.createSource("visits", 1, "v INTEGER");
+    fixture.executeSql(
+        "CREATE TABLE visitors (v INTEGER)",
+        "CREATE MATERIALIZED VIEW visit_values AS SELECT v FROM visits",
+        "CREATE SINK add_visitors INTO visitors AS SELECT DISTINCT v FROM visit_values");
+    fixture.sendValues("visits", 1, 2);
+    fixture.waitForRows("TABLE visitors", "1", "2");
+    fixture.executeSql("PAUSE JOB add_visitors", "DELETE FROM visitors");
+    String snapshotId =
+        fixture
+            .queryRows("SELECT snapshot_id FROM \"visitors$snapshots\" WHERE row_count = 2")
+            .getFirst();
+    fixture.sendValues("visits", 3);
+
+    expireSnapshots("add_visitors_errors");
+    fixture.executeSql("RESUME JOB add_visitors");
+
+    fixture.waitForRows("TABLE visitors", "3");
+    fixture.assertRows("SELECT v FROM visitors FOR VERSION AS OF " + snapshotId, "1", "2");
+  }
+
+  private static void waitUntilErased(String value) throws Exception {
+    TestCluster.waitUntil("no file has " + value, () -> !isInWarehouse(value));
   }
 
   @Test

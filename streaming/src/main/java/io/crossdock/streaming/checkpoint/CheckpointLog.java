@@ -37,6 +37,7 @@ import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -216,6 +217,15 @@ final class CheckpointLog {
             update.getValue().changes().isEmpty()
                 && (compaction == null || !compaction.tableId().equals(update.getKey())));
     updates.keySet().forEach(tableId -> commitCounts.merge(tableId, 1, Integer::sum));
+    List<StreamOutput> erasingOutputs =
+        ViewErasure.listFulfilledOutputs(log.getLocalSnapshot(), deployment);
+    Set<String> requestedTableIds = new HashSet<>();
+    for (StreamOutput output : erasingOutputs) {
+      for (String tableId : ViewErasure.listTableIds(output)) {
+        requestedTableIds.add(tableId);
+        updates.putIfAbsent(tableId, new TableUpdate(output.getId(), FileChanges.NONE));
+      }
+    }
     Map<String, Preparation> preparations = new ConcurrentHashMap<>();
     abandonedDirectories.clear();
     commitQueue.updateInOrder(transaction -> {
@@ -224,7 +234,9 @@ final class CheckpointLog {
       // revocation is committed.
       DependencyChecks.checkOutputs(transaction.getSnapshot(), outputs);
       Set<String> erasedTableIds =
-          ViewErasure.findRewrittenTables(transaction.getSnapshot(), checkpoint);
+          Sets.union(
+              requestedTableIds,
+              ViewErasure.findRewrittenTables(transaction.getSnapshot(), checkpoint));
       Consumer<StreamTables> swap =
           writer ->
               swapTables(writer, transaction, updates, compaction, erasedTableIds, preparations);
@@ -267,6 +279,9 @@ final class CheckpointLog {
               previous.nextCompactionId() + (compaction == null ? 0 : 1),
               checkpoint.getNextInterval().nowMicros(),
               summary.get()));
+      if (ViewErasure.finishRequests(transaction, erasingOutputs)) {
+        lease.advanceEpoch(transaction);
+      }
     });
   }
 
