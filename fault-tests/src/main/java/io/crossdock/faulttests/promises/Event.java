@@ -10,6 +10,9 @@ record Event(int partition, long sequence) {
   private static final int EVENTS_PER_WINDOW = 4_000;
   private static final int PARCEL_COUNT = 20_000;
 
+  /** The step of {@code send_time}, which is in order, unlike {@code event_time}. */
+  private static final int MILLIS_PER_EVENT = 20;
+
   /** An invalid event becomes a row of the error table. */
   boolean isValid() {
     return sequence % 97 != 96;
@@ -34,12 +37,14 @@ record Event(int partition, long sequence) {
     if (!isValid()) {
       return "{\"event_time\": ";
     }
-    return "{\"event_time\": \"%s\", \"partition_index\": %d, \"sequence_number\": %d, \"parcel_id\": %d, \"hub_id\": %d}"
+    return "{\"event_time\": \"%s\", \"partition_index\": %d, \"sequence_number\": %d, \"parcel_id\": %d, \"hub_id\": %d, \"send_time\": \"%s\"}"
         .formatted(
             Instant.ofEpochSecond((FIRST_WINDOW_MINUTE + computeWindowIndex()) * 60),
             partition,
             sequence,
             computeParcelId(),
-            computeHubId());
+            computeHubId(),
+            Instant.ofEpochSecond(FIRST_WINDOW_MINUTE * 60)
+                .plusMillis(sequence * MILLIS_PER_EVENT));
   }
 }

@@ -74,7 +74,23 @@ enum StreamOutput {
       FROM $event_counts a JOIN $event_counts b USING (partition_index, sequence_number)
       WHERE a.copy_count = 1 GROUP BY 1, 2\
       """,
-      "SELECT partition_index, hub_id, event_count, sequence_sum, event_count FROM $joined_totals");
+      "SELECT partition_index, hub_id, event_count, sequence_sum, event_count FROM $joined_totals"),
+
+  /**
+   * Must reject no event as late. The sender waits for all partitions after 500 ms of {@code
+   * send_time}, so none is further behind the others in Kafka.
+   */
+  PUNCTUAL_TOTALS(
+      """
+      CREATE MATERIALIZED VIEW $punctual_totals WITH (allowed_lateness = '1 second', parallelism = 1) AS
+      SELECT window_start, hub_id, partition_index, count(*) AS event_count, sum(sequence_number) AS sequence_sum
+      FROM TABLE(TUMBLE(TABLE $punctual_source, DESCRIPTOR(send_time), INTERVAL '5' SECOND))
+      GROUP BY window_start, hub_id, partition_index\
+      """,
+      """
+      SELECT partition_index, hub_id, sum(event_count), sum(sequence_sum), sum(event_count)
+      FROM $punctual_totals GROUP BY 1, 2\
+      """);
 
   private static final long ERROR_GROUP_ID = -1;
 
@@ -105,6 +121,7 @@ enum StreamOutput {
         "CREATE SOURCE $first_source " + sourceDefinition,
         "CREATE SOURCE $second_source " + sourceDefinition,
         "CREATE SOURCE $third_source " + sourceDefinition,
+        "CREATE SOURCE $punctual_source " + sourceDefinition.replace("event_time", "send_time"),
         """
         CREATE MATERIALIZED VIEW $event_counts WITH (parallelism = 1) AS
         SELECT partition_index, sequence_number, hub_id, count(*) AS copy_count FROM $first_source GROUP BY 1, 2, 3\
@@ -141,7 +158,8 @@ enum StreamOutput {
     return switch (this) {
       case WINDOW_TOTALS -> event.computeWindowIndex() * Event.HUB_COUNT + event.computeHubId();
       case PARCEL_TOTALS -> event.computeHubId() / 2;
-      case INGEST, APPEND_ONLY_INGEST, REWRITTEN_INGEST, JOINED_TOTALS -> event.computeHubId();
+      case INGEST, APPEND_ONLY_INGEST, REWRITTEN_INGEST, JOINED_TOTALS, PUNCTUAL_TOTALS ->
+          event.computeHubId();
     };
   }
 
@@ -152,7 +170,8 @@ enum StreamOutput {
     return switch (this) {
       case WINDOW_TOTALS -> event.sequence() % 1000;
       case PARCEL_TOTALS -> event.computeParcelId();
-      case INGEST, APPEND_ONLY_INGEST, REWRITTEN_INGEST, JOINED_TOTALS -> event.sequence();
+      case INGEST, APPEND_ONLY_INGEST, REWRITTEN_INGEST, JOINED_TOTALS, PUNCTUAL_TOTALS ->
+          event.sequence();
     };
   }
 

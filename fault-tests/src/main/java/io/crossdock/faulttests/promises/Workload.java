@@ -132,6 +132,10 @@ final class Workload implements AutoCloseable {
     sender = new EventSender(bootstrapServers, topic.getName(), history);
   }
 
+  String getTopicName() {
+    return topic.getName();
+  }
+
   /** Creates the tables and streams, and starts the clients. No fault may precede its return. */
   void startClients() throws InterruptedException, TimeoutException {
     try (RecordingClient client = createClient()) {

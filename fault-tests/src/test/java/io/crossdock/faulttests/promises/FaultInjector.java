@@ -24,6 +24,9 @@ final class FaultInjector {
   /** Longer than the failure detection timeout. */
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(7);
 
+  /** Longer than the time after which a partition without events is idle. */
+  private static final Duration BROKER_OUTAGE_DURATION = Duration.ofSeconds(15);
+
   private static final int RESET_COUNT = 300;
   private static final String SEGMENT_PATTERN = "glob:**/segments/**";
 
@@ -62,6 +65,11 @@ final class FaultInjector {
 
   IsolatedNode chooseBroker() {
     return chooseNode(cluster.getBrokers());
+  }
+
+  /** Returns the broker that leads the first partition of the events. */
+  IsolatedNode findEventLeader() throws Exception {
+    return cluster.findPartitionLeader(workload.getTopicName());
   }
 
   IsolatedNode chooseBlobStore() {
@@ -263,6 +271,41 @@ final class FaultInjector {
         true,
         () -> {
           dropPackets(node, List.of(peers), Direction.BOTH);
+          Thread.sleep(OUTAGE_DURATION);
+          restoreNetwork();
+        });
+  }
+
+  /** The producer still writes to the partitions that the workers cannot read. */
+  void cutWorkersFromBroker(IsolatedNode broker) throws Exception {
+    runFault(
+        "cut " + broker + " from all workers",
+        Set.of(),
+        true,
+        () -> {
+          dropPackets(broker, cluster.getWorkers(), Direction.BOTH);
+          Thread.sleep(BROKER_OUTAGE_DURATION);
+          restoreNetwork();
+        });
+  }
+
+  /**
+   * Resumes a replaced leader that cannot reach the controllers, so that it still answers as the
+   * leader. The loss of a worker then makes every job create new Kafka clients.
+   */
+  void resumeStaleBroker(IsolatedNode broker) throws Exception {
+    IsolatedNode worker = chooseWorker();
+    runFault(
+        "pause " + broker + ", resume it without the other brokers, and kill " + worker,
+        Set.of(),
+        true,
+        () -> {
+          broker.sendSignal("STOP");
+          dropPackets(broker, excludeNode(cluster.getBrokers(), broker), Direction.BOTH);
+          broker.dropPacketsTo(IsolatedNode.CLIENT_HOST);
+          workload.waitForService(Set.of());
+          broker.sendSignal("CONT");
+          worker.killProcess();
           Thread.sleep(OUTAGE_DURATION);
           restoreNetwork();
         });

@@ -152,6 +152,19 @@ final class IsolatedCluster {
     }
   }
 
+  /** Returns the leader of partition 0, which must have one. */
+  IsolatedNode findPartitionLeader(String topic) throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", getBootstrapServers()))) {
+      return brokers.get(
+          admin.describeTopics(List.of(topic)).allTopicNames().get().values().stream()
+              .flatMap(description -> description.partitions().stream())
+              .findFirst()
+              .orElseThrow()
+              .leader()
+              .id());
+    }
+  }
+
   /** Waits until every partition of every topic is on all brokers. */
   void waitUntilBrokersInSync() throws Exception {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", getBootstrapServers()))) {
