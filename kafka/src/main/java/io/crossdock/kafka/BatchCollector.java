@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer> {
   private final Map<TopicPartition, List<RecordBatch>> batchesByPartition = new HashMap<>();
+  private final Map<TopicPartition, List<RecordBatch>> fetchedBatchesByPartition = new HashMap<>();
   private final ConsumerMetadata metadata;
 
   @SuppressWarnings("unchecked")
@@ -82,6 +83,11 @@ public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer>
     return requireNonNullElse(batchesByPartition.remove(partition), List.of());
   }
 
+  /** Like {@link #takeBatches}, but includes the aborted batches and the transaction markers. */
+  public List<RecordBatch> takeFetchedBatches(TopicPartition partition) {
+    return requireNonNullElse(fetchedBatchesByPartition.remove(partition), List.of());
+  }
+
   @Override
   protected @Nullable CompletedFetch initialize(CompletedFetch fetch) {
     CompletedFetch initialized = super.initialize(fetch);
@@ -98,6 +104,7 @@ public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer>
 
   /** The consumer asks for the records of a batch only after it has accepted that batch. */
   private Object interceptRecords(TopicPartition partition, RecordBatch batch) {
+    fetchedBatchesByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(batch);
     return Proxy.newProxyInstance(
         RecordBatch.class.getClassLoader(),
         new Class<?>[] {RecordBatch.class},

@@ -12,12 +12,18 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -29,12 +35,17 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
+import org.jspecify.annotations.Nullable;
 
 /** A loopback server that serves one topic with one partition through the Kafka protocol. */
 public final class StubKafkaBroker implements AutoCloseable {
@@ -50,6 +61,8 @@ public final class StubKafkaBroker implements AutoCloseable {
           5,
           ApiKeys.OFFSET_FOR_LEADER_EPOCH,
           4,
+          ApiKeys.DESCRIBE_CONFIGS,
+          4,
           ApiKeys.FETCH,
           12);
 
@@ -60,6 +73,9 @@ public final class StubKafkaBroker implements AutoCloseable {
   /** All brokers of the cluster, by id. */
   private final List<StubKafkaBroker> replicas;
 
+  private final Set<Integer> compactedOffsets = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<Runnable> fetchAction = new AtomicReference<>(() -> {});
+  private volatile long tombstoneRetentionMillis = 86_400_000;
   private volatile int leaderId;
   private volatile Uuid topicId = Uuid.randomUuid();
   private volatile long logStartOffset;
@@ -121,6 +137,25 @@ public final class StubKafkaBroker implements AutoCloseable {
 
   public void appendEvent(String json) {
     records.add(new SimpleRecord(0, json.getBytes(UTF_8)));
+  }
+
+  /** A null {@code json} is a tombstone. */
+  public void appendChange(String key, @Nullable String json) {
+    records.add(
+        new SimpleRecord(0, key.getBytes(UTF_8), json == null ? null : json.getBytes(UTF_8)));
+  }
+
+  /** Removes records, and keeps the offsets of the others. */
+  public void compactRecords(Integer... offsets) {
+    compactedOffsets.addAll(List.of(offsets));
+  }
+
+  public void setTombstoneRetentionMillis(long millis) {
+    tombstoneRetentionMillis = millis;
+  }
+
+  public void runBeforeNextFetch(Runnable action) {
+    fetchAction.set(action);
   }
 
   public void truncateLog(int endOffset) {
@@ -201,6 +236,7 @@ public final class StubKafkaBroker implements AutoCloseable {
       case LIST_OFFSETS -> listOffsets(new ListOffsetsRequestData(body, header.apiVersion()));
       case OFFSET_FOR_LEADER_EPOCH ->
           findEpochEnd(new OffsetForLeaderEpochRequestData(body, header.apiVersion()));
+      case DESCRIBE_CONFIGS -> describeConfigs();
       case FETCH -> fetchRecords(new FetchRequestData(body, header.apiVersion()));
       default -> throw new UnsupportedOperationException("request " + header.apiKey());
     };
@@ -243,6 +279,20 @@ public final class StubKafkaBroker implements AutoCloseable {
     return reply;
   }
 
+  private ApiMessage describeConfigs() {
+    var retention =
+        new DescribeConfigsResponseData.DescribeConfigsResourceResult()
+            .setName(TopicConfig.DELETE_RETENTION_MS_CONFIG)
+            .setValue(String.valueOf(tombstoneRetentionMillis))
+            .setConfigSource(DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id());
+    var topic =
+        new DescribeConfigsResponseData.DescribeConfigsResult()
+            .setResourceType(ConfigResource.Type.TOPIC.id())
+            .setResourceName(TOPIC);
+    return new DescribeConfigsResponseData()
+        .setResults(List.of(topic.setConfigs(List.of(retention))));
+  }
+
   private ApiMessage listOffsets(ListOffsetsRequestData request) {
     long timestamp = request.topics().getFirst().partitions().getFirst().timestamp();
     var partition = new ListOffsetsResponseData.ListOffsetsPartitionResponse();
@@ -275,10 +325,13 @@ public final class StubKafkaBroker implements AutoCloseable {
 
   private ApiMessage fetchRecords(FetchRequestData request) throws InterruptedException {
     fetchCount.incrementAndGet();
+    fetchAction.getAndSet(() -> {}).run();
     long offset = request.topics().getFirst().partitions().getFirst().fetchOffset();
     int endOffset = getEndOffset();
-    SimpleRecord[] unread =
-        records.stream().limit(endOffset).skip(offset).toArray(SimpleRecord[]::new);
+    int[] unreadOffsets =
+        IntStream.range((int) offset, endOffset)
+            .filter(index -> !compactedOffsets.contains(index))
+            .toArray();
     var partition =
         new FetchResponseData.PartitionData()
             .setHighWatermark(endOffset)
@@ -286,11 +339,22 @@ public final class StubKafkaBroker implements AutoCloseable {
             .setRecords(MemoryRecords.EMPTY);
     if (offset < logStartOffset) {
       partition.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
-    } else if (unread.length == 0) {
+    } else if (unreadOffsets.length == 0) {
       Thread.sleep(request.maxWaitMs());
     } else {
-      partition.setRecords(
-          MemoryRecords.withRecords(offset, Compression.NONE, leaderEpoch, unread));
+      MemoryRecordsBuilder batch =
+          MemoryRecords.builder(
+              ByteBuffer.allocate(1024),
+              RecordBatch.CURRENT_MAGIC_VALUE,
+              Compression.NONE,
+              TimestampType.CREATE_TIME,
+              unreadOffsets[0],
+              RecordBatch.NO_TIMESTAMP,
+              leaderEpoch);
+      for (int index : unreadOffsets) {
+        batch.appendWithOffset(index, records.get(index));
+      }
+      partition.setRecords(batch.build());
     }
     var topic = new FetchResponseData.FetchableTopicResponse().setTopic(TOPIC);
     return new FetchResponseData().setResponses(List.of(topic.setPartitions(List.of(partition))));

@@ -152,7 +152,15 @@ public final class StreamManager implements StreamService {
   @Override
   public List<Split> planSourceSplits(SourceDefinition source) {
     List<Split> splits = new ArrayList<>();
-    for (Split.Kafka partition : StartupOffsets.readQueryRanges(source, topics)) {
+    List<Split.Kafka> partitions = StartupOffsets.readQueryRanges(source, topics);
+    if (!source.primaryKey().isEmpty()) {
+      // The scan of a compacted range continues to the end of its partition.
+      return partitions.stream()
+          .filter(partition -> partition.startOffset() < partition.endOffset())
+          .map(Split.class::cast)
+          .toList();
+    }
+    for (Split.Kafka partition : partitions) {
       for (long offset = partition.startOffset();
           offset < partition.endOffset();
           offset += SPLIT_OFFSET_COUNT) {

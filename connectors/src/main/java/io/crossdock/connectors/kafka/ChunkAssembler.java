@@ -34,7 +34,7 @@ final class ChunkAssembler implements AutoCloseable {
     if (records == null) {
       return null;
     }
-    chunk.reset(layout, records.partitionId(), records.endOffset());
+    chunk.reset(layout, records);
     if (unfinishedRecords == null) {
       cursor.setBatches(records.batches());
     } else {

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The scan of {@code SELECT} on a source: the valid events of fixed offset ranges that pass the
- * scan's filter. It omits invalid events, as a view does.
+ * scan's filter. It omits invalid events, as a view does. A compacted range of a source with a
+ * primary key extends to its partition's current end.
  */
 public final class KafkaScanOperator implements SourceOperator {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
@@ -38,6 +39,7 @@ public final class KafkaScanOperator implements SourceOperator {
   private final List<Split.Kafka> pendingSplits;
   // The range that is still to be read of each partition of the current reader.
   private final Map<Integer, Split.Kafka> openRanges = new HashMap<>();
+  private final Map<Integer, Long> startMillisByPartition = new HashMap<>();
   private @Nullable TopicReader reader;
   // When a poll first found nothing. Time in which the scan was not polled is no stall.
   private @Nullable Long stallStartNanos;
@@ -77,10 +79,23 @@ public final class KafkaScanOperator implements SourceOperator {
     }
     stallStartNanos = null;
     checkLeaderEpoch(chunk, range);
+    long startMillis =
+        startMillisByPartition.computeIfAbsent(
+            range.partitionId(), _ -> System.currentTimeMillis());
+    CompactedRange compacted = chunk.getCompactedRange();
+    if (compacted != null) {
+      compacted.checkTombstones(KafkaSettings.getTopic(source), range.partitionId(), startMillis);
+    }
     // The end of a range is reached by position, because its last offsets may hold no record.
     long nextOffset = chunk.getNextPosition().nextOffset();
-    if (nextOffset >= range.endOffset()) {
+    if (nextOffset >= chunk.getStopOffset()) {
       openRanges.remove(range.partitionId());
+    } else if (nextOffset >= range.endOffset()) {
+      // The records after the planned range can have any later leader epoch.
+      openRanges.put(
+          range.partitionId(),
+          new Split.Kafka(
+              range.topicId(), range.partitionId(), nextOffset, chunk.getStopOffset(), null));
     } else {
       openRanges.put(range.partitionId(), range.withRange(nextOffset, range.endOffset()));
     }

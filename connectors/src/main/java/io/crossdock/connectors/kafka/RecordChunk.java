@@ -57,6 +57,8 @@ public final class RecordChunk {
   private int partitionId;
   private LogPosition nextPosition = new LogPosition(0, -1);
   private long endOffset;
+  private long stopOffset;
+  private @Nullable CompactedRange compactedRange;
 
   RecordChunk() {
     payloads.allocateData(MAX_BYTES);
@@ -94,6 +96,16 @@ public final class RecordChunk {
     return endOffset;
   }
 
+  /** Returns the offset at which the reader will stop, or {@link Long#MAX_VALUE}. */
+  long getStopOffset() {
+    return stopOffset;
+  }
+
+  /** Returns what compaction has removed from this chunk's fetch, if the source has a key. */
+  public @Nullable CompactedRange getCompactedRange() {
+    return compactedRange;
+  }
+
   /** Returns the timestamp of the last record, or -1. */
   public long getLastTimestampMillis() {
     return getRecordCount() == 0 ? -1 : getTimestampMillis(getRecordCount() - 1);
@@ -127,9 +139,11 @@ public final class RecordChunk {
     return payloads.getDataSize() > MAX_BYTES;
   }
 
-  void reset(Layout newLayout, int newPartitionId, long newEndOffset) {
-    partitionId = newPartitionId;
-    endOffset = newEndOffset;
+  void reset(Layout newLayout, FetchedRecords records) {
+    partitionId = records.partitionId();
+    endOffset = records.endOffset();
+    stopOffset = records.stopOffset();
+    compactedRange = records.compactedRange();
     layout = newLayout;
     metadataBytes = 0;
     keys.clear();

@@ -71,6 +71,8 @@ final class TopicFetcher implements AutoCloseable {
   // The position after the published records of each partition.
   private final Map<TopicPartition, LogPosition> positions = new HashMap<>();
   private final Map<Integer, Long> stopOffsets;
+  // The partitions that have had a gap since their stop offset was set.
+  private final Set<TopicPartition> compactedPartitions = new HashSet<>();
   private final MetadataObserver metadataObserver = new MetadataObserver();
 
   private final TopicWatcher watcher;
@@ -251,9 +253,7 @@ final class TopicFetcher implements AutoCloseable {
                   assignment
                       .startPositions()
                       .getOrDefault(partition.partition(), new LogPosition(0, -1)));
-      Optional<Integer> epoch =
-          start.leaderEpoch() < 0 ? Optional.empty() : Optional.of(start.leaderEpoch());
-      consumer.seek(partition, new OffsetAndMetadata(start.nextOffset(), epoch, ""));
+      seekPosition(partition, start);
     }
     if (assignment.stopsAtLogEnd()) {
       consumer
@@ -284,9 +284,23 @@ final class TopicFetcher implements AutoCloseable {
               .reduce(previous.leaderEpoch(), (_, epoch) -> epoch);
       position = new LogPosition(stopOffset, lastEpoch);
     }
+    CompactedRange compacted = findCompactedRange(partition, previous.nextOffset(), stopOffset);
+    if (compacted != null) {
+      compactedPartitions.add(partition);
+    }
+    long newStopOffset =
+        next.nextOffset() >= stopOffset && compactedPartitions.remove(partition)
+            ? extendStopOffset(partition, position)
+            : stopOffset;
     FetchedRecords records =
         new FetchedRecords(
-            partition.partition(), batches, previous.nextOffset(), position, endOffset);
+            partition.partition(),
+            batches,
+            previous.nextOffset(),
+            position,
+            endOffset,
+            newStopOffset,
+            compacted);
     if (next.nextOffset() > previous.nextOffset()) {
       tuner.recordProgress(partition);
     }
@@ -295,9 +309,45 @@ final class TopicFetcher implements AutoCloseable {
     }
     queue.publishRecords(records);
     positions.put(partition, position);
-    if (next.nextOffset() >= stopOffset) {
+    if (position.nextOffset() >= newStopOffset) {
       consumer.pause(List.of(partition));
     }
+  }
+
+  /** Only a source with a primary key depends on the last record of each key. */
+  private @Nullable CompactedRange findCompactedRange(
+      TopicPartition partition, long startOffset, long stopOffset) throws InterruptedException {
+    List<RecordBatch> batches = collector.takeFetchedBatches(partition);
+    long gapEndOffset =
+        source.primaryKey().isEmpty()
+            ? -1
+            : CompactedRange.findGapEnd(batches, startOffset, stopOffset);
+    return gapEndOffset < 0
+        ? null
+        : new CompactedRange(
+            gapEndOffset, System.currentTimeMillis() - watcher.readTombstoneRetentionMillis());
+  }
+
+  /**
+   * Continues at {@code position} up to the partition's current end, and returns that. Compaction
+   * can have removed a key's record in favour of one after the former stop offset.
+   */
+  private long extendStopOffset(TopicPartition partition, LogPosition position)
+      throws InterruptedException {
+    Optional<ListOffsetsResultInfo> end = Optional.empty();
+    while (end.isEmpty()) {
+      watcher.verifyTopicId();
+      end = watcher.findCommittedEnd(partition.partition());
+    }
+    long stopOffset = Math.max(position.nextOffset(), end.get().offset());
+    stopOffsets.put(partition.partition(), stopOffset);
+    seekPosition(partition, position);
+    return stopOffset;
+  }
+
+  private void seekPosition(TopicPartition partition, LogPosition position) {
+    Optional<Integer> epoch = Optional.of(position.leaderEpoch()).filter(value -> value >= 0);
+    consumer.seek(partition, new OffsetAndMetadata(position.nextOffset(), epoch, ""));
   }
 
   /**

@@ -21,12 +21,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -50,6 +53,8 @@ final class TopicWatcher implements AutoCloseable {
   private @Nullable KafkaFuture<?> leaderProbe;
   private boolean reachesLeaders = true;
   private long nextRequestNanos = System.nanoTime();
+  private long nextConfigRequestNanos = System.nanoTime();
+  private long tombstoneRetentionMillis = Duration.ofDays(1).toMillis();
   private int unknownTopicCount;
   private int partitionCount;
 
@@ -193,6 +198,29 @@ final class TopicWatcher implements AutoCloseable {
   /** Returns the end of the committed records, unless no confirmed leader replies in time. */
   Optional<ListOffsetsResultInfo> findCommittedEnd(int partitionId) throws InterruptedException {
     return findOffset(requireNonNull(latestDescription), partitionId, OffsetQuery.COMMITTED_END);
+  }
+
+  /** Returns the topic's {@code delete.retention.ms}, or Kafka's default if it is not readable. */
+  long readTombstoneRetentionMillis() throws InterruptedException {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    while (System.nanoTime() - nextConfigRequestNanos >= 0) {
+      try {
+        ConfigEntry entry =
+            requireNonNull(admin.describeConfigs(List.of(resource)).all().get().get(resource))
+                .get(TopicConfig.DELETE_RETENTION_MS_CONFIG);
+        if (entry != null && entry.value() != null) {
+          tombstoneRetentionMillis = Long.parseLong(entry.value());
+        }
+      } catch (ExecutionException e) {
+        if (e.getCause() instanceof RetriableException) {
+          verifyTopicId();
+          continue;
+        }
+        // The login lacks the permission, or the broker has no such request.
+      }
+      nextConfigRequestNanos = System.nanoTime() + REFRESH_NANOS;
+    }
+    return tombstoneRetentionMillis;
   }
 
   private Optional<ListOffsetsResultInfo> findOffset(

@@ -105,7 +105,6 @@ class RecordDecoderTest {
     String change =
         "{'op': 'u', 'after': {'v': %s, 'undeclared': '%s'}}".formatted(json, PLACEHOLDER);
     RecordChunk chunk = new RecordChunk();
-    chunk.reset(RecordChunk.Layout.ofSource(source), 0, 1);
     SimpleRecord record =
         new SimpleRecord(
             "1".getBytes(UTF_8), wrapper.formatted(change).replace('\'', '"').getBytes(UTF_8));
@@ -116,7 +115,10 @@ class RecordDecoderTest {
               List.of(MemoryRecords.withRecords(Compression.NONE, record).firstBatch()),
               0,
               new LogPosition(1, -1),
-              1);
+              1,
+              Long.MAX_VALUE,
+              null);
+      chunk.reset(RecordChunk.Layout.ofSource(source), records);
       cursor.setBatches(records.batches());
       chunk.appendRecords(records, cursor);
     }

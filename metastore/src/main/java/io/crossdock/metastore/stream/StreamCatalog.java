@@ -74,7 +74,10 @@ public final class StreamCatalog {
   public static final Keyspace<UncommittedRewrite> REWRITES =
       new Keyspace<>("stream_rewrites", UncommittedRewrite.class);
 
-  /** By output id; its highest event time has the key {@link #buildEventTimeKey}. */
+  /**
+   * By output id; its other times have the keys {@link #buildEventTimeKey} and {@link
+   * #buildSyncTimeKey}.
+   */
   public static final Keyspace<Watermark> WATERMARKS =
       new Keyspace<>("stream_watermarks", Watermark.class);
 
@@ -90,6 +93,10 @@ public final class StreamCatalog {
 
   public static String buildEventTimeKey(String outputId) {
     return outputId + "/event_time";
+  }
+
+  public static String buildSyncTimeKey(String outputId) {
+    return outputId + "/sync_time";
   }
 
   public static String buildStateKey(String outputId, String name) {

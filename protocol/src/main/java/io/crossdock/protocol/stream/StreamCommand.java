@@ -54,6 +54,7 @@ public sealed interface StreamCommand {
    * @param viewScans what the receiver reads before the first barrier
    * @param isRewriting whether the output takes neither events nor changes of views in this epoch.
    *     Its tasks run one step, and acknowledge the first checkpoint
+   * @param syncMillis the earliest {@link StreamReport.OutputProgress#syncMillis}, if there is one
    */
   record OutputState(
       OutputSpec spec,
@@ -61,7 +62,8 @@ public sealed interface StreamCommand {
       Map<Integer, List<Integer>> keyGroupWorkers,
       StoredState state,
       List<ViewScan> viewScans,
-      boolean isRewriting) {}
+      boolean isRewriting,
+      @Nullable Long syncMillis) {}
 
   /**
    * Ends the current interval with a barrier. Sent only after the previous checkpoint has

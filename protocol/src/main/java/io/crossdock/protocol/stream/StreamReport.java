@@ -55,13 +55,16 @@ public sealed interface StreamReport {
    *     there are none or the source has no watermark
    * @param highestEventMicros the highest event time of these partitions; null if the source has no
    *     watermark, or the worker has an earlier release
+   * @param syncMillis for a source with a primary key, the time from which Kafka must retain the
+   *     tombstones of these partitions; null if the output has no rows of them
    */
   record OutputProgress(
       String outputId,
       String sourceId,
       SourceOffsets offsets,
       long watermarkMicros,
-      @Nullable Long highestEventMicros) {}
+      @Nullable Long highestEventMicros,
+      @Nullable Long syncMillis) {}
 
   /** What one stage of one task has appended in an interval. */
   record AppendedFiles(

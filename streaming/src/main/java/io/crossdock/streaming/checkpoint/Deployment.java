@@ -197,7 +197,8 @@ record Deployment(
               workersByStage,
               local,
               views.selectScans(output.getId(), i, workers.size()),
-              rewrites.getOutputIds().contains(output.getId())));
+              rewrites.getOutputIds().contains(output.getId()),
+              Watermarks.findSyncMillis(snapshot, output.getId())));
     }
     return states;
   }

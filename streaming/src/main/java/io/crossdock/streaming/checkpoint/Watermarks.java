@@ -15,12 +15,14 @@ import io.crossdock.protocol.stream.StreamReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The logged times of each output, none of which decreases: its watermark, its highest event time,
- * and the clock of an output with a time filter, which has discarded the rows that its threshold
- * has passed.
+ * its sync time, and the clock of an output with a time filter, which has discarded the rows that
+ * its threshold has passed.
  */
 final class Watermarks {
   private Watermarks() {}
@@ -50,6 +52,13 @@ final class Watermarks {
     return clocks;
   }
 
+  /** See {@link StreamReport.OutputProgress#syncMillis}. */
+  static @Nullable Long findSyncMillis(MetadataView view, String outputId) {
+    return view.get(StreamCatalog.WATERMARKS, StreamCatalog.buildSyncTimeKey(outputId))
+        .map(time -> TimeUnit.MICROSECONDS.toMillis(time.micros()))
+        .orElse(null);
+  }
+
   /** Returns the times of {@code keyspace} by output id. */
   private static Map<String, Long> readTimes(
       MetadataView view,
@@ -68,21 +77,26 @@ final class Watermarks {
   static void writeWatermarks(
       MetadataTransaction transaction, List<StreamOutput> outputs, PendingCheckpoint checkpoint) {
     Map<String, Long> watermarks = new HashMap<>();
-    Map<String, Long> eventTimes = new HashMap<>();
+    Map<String, Long> timesByKey = new HashMap<>();
     for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
       for (StreamReport.OutputProgress progress : source.outputs()) {
         watermarks.merge(progress.outputId(), progress.watermarkMicros(), Math::min);
         if (progress.highestEventMicros() != null) {
-          eventTimes.merge(progress.outputId(), progress.highestEventMicros(), Math::max);
+          timesByKey.merge(
+              StreamCatalog.buildEventTimeKey(progress.outputId()),
+              progress.highestEventMicros(),
+              Math::max);
+        }
+        if (progress.syncMillis() != null) {
+          timesByKey.merge(
+              StreamCatalog.buildSyncTimeKey(progress.outputId()),
+              TimeUnit.MILLISECONDS.toMicros(progress.syncMillis()),
+              Math::min);
         }
       }
     }
-    eventTimes.forEach((outputId, micros) ->
-        advanceTime(
-            transaction,
-            StreamCatalog.WATERMARKS,
-            StreamCatalog.buildEventTimeKey(outputId),
-            micros));
+    timesByKey.forEach(
+        (key, micros) -> advanceTime(transaction, StreamCatalog.WATERMARKS, key, micros));
     for (StreamOutput output : outputs) {
       long nowMicros = checkpoint.getNextInterval().getNowMicros(output.getId());
       long micros =

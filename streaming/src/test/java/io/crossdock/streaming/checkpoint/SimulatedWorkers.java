@@ -163,7 +163,7 @@ final class SimulatedWorkers {
                       spec.getSourceDirectory(spec.table().directory(), checkpointId), eventIds));
       results.add(
           new StreamReport.OutputProgress(
-              spec.outputId(), spec.jobId(), offsets, Long.MAX_VALUE, null));
+              spec.outputId(), spec.jobId(), offsets, Long.MAX_VALUE, null, null));
       appends.add(new StreamReport.AppendedFiles(spec.outputId(), files, List.of()));
     }
     tasks.master.accept(

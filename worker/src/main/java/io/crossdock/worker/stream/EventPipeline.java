@@ -35,6 +35,7 @@ final class EventPipeline implements AutoCloseable {
   private final SourceDefinition source;
   private final OffsetTracker offsets;
   private final WatermarkTracker watermarks;
+  private final TombstoneTracker tombstones;
   private final PipelineGroup stages;
   private final List<Scan> scans = new ArrayList<>();
 
@@ -60,6 +61,12 @@ final class EventPipeline implements AutoCloseable {
             partitionId -> job.isLocalPartition(sourceId, partitionId),
             partitionId -> offsets.getPosition(partitionId).nextOffset(),
             Ticker.systemTicker());
+    tombstones =
+        new TombstoneTracker(
+            KafkaSettings.getTopic(source),
+            getOffsets().positions().keySet(),
+            output.syncMillis(),
+            partitionId -> offsets.getPosition(partitionId).nextOffset());
     stages = new PipelineGroup(job, task);
     for (StreamStage stage : spec.plan().listStages(StageHead.SourceEvents.class)) {
       if (StreamPlan.getSource(stage).equals(source)) {
@@ -108,7 +115,12 @@ final class EventPipeline implements AutoCloseable {
       CheckpointInterval next, int partitionCount, ConfirmedEnds ends) {
     if (source.eventTimeColumn() == null) {
       return new StreamReport.OutputProgress(
-          outputId, sourceId, getOffsets(), Long.MAX_VALUE, null);
+          outputId,
+          sourceId,
+          getOffsets(),
+          Long.MAX_VALUE,
+          null,
+          source.primaryKey().isEmpty() ? null : tombstones.advanceSyncTimes(ends));
     }
     watermarks.advanceIdlePartitions(partitionCount, next.getHighestEventMicros(outputId), ends);
     intervalStartMicros = next.getNowMicros(outputId);
@@ -118,12 +130,15 @@ final class EventPipeline implements AutoCloseable {
         sourceId,
         getOffsets(),
         watermarks.getWatermarkMicros(intervalStartMicros),
-        Math.min(intervalStartMicros, watermarks.getHighestEventMicros()));
+        Math.min(intervalStartMicros, watermarks.getHighestEventMicros()),
+        null);
   }
 
-  /** See {@link WatermarkTracker#getIdleCandidateIds}. */
-  Set<Integer> getIdleCandidateIds() {
-    return watermarks.getIdleCandidateIds();
+  /** Returns the partitions whose confirmed ends {@link #takeProgress} needs. */
+  Set<Integer> getMonitoredPartitionIds() {
+    return source.primaryKey().isEmpty()
+        ? watermarks.getIdleCandidateIds()
+        : getOffsets().positions().keySet();
   }
 
   PipelineGroup getStages() {
@@ -136,6 +151,12 @@ final class EventPipeline implements AutoCloseable {
    */
   void addEvents(SharedReader.Events events, StepQueue steps) {
     ErrorAppender errors = scans.getFirst().pipeline().getErrors();
+    if (!source.primaryKey().isEmpty()) {
+      tombstones.checkChunk(
+          events.chunk().getPartitionId(),
+          events.chunk().getRecordCount() > 0,
+          events.chunk().getCompactedRange());
+    }
     int firstRecord = offsets.consumeChunk(events.chunk(), events.topicId());
     for (JsonDecoder.RecordError error : events.errors()) {
       if (error.recordIndex() >= firstRecord) {

@@ -133,13 +133,13 @@ final class SharedReader implements AutoCloseable {
   /** Returns the progress of each output at the barrier that precedes the interval {@code next}. */
   List<StreamReport.OutputProgress> takeProgress(CheckpointInterval next) {
     List<StreamReport.OutputProgress> progress = new ArrayList<>();
-    Set<Integer> idleCandidateIds = new HashSet<>();
+    Set<Integer> monitoredIds = new HashSet<>();
     for (EventPipeline pipeline : pipelines) {
       progress.add(
           pipeline.takeProgress(next, reader.getPartitionCount(), reader.getConfirmedEnds()));
-      idleCandidateIds.addAll(pipeline.getIdleCandidateIds());
+      monitoredIds.addAll(pipeline.getMonitoredPartitionIds());
     }
-    reader.monitorEndOffsets(idleCandidateIds);
+    reader.monitorEndOffsets(monitoredIds);
     return progress;
   }
 

@@ -150,6 +150,8 @@ final class StreamStatements {
         }
         if (resume.skipsMissingOffsets()) {
           output.listInputs().forEach(this::skipMissingOffsets);
+          transaction.remove(
+              StreamCatalog.WATERMARKS, StreamCatalog.buildSyncTimeKey(output.getId()));
           output = resetProgress(output, resume.isForced());
         }
         putOutput(output.withStatus(StreamOutput.Status.RUNNING, null));
@@ -336,6 +338,7 @@ final class StreamStatements {
     }
     transaction.remove(StreamCatalog.WATERMARKS, output.getId());
     transaction.remove(StreamCatalog.WATERMARKS, StreamCatalog.buildEventTimeKey(output.getId()));
+    transaction.remove(StreamCatalog.WATERMARKS, StreamCatalog.buildSyncTimeKey(output.getId()));
     transaction.remove(StreamCatalog.HIGHEST_CLOCKS, output.getId());
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     StreamJobs.advanceEpoch(transaction, output.spec().jobId());

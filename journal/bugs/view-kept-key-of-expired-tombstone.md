@@ -1,0 +1,13 @@
+# A view kept a key whose tombstone had expired unread
+
+**Who found it.** An independent model-run test of connectors at 5caccb41.
+
+**How it showed.** A view that was paused for longer than `delete.retention.ms` resumed without an error, and kept a deleted key.
+
+**Cause.** A reader detected only offsets below the start of the log.
+
+**Fix.** Each checkpoint logs the time up to which an output has read its sources with a primary key, by the end offsets of confirmed leaders. If that
+time is older than the topic's `delete.retention.ms` at a gap in the offsets, the output fails with 55000. Record timestamps were rejected for that
+time, because producers set them. Each reader of such a source sends two more requests per second to its brokers.
+
+**Test.** `CompactedTopicTest.viewFailsIfTombstoneCanHaveExpired` and `viewAcceptsGapWithinTombstoneRetention`.

@@ -1,0 +1,118 @@
+package io.crossdock.master.statement;
+
+import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.metadata.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.StubKafkaBroker;
+import io.crossdock.master.session.Session;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The source starts with the keys 1 and 2, at the offsets 0 and 1. */
+@Timeout(300)
+class CompactedTopicTest {
+  @TempDir static Path directory;
+  private static InProcessCluster cluster;
+  private StubKafkaBroker broker;
+  private Session session;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new InProcessCluster(directory, 1, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createSource() throws IOException {
+    broker = new StubKafkaBroker();
+    session = cluster.openSession("master-1");
+    runSql(
+        session,
+        "CREATE SOURCE items (id int PRIMARY KEY, v int) WITH (%s, envelope = 'upsert', checkpoint_interval = '100 milliseconds')"
+            .formatted(broker.formatSourceOptions()));
+    appendRow(1, 10);
+    appendRow(2, 20);
+  }
+
+  @AfterEach
+  void dropSource() throws IOException {
+    runSql(session, "DROP SOURCE items CASCADE");
+    session.close();
+    broker.close();
+  }
+
+  @Test
+  void queryReadsUpdateThatReplacedPlannedRecord() {
+    broker.runBeforeNextFetch(() -> {
+      appendRow(2, 21);
+      broker.compactRecords(1);
+    });
+    assertThat(runSql(session, "SELECT v FROM items")).containsExactlyInAnyOrder("10", "21");
+  }
+
+  @Test
+  void viewFailsIfTombstoneCanHaveExpired() {
+    broker.setTombstoneRetentionMillis(0);
+    createPausedView();
+    broker.appendChange("1", null);
+    appendRow(3, 30);
+    broker.compactRecords(0, 2);
+    runSql(session, "RESUME JOB item_values");
+    waitForValue("30");
+    assertThat(listErrors()).singleElement().asString().contains("delete.retention.ms");
+
+    runSql(session, "RESUME JOB item_values SKIP MISSING OFFSETS");
+    waitForValue("30");
+    assertThat(runSql(session, "TABLE item_values")).containsExactlyInAnyOrder("10", "20", "30");
+
+    runSql(session, "DROP MATERIALIZED VIEW item_values");
+    runSql(session, "CREATE MATERIALIZED VIEW item_values AS SELECT v FROM items");
+    waitForValue("30");
+    assertThat(runSql(session, "TABLE item_values")).containsExactlyInAnyOrder("20", "30");
+  }
+
+  @Test
+  void viewAcceptsGapWithinTombstoneRetention() {
+    createPausedView();
+    appendRow(1, 11);
+    appendRow(1, 12);
+    broker.compactRecords(0, 2);
+    runSql(session, "RESUME JOB item_values");
+    waitForValue("12");
+    assertThat(runSql(session, "TABLE item_values")).containsExactlyInAnyOrder("12", "20");
+  }
+
+  private void createPausedView() {
+    runSql(session, "CREATE MATERIALIZED VIEW item_values AS SELECT v FROM items");
+    waitForValue("20");
+    runSql(session, "PAUSE JOB item_values");
+  }
+
+  private void appendRow(int id, int value) {
+    broker.appendChange(String.valueOf(id), "{\"id\": %d, \"v\": %d}".formatted(id, value));
+  }
+
+  /** Also returns after a failure. */
+  private void waitForValue(String value) {
+    waitUntil(
+        () -> runSql(session, "TABLE item_values").contains(value) || !listErrors().isEmpty());
+  }
+
+  private List<String> listErrors() {
+    return runSql(session, "SELECT error FROM system.streams WHERE state = 'failed'");
+  }
+}

@@ -1,0 +1,83 @@
+package io.crossdock.worker.stream;
+
+import io.crossdock.connectors.kafka.CompactedRange;
+import io.crossdock.connectors.kafka.ConfirmedEnds;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects that compaction can have removed a tombstone that one output of a source with a primary
+ * key has not read. Kafka keeps a tombstone for {@code delete.retention.ms} after it has removed
+ * the key's earlier records. The <em>sync time</em> of a partition is the time at which the output
+ * began to read it, or a later one up to which it has read all records. Not thread-safe.
+ */
+final class TombstoneTracker {
+  /** The partition ended at {@code offset} at the time {@code epochMillis}. */
+  private record End(long offset, long epochMillis) {}
+
+  private final String topic;
+  private final IntToLongFunction nextOffsets;
+  private final Map<Integer, Long> syncTimes = new HashMap<>();
+
+  /** The earliest confirmed end of each partition that the output has not reached. */
+  private final Map<Integer, End> pendingEnds = new HashMap<>();
+
+  /**
+   * Starts at the last completed checkpoint.
+   *
+   * @param restoredSyncMillis null if the output is new, or has skipped its missing offsets
+   * @param nextOffsets returns the output's position in a partition
+   */
+  TombstoneTracker(
+      String topic,
+      Set<Integer> partitionIds,
+      @Nullable Long restoredSyncMillis,
+      IntToLongFunction nextOffsets) {
+    this.topic = topic;
+    this.nextOffsets = nextOffsets;
+    if (restoredSyncMillis != null) {
+      partitionIds.forEach(partitionId -> syncTimes.put(partitionId, restoredSyncMillis));
+    }
+  }
+
+  /** Must precede the advance of the output's position past the chunk. */
+  void checkChunk(int partitionId, boolean hasRecords, @Nullable CompactedRange compacted) {
+    Long syncMillis = syncTimes.get(partitionId);
+    if (syncMillis != null
+        && compacted != null
+        && compacted.endOffset() > nextOffsets.applyAsLong(partitionId)) {
+      compacted.checkTombstones(topic, partitionId, syncMillis);
+    }
+    if (hasRecords) {
+      syncTimes.putIfAbsent(partitionId, System.currentTimeMillis());
+    }
+  }
+
+  /** Returns the earliest sync time after applying {@code ends}, or null if there is none. */
+  @Nullable Long advanceSyncTimes(ConfirmedEnds ends) {
+    long requestMillis =
+        System.currentTimeMillis()
+            - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ends.requestNanos());
+    pendingEnds.entrySet().removeIf(entry -> tryAdvance(entry.getKey(), entry.getValue()));
+    ends.offsets()
+        .forEach((partitionId, offset) -> {
+          End end = new End(offset, requestMillis);
+          if (!tryAdvance(partitionId, end)) {
+            pendingEnds.putIfAbsent(partitionId, end);
+          }
+        });
+    return syncTimes.values().stream().min(Long::compare).orElse(null);
+  }
+
+  private boolean tryAdvance(int partitionId, End end) {
+    if (nextOffsets.applyAsLong(partitionId) < end.offset()) {
+      return false;
+    }
+    syncTimes.merge(partitionId, end.epochMillis(), Math::max);
+    return true;
+  }
+}
