@@ -85,8 +85,8 @@ enum FaultScenario {
       faults.isolateNode(faults.chooseBroker(), BOTH, ANY);
       faults.destroyNode(faults.chooseBroker(), ANY);
       faults.restartCluster(UPLOAD, false);
-      faults.cutWorkersFromBroker(faults.findEventLeader());
       faults.resumeStaleBroker(faults.findEventLeader());
+      faults.cutWorkersFromBroker(faults.findEventLeader());
     }
   },
 
