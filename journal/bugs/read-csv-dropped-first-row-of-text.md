@@ -25,7 +25,7 @@ The list of NULL markers such as `n/a` stays, because it only causes refusals: w
 `Kiel,pending` above `Ulm,5` is a header by the rule. It has the same types as `hub,gates`, so only the last option could refuse it.
 No rule on a file's bytes is right for all files: `total,pending` above `Ulm,5` is a header in a report of pending parcels, and data in a list whose total is not yet known.
 
-**Still open.** Since the same bytes can have either meaning, every detection that accepts a header also drops some file's first row.
+**Limit.** Since the same bytes can have either meaning, every detection that accepts a header also drops some file's first row.
 These options were not built:
 
 | Option | Problem |
@@ -34,6 +34,6 @@ These options were not built:
 | Add `pending` to the NULL markers | It is a word list again, and the next word is dropped |
 | Always require `header` | It ends the loss, but by removing detection: every call without the option fails, also in stored views and jobs |
 
-The rule stays, and the README lists the loss. No test has this file.
+The rule stays where the names are visible. [Elsewhere, one name must be confirmed](load-dropped-first-row-as-unseen-header.md).
 
 **Test.** `CsvInferenceTest`, and `FileDetectionTest.firstRowOfTextIsNotDroppedAsHeader` and `lineThatDeclaresTheDelimiterIsNoRow`.

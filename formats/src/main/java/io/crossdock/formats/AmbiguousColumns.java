@@ -1,6 +1,7 @@
 package io.crossdock.formats;
 
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.util.List;
@@ -33,9 +34,14 @@ final class AmbiguousColumns {
   private static final Pattern PREFIXED_OFFSET =
       Pattern.compile("(?i)(?<!/)(?:GMT|UTC)[+-][0:]*[1-9]");
 
-  /** The end of a value such as 2026-03-15 10:00-12:00. Groups 1 and 2 are the times. */
+  /**
+   * Two times of one form, such as 10:00-12:00, 08:00:00-12:00:00 or 0800-1200, or a range such as
+   * 9:00-5 PM. ISO 8601 has a T instead of the leading space.
+   */
   private static final Pattern TIME_RANGE =
-      Pattern.compile(" (\\d?\\d:\\d\\d) ?- ?(\\d?\\d:\\d\\d)$");
+      Pattern.compile(
+          "(?i)[\\s,](?:%1$s%2$s%1$s|%1$s:\\d\\d%2$s%1$s:\\d\\d|\\d{4}%2$s\\d{4})|:\\d\\d%2$s[\\d:]++\\s*+[ap]m\\b"
+              .formatted("\\d?\\d:\\d\\d", "\\s*+(?:[ap]m\\s*+)?-\\s*+"));
 
   record Value(long line, String text) {}
 
@@ -53,8 +59,6 @@ final class AmbiguousColumns {
             .toList();
     if (type.equals(DataType.TEXT)) {
       checkTextColumn(input, name, values);
-    } else if (type.equals(DataType.TIMESTAMPTZ)) {
-      checkZoneOffsets(input, name, values);
     } else if (type.equals(DataType.DOUBLE)) {
       List<Value> others = filterValues(values, text -> !ValueFormat.isInteger(text));
       if (others.stream().allMatch(value -> CODE_OR_NUMBER.matcher(value.text()).matches())) {
@@ -89,24 +93,18 @@ final class AmbiguousColumns {
     }
   }
 
-  /** Checks a CSV column or JSON key whose inferred type is TIMESTAMPTZ. */
-  static void checkZoneOffsets(TextInput input, String name, List<Value> values) {
-    rejectFirst(
-        input,
-        filterValues(values, PREFIXED_OFFSET.asPredicate()),
-        name,
-        "can be east or west of Greenwich; remove GMT or UTC before the offset, or set the option columns to read text");
-    if (values.stream().allMatch(value -> isTimeRange(value.text()))) {
-      rejectFirst(
-          input, values, name, "can have a time range or a zone offset; set the option columns");
+  /** Checks any value of a CSV column or JSON key whose inferred type is TIMESTAMPTZ. */
+  static void checkZoneOffset(String value) {
+    if (PREFIXED_OFFSET.matcher(value).find()) {
+      throw new QueryException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "\"%s\" can be east or west of Greenwich; remove GMT or UTC before the offset, or set the option columns to read text"
+              .formatted(value));
+    } else if (TIME_RANGE.matcher(value).find()) {
+      throw new QueryException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "\"%s\" can have a time range or a zone offset; set the option columns".formatted(value));
     }
-  }
-
-  private static boolean isTimeRange(String text) {
-    Matcher range = TIME_RANGE.matcher(text);
-    return range.find()
-        && Integer.parseInt(range.group(1).replace(":", ""))
-            < Integer.parseInt(range.group(2).replace(":", ""));
   }
 
   private static void checkTextColumn(TextInput input, String name, List<Value> values) {

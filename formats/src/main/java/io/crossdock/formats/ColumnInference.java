@@ -70,7 +70,7 @@ final class ColumnInference {
    * Integers with thousands separators are DOUBLE PRECISION, which admits a fraction after the
    * sample, unless that type would round one of them.
    */
-  private static DataType inferColumnType(List<String> values) {
+  static DataType inferColumnType(List<String> values) {
     DataType type = inferCommonType(values.stream());
     return type.equals(DataType.DOUBLE)
             && values.stream().anyMatch(ColumnInference::isIntegerRoundedByDouble)
@@ -222,8 +222,6 @@ final class ColumnInference {
     strings.forEach((name, values) -> {
       if (DataType.TEXT.equals(types.get(name))) {
         AmbiguousColumns.checkJsonColumn(input, name, values, keysWithOtherValues.contains(name));
-      } else if (DataType.TIMESTAMPTZ.equals(types.get(name))) {
-        AmbiguousColumns.checkZoneOffsets(input, name, values);
       }
     });
     firstBooleans.forEach((name, value) -> {

@@ -19,8 +19,22 @@ import org.jspecify.annotations.Nullable;
  * that sample shows no order, the month is first, as in PostgreSQL.
  */
 public final class DateFormat {
+  /** The numeric spelling from which a date column is inferred. */
   static final Pattern YEAR_LAST_DATE =
       Pattern.compile("(\\d{1,2})([./-]) ?(\\d{1,2})\\2 ?(\\d{4}|\\d{2})((?:[ T,].*)?)");
+
+  /**
+   * Three numbers of which the parser of SQL literals takes the first for the month, after any
+   * weekday, time or zone.
+   */
+  private static final Pattern ORDERED_DATE =
+      Pattern.compile(
+          "(?is)(?<prefix>(?:[\\s,]|[a-z][a-z_/]*+|\\d{1,2}:[\\d:.]++|[+-]\\s*+[\\d:]++)*+)"
+              + "(?<first>\\d{1,2})(?<separator>[./-]|[\\s,]++) ?(?<second>\\d{1,2})"
+              + "(?:\\k<separator> ?|[\\s,]++)(?<year>\\d++)(?<suffix>(?!:).*)");
+
+  /** The parser of SQL literals rejects a longer value. */
+  private static final int MAX_LENGTH = 128;
 
   private final boolean hasOption;
   private final boolean isCopy;
@@ -46,14 +60,20 @@ public final class DateFormat {
     inputOrder = sampleOrder == null ? DateOrder.MDY : sampleOrder;
   }
 
+  /** Returns a match if the meaning of {@code value} depends on the date order. */
+  static Optional<Matcher> matchDate(String value) {
+    return value.length() > MAX_LENGTH
+        ? Optional.empty()
+        : Optional.of(ORDERED_DATE.matcher(value)).filter(Matcher::matches);
+  }
+
   /** Returns the order of the first of {@code dates} that shows one. */
   static @Nullable DateOrder findOrder(List<String> dates, boolean isCopy) {
     return dates.stream()
         .filter(date ->
             date.length() > 2
                 && !(Character.isDigit(date.charAt(1)) && Character.isDigit(date.charAt(2))))
-        .map(YEAR_LAST_DATE::matcher)
-        .filter(Matcher::matches)
+        .flatMap(date -> matchDate(date).stream())
         .flatMap(date -> findOrder(date, isCopy).stream())
         .findFirst()
         .orElse(null);
@@ -64,10 +84,11 @@ public final class DateFormat {
    * reads the month first.
    */
   private static Optional<DateOrder> findOrder(Matcher date, boolean isCopy) {
-    if (Integer.parseInt(date.group(3)) > 12) {
+    if (Integer.parseInt(date.group("second")) > 12) {
       return Optional.of(DateOrder.MDY);
     }
-    return Integer.parseInt(date.group(1)) > 12 || (date.group(2).equals(".") && !isCopy)
+    return Integer.parseInt(date.group("first")) > 12
+            || (date.group("separator").equals(".") && !isCopy)
         ? Optional.of(DateOrder.DMY)
         : Optional.empty();
   }
@@ -77,7 +98,7 @@ public final class DateFormat {
       return dateOrder;
     }
     // Reading an event's 04.16.2026 would hide that its producer's 04.03.2026 is misread.
-    if (inputOrder == null && date.group(2).equals(".")) {
+    if (inputOrder == null && date.group("separator").equals(".")) {
       return DateOrder.DMY;
     }
     return findOrder(date, isCopy).orElse(dateOrder);
@@ -85,13 +106,14 @@ public final class DateFormat {
 
   /** Returns any other spelling unchanged. */
   public String normalizeDate(String value) {
-    Matcher date = YEAR_LAST_DATE.matcher(value);
-    if (!date.matches()) {
+    Matcher date = matchDate(value).orElse(null);
+    if (date == null) {
       return value;
     }
     DateOrder order = selectOrder(date);
-    boolean needsOrder = Integer.parseInt(date.group(1)) != Integer.parseInt(date.group(3));
-    if ((order == null && needsOrder) || (date.group(4).length() == 2 && !hasOption)) {
+    boolean needsOrder =
+        Integer.parseInt(date.group("first")) != Integer.parseInt(date.group("second"));
+    if ((order == null && needsOrder) || (date.group("year").length() <= 2 && !hasOption)) {
       throw new QueryException(
           SqlState.INVALID_DATETIME_FORMAT,
           "the order of the fields of \"%s\" is ambiguous; set the option date_order to 'dmy' or 'mdy'"
@@ -102,15 +124,21 @@ public final class DateFormat {
           "\"%s\" has the order %s, which the first rows of the input do not show; correct the value, or set the option date_order"
               .formatted(value, order));
     }
-    String month = date.group(order == DateOrder.DMY ? 3 : 1);
-    String day = date.group(order == DateOrder.DMY ? 1 : 3);
+    String month = date.group(order == DateOrder.DMY ? "second" : "first");
+    String day = date.group(order == DateOrder.DMY ? "first" : "second");
     if (Integer.parseInt(month) > 12) {
       throw new QueryException(
           SqlState.DATETIME_FIELD_OVERFLOW,
           "\"%s\" is no date in the order %s; correct the value, or set the option date_order"
               .formatted(value, order));
     }
-    return month + "/" + day + "/" + date.group(4) + date.group(5);
+    return date.group("prefix")
+        + month
+        + "/"
+        + day
+        + "/"
+        + date.group("year")
+        + date.group("suffix");
   }
 
   public static boolean isDateType(DataType type) {

@@ -12,6 +12,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.NestedText;
 import io.crossdock.vector.text.ValueText;
 import java.io.IOException;
 import java.time.ZoneId;
@@ -293,13 +294,20 @@ public final class DelimitedReader implements BatchReader {
           "\"%s\" has a time or a zone, which the type %s cannot hold; set the type with the option columns"
               .formatted(field, column.type()));
     }
+    if (column.type().kind() == TypeKind.TIMESTAMPTZ && format.hasInferredColumns()) {
+      AmbiguousColumns.checkZoneOffset(field);
+    }
     if (!ColumnInference.hasInferredType(field, column, format.sample())) {
       throw new QueryException(
           SqlState.INVALID_TEXT_REPRESENTATION,
           "\"%s\" does not have the type %s, which was inferred from the sample; set the option columns"
               .formatted(field, column.type()));
     }
-    byte[] bytes = valueFormat.normalizeValue(field, column.type()).getBytes(UTF_8);
+    if (column.type().isNested()) {
+      NestedText.appendParsed(field, zone, valueFormat::normalizeDate, vector);
+      return;
+    }
+    byte[] bytes = valueFormat.normalizeValue(field, column).getBytes(UTF_8);
     ValueText.appendParsed(bytes, 0, bytes.length, zone, vector);
   }
 }

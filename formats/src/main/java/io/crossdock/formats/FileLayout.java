@@ -67,12 +67,19 @@ record FileLayout(
           lastSkippedLine,
           listRecordsAfter(records, lastSkippedLine));
     } else if (records.isEmpty()) {
+      if (format.header() != Header.TRUE && !input.isSampleComplete()) {
+        throw input.createError(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            1,
+            "no record ends within the first %d characters, so the header cannot be checked; check the quoting, or set the option header to true or false"
+                .formatted(TextInput.SAMPLE_CHARS));
+      }
       return new FileLayout(
           delimiter, ignoresSpaces, columnCount, HeaderFinder.BLANK_HEADER, 1, records);
     }
     List<String> names = TextRecord.listNames(columns);
     TextRecord header =
-        HeaderFinder.findHeader(input, format, records, columnCount, names, isValidInPostgres);
+        HeaderFinder.findHeader(input, format, records, columnCount, columns, isValidInPostgres);
     if (names.isEmpty()) {
       columnCount = Math.min(columnCount, header.fields().size());
     }
@@ -260,7 +267,7 @@ record FileLayout(
 
   /** Returns the header's name of a column, or one such as column1 if it has none. */
   static String getColumnName(@Nullable TextRecord header, int index) {
-    String name = header == null ? "" : TextRecord.normalizeName(header.findField(index));
+    String name = header == null ? "" : TextFormat.normalizeName(header.findField(index));
     return name.isEmpty() ? "column" + (index + 1) : name;
   }
 }

@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 
 /**
  * Decides {@code header auto}. The first row is a header if it has a name where the column's type
- * excludes text. The wording and letter case of text never indicate a header.
+ * excludes text, and one of the names of any declared columns. The wording and letter case of text
+ * never indicate a header.
  */
 final class HeaderDetector {
   private static final Pattern NAME_START = Pattern.compile("[\\p{L}_]");
@@ -31,6 +32,8 @@ final class HeaderDetector {
       return false;
     } else if (!columns.isEmpty() && header.getNames().equals(TextRecord.listNames(columns))) {
       return true;
+    } else if (!columns.isEmpty() && !header.sharesName(TextRecord.listNames(columns))) {
+      return false;
     }
     boolean hasTypeMismatch = false;
     for (int index = 0; index < layout.columnCount(); index++) {

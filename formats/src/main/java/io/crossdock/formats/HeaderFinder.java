@@ -2,6 +2,7 @@ package io.crossdock.formats;
 
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.Header;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.Set;
@@ -23,18 +24,19 @@ final class HeaderFinder {
    * Returns the header. With {@code header true}, lines are skipped only if line 1 cannot be it.
    *
    * @param records the records that are not blank; at least one
-   * @param names empty if the columns are to be inferred
+   * @param columns empty if the columns are to be inferred
    */
   static TextRecord findHeader(
       TextInput input,
       TextFormat format,
       List<TextRecord> records,
       int columnCount,
-      List<String> names,
+      List<TableColumn> columns,
       boolean isValidInPostgres) {
+    List<String> names = TextRecord.listNames(columns);
     int index = findHeaderIndex(input, format, records, columnCount, names);
     TextRecord header = records.get(index);
-    if (header.line() == 1 || format.header() == Header.MATCH) {
+    if (header.line() == 1) {
       return header;
     }
     boolean hasNames = header.getNames().equals(names);
@@ -47,7 +49,7 @@ final class HeaderFinder {
       boolean isFirstLineEmpty = input.getSample().lines().findFirst().orElseThrow().isEmpty();
       isAmbiguous |= isValidInPostgres || (isData && (columnCount == 1 || !isFirstLineEmpty));
     }
-    if (isAmbiguous) {
+    if (isAmbiguous && format.header() != Header.MATCH) {
       throw input.createError(
           SqlState.BAD_COPY_FILE_FORMAT,
           1,
@@ -57,6 +59,8 @@ final class HeaderFinder {
                   hasNames
                       ? "set the option header to 'match' to skip the title"
                       : "remove the title"));
+    } else if (index > 0) {
+      new TitleRows(records, index, columnCount, columns).checkTitles(input);
     }
     return header;
   }
@@ -90,7 +94,7 @@ final class HeaderFinder {
     List<TextRecord> titles = records.subList(0, candidate);
     int requiredIndicationCount =
         titles.stream()
-                .anyMatch(title -> hasSeveralNames(title) || isIndexHeader(title, columnCount))
+                .anyMatch(title -> title.hasSeveralNames() || isIndexHeader(title, columnCount))
             ? 2
             : 1;
     int indicationCount = countIndications(records, candidate, columnCount);
@@ -99,7 +103,7 @@ final class HeaderFinder {
       return candidate;
     } else if (format.header() != Header.AUTO
         && indicationCount == 0
-        && hasSeveralNames(records.getFirst())) {
+        && records.getFirst().hasSeveralNames()) {
       return 0;
     }
     throw input.createError(
@@ -116,10 +120,6 @@ final class HeaderFinder {
   /** pandas and R name every column but the first, which is the row index. */
   private static boolean isIndexHeader(TextRecord record, int columnCount) {
     return TextRecord.isBlank(record.findField(0)) && record.countValues() == columnCount - 1;
-  }
-
-  private static boolean hasSeveralNames(TextRecord record) {
-    return record.countValues() > 1 && !record.hasDataValue();
   }
 
   /**

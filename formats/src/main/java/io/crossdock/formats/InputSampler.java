@@ -81,7 +81,7 @@ public final class InputSampler {
       dateOrder = DateFormat.findOrder(dates, format.isCopy());
       hasDatesWithoutOrder |=
           !dates.isEmpty()
-              && dates.stream().noneMatch(DateFormat.YEAR_LAST_DATE.asMatchPredicate());
+              && dates.stream().noneMatch(date -> DateFormat.matchDate(date).isPresent());
     }
   }
 

@@ -210,6 +210,13 @@ public final class JsonRecords {
       throw createMemberError(
           "has the value %s, which the inferred type %s cannot hold"
               .formatted(parser.getString(), type));
+    } else if (type.kind() == TypeKind.TIMESTAMPTZ && parser.hasToken(JsonToken.VALUE_STRING)) {
+      try {
+        AmbiguousColumns.checkZoneOffset(parser.getString());
+      } catch (QueryException failure) {
+        throw input.createValueError(
+            scannedLineCount + parser.currentTokenLocation().getLineNr(), name, failure);
+      }
     }
   }
 

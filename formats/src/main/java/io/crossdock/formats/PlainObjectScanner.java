@@ -146,7 +146,7 @@ final class PlainObjectScanner {
                   || ColumnInference.isNumberOfType(
                       new String(data, start, end - start, UTF_8), type));
       case TEXT -> !emptyColumnNames.contains(columnNames.get(columnIndex));
-      case DATE, TIMESTAMP ->
+      case DATE, TIMESTAMP, TIMESTAMPTZ ->
           first == '"'
               && PlainValueParser.isIsoValue(data, start + 1, end - start - 2, type.kind());
       default -> true;

@@ -40,8 +40,10 @@ final class PlainValueParser {
     kind = column.type().kind();
     isCopy = format.isCopy();
     TextFormat.Sample sample = format.sample();
-    isInferred = sample != null && sample.hasInferredColumns();
-    acceptsAnyText = sample == null || !sample.emptyColumnNames().contains(column.name());
+    isInferred = format.hasInferredColumns();
+    acceptsAnyText =
+        (sample == null || !sample.emptyColumnNames().contains(column.name()))
+            && !column.type().containsType(DateFormat::isDateType);
     acceptsPoint = valueFormat.hasDecimalPoint() && !column.type().isInteger();
   }
 
@@ -98,11 +100,20 @@ final class PlainValueParser {
         || data[start + length - 1] <= ' ') {
       return false;
     }
-    return isCopy || kind == TypeKind.TIMESTAMPTZ || isIsoValue(data, start, length, kind);
+    return isCopy
+        || (kind == TypeKind.TIMESTAMPTZ && !isInferred)
+        || isIsoValue(data, start, length, kind);
   }
 
-  /** Returns true only if {@link ColumnInference#isReadableAs} holds for a DATE or TIMESTAMP. */
+  /**
+   * Returns true only if {@link ColumnInference#isReadableAs} holds, and {@link
+   * AmbiguousColumns#checkZoneOffset} would pass.
+   */
   static boolean isIsoValue(byte[] data, int start, int length, TypeKind kind) {
+    if (kind == TypeKind.TIMESTAMPTZ
+        && IsoTimestampParser.parseInstant(data, start, length) != IsoTimestampParser.NO_MATCH) {
+      return true;
+    }
     return (kind != TypeKind.DATE || length == 10)
         && IsoTimestampParser.parseLocal(data, start, length) != IsoTimestampParser.NO_MATCH;
   }

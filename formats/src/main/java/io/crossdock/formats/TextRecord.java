@@ -1,9 +1,10 @@
 package io.crossdock.formats;
 
+import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +32,8 @@ record TextRecord(
     return field == null || field.isBlank();
   }
 
-  /** Returns the form in which column names are compared. */
-  static String normalizeName(@Nullable String name) {
-    return name == null ? "" : name.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
-  }
-
   static List<String> listNames(List<TableColumn> columns) {
-    return columns.stream().map(column -> normalizeName(column.name())).toList();
+    return columns.stream().map(column -> TextFormat.normalizeName(column.name())).toList();
   }
 
   @Nullable String findField(int index) {
@@ -62,7 +58,18 @@ record TextRecord(
   }
 
   List<String> getNames() {
-    return fields.stream().limit(getTrimmedSize()).map(TextRecord::normalizeName).toList();
+    return fields.stream().limit(getTrimmedSize()).map(TextFormat::normalizeName).toList();
+  }
+
+  /** Returns whether a field is the name that {@code names} has at the same index. */
+  boolean sharesName(List<String> names) {
+    List<String> ownNames = getNames();
+    return IntStream.range(0, Math.min(ownNames.size(), names.size()))
+        .anyMatch(i -> !names.get(i).isEmpty() && names.get(i).equals(ownNames.get(i)));
+  }
+
+  boolean hasSeveralNames() {
+    return countValues() > 1 && !hasDataValue();
   }
 
   /** Returns whether a field is a number or a date. */

@@ -12,7 +12,10 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,9 @@ final class ValueFormat {
   private final boolean isPointAssumed;
   private final DateFormat dates;
 
+  /** The columns to which {@code fileSeparator} does not apply. */
+  private final Set<String> undecidedColumnNames;
+
   ValueFormat(TextFormat format, FileLayout layout, List<TableColumn> columns) {
     fileSeparator =
         format.decimalSeparator() != null
@@ -63,6 +69,32 @@ final class ValueFormat {
                     : "+-0123456789")
             .precomputed();
     dates = new DateFormat(format, layout.listSampleValues(columns, DateFormat::isDateType));
+    undecidedColumnNames =
+        format.hasInferredColumns()
+                && format.decimalSeparator() == null
+                && isPointAssumed
+                && ",".equals(fileSeparator)
+            ? listUndecidedColumnNames(layout, columns)
+            : Set.of();
+  }
+
+  /**
+   * An inferred column of values such as 3,4 can have lists, so they show a decimal comma only for
+   * that column. A value such as 1.234,5 shows it for all.
+   */
+  private static Set<String> listUndecidedColumnNames(
+      FileLayout layout, List<TableColumn> columns) {
+    if (layout.listSampleValues(columns, ValueFormat::isNumberType).stream()
+        .anyMatch(value -> value.contains(".") && findSeparator(value).isPresent())) {
+      return Set.of();
+    }
+    return IntStream.range(0, columns.size())
+        .filter(i -> isNumberType(columns.get(i).type()))
+        .filter(i ->
+            layout.listSampleValues(i).stream()
+                .noneMatch(value -> value.contains(",") && findSeparator(value).isPresent()))
+        .mapToObj(i -> columns.get(i).name())
+        .collect(Collectors.toSet());
   }
 
   private static Pattern compileNumber(char decimal, char grouping) {
@@ -134,22 +166,30 @@ final class ValueFormat {
         && (fileSeparator == null ? isPointAssumed : fileSeparator.equals("."));
   }
 
-  String normalizeValue(String value, DataType type) {
+  String normalizeValue(String value, TableColumn column) {
+    DataType type = column.type();
     if (isNumberType(type)) {
-      String number = normalizeNumber(value.strip());
+      String number = normalizeNumber(value.strip(), column);
       return type.isInteger() && number.contains(".")
           ? ZERO_FRACTION.matcher(number).replaceFirst("")
           : number;
     }
+    return normalizeDate(value, type);
+  }
+
+  /** Returns {@code value} unchanged unless {@code type} is that of a date or timestamp. */
+  String normalizeDate(String value, DataType type) {
     return DateFormat.isDateType(type) ? dates.normalizeDate(value.strip()) : value;
   }
 
-  private String normalizeNumber(String value) {
+  private String normalizeNumber(String value, TableColumn column) {
     if (plainNumberCharacters.matchesAllOf(value) || !isNumber(value)) {
       return value;
     }
-    String separator = findSeparator(value).orElse(fileSeparator);
-    if (separator == null && (value.contains(",") || (value.contains(".") && !isPointAssumed))) {
+    boolean isUndecided = undecidedColumnNames.contains(column.name());
+    String separator = findSeparator(value).orElse(isUndecided ? null : fileSeparator);
+    if (separator == null
+        && (value.contains(",") || (value.contains(".") && (isUndecided || !isPointAssumed)))) {
       throw new QueryException(
           SqlState.INVALID_TEXT_REPRESENTATION,
           "\"%s\" can have a decimal or a thousands separator; set the option decimal_separator"

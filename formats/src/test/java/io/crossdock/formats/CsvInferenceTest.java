@@ -26,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** With its default options, read_csv neither drops a row nor rounds an integer. */
 class CsvInferenceTest {
   private static final String HEADER_ERROR = "set the option header to true or false";
+  private static final List<TableColumn> HUB_COLUMNS =
+      List.of(TableColumn.of("hub", DataType.TEXT), TableColumn.of("parcels", DataType.INTEGER));
 
   @TempDir Path directory;
 
@@ -81,8 +83,74 @@ class CsvInferenceTest {
       assertThatThrownBy(() -> readRows(textColumns, content)).hasMessageContaining(HEADER_ERROR);
     }
     assertThat(readRows(textColumns, "Hub,Code\nKiel,x\n")).containsExactly("Kiel|x");
-    assertThat(readRows(List.of(TableColumn.of("id", DataType.INTEGER)), "Nummer\n1\n"))
-        .containsExactly("1");
+    assertThat(readRows(HUB_COLUMNS, "Hub,Anzahl\nKiel,1\n")).containsExactly("Kiel|1");
+    assertThatThrownBy(() -> readRows(HUB_COLUMNS, "Kiel,pending\nUlm,5\n"))
+        .hasMessageContaining(HEADER_ERROR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Hub name,Count\nKiel,12\nUlm,7\n",
+        "Hub name,Count\nKiel,12\n\n",
+        "Hub name,Count\nKiel,n/a\n",
+        "Count,Hub name\n12,Kiel\n",
+        "Kiel,12\n",
+        "Report\n,12\n",
+        "hub\nKiel\nUlm\n"
+      })
+  void rowAboveDeclaredNamesThatCanBeDataIsNotSkipped(String start) {
+    assertThatThrownBy(() -> readRows(HUB_COLUMNS, start + "hub,parcels\nJena,4\n"))
+        .hasMessageContaining("title");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hub,parcels\nKiel,12\nUlm,7\n",
+        "Ort,Anzahl\nKiel,12\n\n",
+        "Ort,Lage\nKiel,Nord\n",
+        "hub\nKiel\n\n"
+      })
+  void narrowerFileAboveHeaderIsNotSkipped(String start) {
+    assertThatThrownBy(() -> readRows(start + "hub,parcels,weight\n" + "Jena,4,80\n".repeat(5)))
+        .hasMessageContaining("title");
+  }
+
+  @Test
+  void valuesOfOnlyColumnAreNotSkipped() {
+    assertThatThrownBy(
+            () -> readRows(List.of(TableColumn.of("id", DataType.INTEGER)), "Nummer\n12\nid\n4\n"))
+        .hasMessageContainingAll("line 2", "title");
+    assertThatThrownBy(() ->
+            readRows(List.of(TableColumn.of("hub", DataType.TEXT)), "Ort\nKiel\n\nhub\nUlm\n"))
+        .hasMessageContainingAll("line 2", "title");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Parcels\n", "Parcels,\nMarch,\n,\n", "Parcels\nExported,2026-04-01\n\n"})
+  void titleIsSkipped(String title) throws IOException {
+    assertThat(readRows(HUB_COLUMNS, title + "hub,parcels\nJena,4\n")).containsExactly("Jena|4");
+    assertThat(readRows(title + "Depot:,Kiel,\n\nhub,note,parcels\n" + "Jena,a,4\n".repeat(5)))
+        .hasSize(5);
+  }
+
+  @Test
+  void firstRecordThatEndsAfterTheSampleIsNotSkipped() {
+    String content = "\"" + "x".repeat(TextInput.SAMPLE_CHARS) + "\",1\nUlm,2\n";
+    assertThatThrownBy(() -> readRows(HUB_COLUMNS, content)).hasMessageContaining(HEADER_ERROR);
+  }
+
+  @Test
+  void listInOneColumnDoesNotDecideTheSeparatorOfAnother() throws IOException {
+    for (String row : List.of("\"3,4\",1.250", "\"3,4\",\"1,250\"", "3,4\t1.250")) {
+      String header = row.contains("\t") ? "docks\tweight\n" : "docks,weight\n";
+      assertThatThrownBy(() -> readRows(header + row))
+          .hasMessageContainingAll("\"weight\"", "decimal_separator");
+    }
+    assertThat(readRows("cost;weight\n3,4;1.250\n")).containsExactly("3.4|1250");
+    assertThat(readRows("cost\tweight\n1.000,4\t1.250\n")).containsExactly("1000.4|1250");
+    assertThat(readRows("id,weight\n1,\"0,5\"\n2,\"1,250\"\n")).containsExactly("1|0.5", "2|1.25");
   }
 
   @ParameterizedTest

@@ -191,6 +191,11 @@ public record TextFormat(
         SqlState.INVALID_PARAMETER_VALUE, "option \"%s\" must be %s".formatted(name, expectation));
   }
 
+  /** Returns the form in which the names of a header are compared with column names. */
+  public static String normalizeName(@Nullable String name) {
+    return name == null ? "" : name.strip().toLowerCase(Locale.ROOT).replace(' ', '_');
+  }
+
   /** Returns the delimiter that applies without detection. */
   public String getDelimiterOrDefault() {
     return delimiter == null ? "," : delimiter.substring(0, 1);
@@ -199,6 +204,10 @@ public record TextFormat(
   /** Returns whether the option delimiter ends with a space, which makes spaces insignificant. */
   public boolean hasSpaceAfterDelimiter() {
     return delimiter != null && delimiter.length() > 1;
+  }
+
+  public boolean hasInferredColumns() {
+    return sample != null && sample.hasInferredColumns();
   }
 
   public TextFormat withSample(Header newHeader, Sample newSample) {

@@ -124,7 +124,7 @@ class FileDetectionTest {
     assertThat(readCsv("*", "ort,tore\nKiel,4\n")).containsExactly("Kiel|4");
     assertThat(copyFiles("ort text, lage text", CSV_HEADER + " 'auto'", "ort,lage\nKiel,Nord\n"))
         .containsExactly("Kiel|Nord");
-    assertThat(copyFiles("a text, b time", CSV_HEADER + " 'auto'", "ort,ab\nKiel,10:00\n"))
+    assertThat(copyFiles("a text, b time", CSV_HEADER + " 'auto'", "a,ab\nKiel,10:00\n"))
         .containsExactly("Kiel|10:00:00");
   }
 
@@ -226,13 +226,16 @@ class FileDetectionTest {
 
   @Test
   void ambiguousZoneOffsetIsNotInferred() throws Exception {
-    for (String value : List.of("15.03.2026 10:00-12:00", "2026-03-15 10:00:00 GMT+02:00")) {
+    for (String value :
+        List.of(
+            "15.03.2026 10:00-12:00", "2026-03-15 10:00-05:00", "2026-03-15 10:00:00 GMT+02:00")) {
       assertRefused(() -> readCsv("*", "due\n" + value), "line 2", "option columns");
       assertRefused(() -> readJson("*", "{\"due\": \"%s\"}".formatted(value)), "option columns");
     }
     assertThat(
             readCsv(
-                "due AT TIME ZONE 'UTC'", "due\n2026-03-15 02:00-05:00\n2026-03-15 10:00-05:00\n"))
+                "due AT TIME ZONE 'UTC'",
+                "due\n2026-03-15T02:00-05:00\n2026-03-15 10:00:00-05:00\n"))
         .containsExactly("2026-03-15 07:00:00", "2026-03-15 15:00:00");
   }
 

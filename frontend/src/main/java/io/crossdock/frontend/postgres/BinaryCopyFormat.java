@@ -82,7 +82,9 @@ final class BinaryCopyFormat {
         .replace("\\", "\\\\")
         .replace("\t", "\\t")
         .replace("\n", "\\n")
-        .replace("\r", "\\r");
+        .replace("\r", "\\r")
+        // The reader removes an unescaped byte order mark from the start of its input.
+        .replace("\uFEFF", "\\\uFEFF");
   }
 
   private static QueryException createFormatError(String reason) {

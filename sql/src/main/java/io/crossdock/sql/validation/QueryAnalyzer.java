@@ -37,6 +37,7 @@ public final class QueryAnalyzer {
 
   private final RelationResolver resolver;
   private final Map<String, ResolvedRelation> relations = new HashMap<>();
+  private final DetectedHeaders detectedHeaders = new DetectedHeaders();
 
   private final Function<RelNode, DataType> typeDeriver;
   private final int viewDepth;
@@ -55,13 +56,30 @@ public final class QueryAnalyzer {
   }
 
   public AnalyzedQuery analyzeQuery(ParsedQuery parsed) {
-    return analyzeTree(TextParser.parseQuery(parsed));
+    AnalyzedQuery query = analyzeTree(TextParser.parseQuery(parsed));
+    // The definition of a view was checked when it was created.
+    if (viewDepth == 0) {
+      detectedHeaders.checkNames(() -> TextParser.parseQuery(parsed), query.columnNames(), false);
+    }
+    return query;
+  }
+
+  /** Analyzes the query of an INSERT into the columns {@code targetNames}. */
+  public AnalyzedQuery analyzeInsert(ParsedQuery parsed, List<String> targetNames) {
+    AnalyzedQuery query = analyzeTree(TextParser.parseQuery(parsed));
+    detectedHeaders.checkNames(() -> TextParser.parseQuery(parsed), targetNames, true);
+    return query;
   }
 
   /** {@code target} is the statement's table, with its schema. */
   public AnalyzedRowChange analyzeRowChange(String sql, QualifiedName target) {
     RowChange change = TextParser.parseRowChange(sql);
-    return new AnalyzedRowChange(change, analyzeTree(change.createScopeQuery(target)).root());
+    RelNode root = analyzeTree(change.createScopeQuery(target)).root();
+    detectedHeaders.checkNames(
+        () -> TextParser.parseRowChange(sql).createScopeQuery(target),
+        resolveRelation(new TableReference.Named(target).toIdentifier().getSimple()).columnNames(),
+        true);
+    return new AnalyzedRowChange(change, root);
   }
 
   /** Returns the scans that names resolved to, if the analysis has depended on nothing else. */
@@ -124,8 +142,9 @@ public final class QueryAnalyzer {
   private ResolvedRelation resolveRelation(String identifier) {
     ResolvedRelation resolved = relations.get(identifier);
     if (resolved == null) {
+      TableReference reference = TableReference.parseIdentifier(identifier);
       Relation relation =
-          switch (TableReference.parseIdentifier(identifier)) {
+          switch (reference) {
             case TableReference.Named(QualifiedName name) ->
                 resolver
                     .findRelation(name)
@@ -141,6 +160,7 @@ public final class QueryAnalyzer {
                     Map<String, String> options) ->
                 resolver.resolveFiles(functionName, pattern, options);
           };
+      detectedHeaders.addRelation(reference, relation);
       resolved =
           switch (relation) {
             case Relation.Scan scan ->

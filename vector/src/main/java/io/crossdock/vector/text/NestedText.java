@@ -8,18 +8,22 @@ import io.crossdock.vector.TypeKind;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /** The text forms of arrays, {@code {1,NULL,"a b"}}, and rows, {@code (1,,"a b")}. */
-final class NestedText {
+public final class NestedText {
   private final String text;
   private final DataType type;
   private final ZoneId zone;
+  private final BiFunction<String, DataType, String> rewriter;
   private int position;
 
-  private NestedText(String text, DataType type, ZoneId zone) {
+  private NestedText(
+      String text, DataType type, ZoneId zone, BiFunction<String, DataType, String> rewriter) {
     this.text = text.strip();
     this.type = type;
     this.zone = zone;
+    this.rewriter = rewriter;
   }
 
   static void appendArray(ArrayVector arrays, int row, ZoneId zone, TextBuffer output) {
@@ -58,8 +62,10 @@ final class NestedText {
     output.appendByte(')');
   }
 
-  static void appendParsed(String text, ZoneId zone, FlatVector output) {
-    NestedText parser = new NestedText(text, output.getType(), zone);
+  /** Parses what {@code rewriter} returns for the text and the type of each scalar. */
+  public static void appendParsed(
+      String text, ZoneId zone, BiFunction<String, DataType, String> rewriter, FlatVector output) {
+    NestedText parser = new NestedText(text, output.getType(), zone, rewriter);
     if (output instanceof ArrayVector arrays) {
       parser.readArray(arrays);
     } else {
@@ -143,8 +149,10 @@ final class NestedText {
   private void appendItem(boolean isNull, String value, FlatVector output) {
     if (isNull) {
       output.appendNull();
+    } else if (output.getType().isNested()) {
+      appendParsed(value, zone, rewriter, output);
     } else {
-      byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+      byte[] bytes = rewriter.apply(value, output.getType()).getBytes(StandardCharsets.UTF_8);
       ValueText.appendParsed(bytes, 0, bytes.length, zone, output);
     }
   }

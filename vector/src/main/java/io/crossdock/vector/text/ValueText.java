@@ -222,7 +222,7 @@ public final class ValueText {
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           appendInteger(DateTimeParser.parse(text, type, zone), output);
       case INTERVAL -> IntervalText.appendParsed(text, (Int128Vector) output);
-      case ARRAY, MAP, ROW -> NestedText.appendParsed(text, zone, output);
+      case ARRAY, MAP, ROW -> NestedText.appendParsed(text, zone, (item, _) -> item, output);
       case UNKNOWN, TEXT, JSON, JSONB -> throw createSyntaxError(type, text);
     }
   }
