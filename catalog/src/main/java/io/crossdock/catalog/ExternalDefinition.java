@@ -44,6 +44,9 @@ public final class ExternalDefinition {
   private static final Pattern CLIENT_PROPERTY =
       Pattern.compile("owner|created-at|format-version|(write|read|commit)\\..*");
 
+  /** Without the stored property, Spark would publish the writes that it should only stage. */
+  private static final String AUDIT_PROPERTY = TableProperties.WRITE_AUDIT_PUBLISH_ENABLED;
+
   /** The value that resets each option. */
   private static final Map<String, String> DEFAULT_OPTIONS =
       Map.of(
@@ -140,6 +143,10 @@ public final class ExternalDefinition {
    */
   public void checkSupported(@Nullable ExternalDefinition base) {
     Map<String, String> before = base == null ? Map.of() : base.metadata.properties();
+    if (metadata.propertyAsBoolean(AUDIT_PROPERTY, false)
+        && !Objects.equals(before.get(AUDIT_PROPERTY), metadata.properties().get(AUDIT_PROPERTY))) {
+      throw QueryException.createUnsupported("write-audit-publish (%s)".formatted(AUDIT_PROPERTY));
+    }
     Schema baseSchema = base == null ? new Schema() : base.metadata.schema();
     // A client extends the name mapping with its columns, as SchemaEditor does with the stored one.
     boolean extendsMapping =

@@ -2,6 +2,7 @@ package io.crossdock.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -28,6 +29,13 @@ public final class PortableMetadata {
     if (stagingLocation != null) {
       getWriterProperties(LoadedVersion.of(table).resolveIn(stagingLocation))
           .forEach(root.withObjectProperty("properties")::put);
+      // A registered table can select delete files, which commits refuse.
+      root.withObjectProperty("properties")
+          .remove(
+              List.of(
+                  TableProperties.DELETE_MODE,
+                  TableProperties.UPDATE_MODE,
+                  TableProperties.MERGE_MODE));
       if (!needsVersion3(table)) {
         ((ObjectNode) root).put(TableProperties.FORMAT_VERSION, 2).remove("next-row-id");
       }

@@ -47,6 +47,7 @@ import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
+import io.crossdock.vector.TypeKind;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -363,6 +364,28 @@ final class ExternalCommit {
     }
   }
 
+  /** Clients store JSON as text, which INSERT does not convert without a cast. */
+  private static boolean containsJson(TableColumn column) {
+    return column.type().kind() == TypeKind.JSON
+        || column.type().kind() == TypeKind.JSONB
+        || column.children().stream().anyMatch(ExternalCommit::containsJson);
+  }
+
+  /** Omits the lengths and precisions, which INSERT applies. */
+  private static String formatType(TableColumn column) {
+    List<TableColumn> children = column.children();
+    return switch (column.type().kind()) {
+      case ARRAY -> formatType(children.getFirst()) + "[]";
+      case MAP ->
+          "map(%s, %s)".formatted(formatType(children.getFirst()), formatType(children.getLast()));
+      case ROW ->
+          children.stream()
+              .map(child -> quoteIdentifier(child.name()) + " " + formatType(child))
+              .collect(Collectors.joining(", ", "row(", ")"));
+      default -> column.type().kind().getSqlName();
+    };
+  }
+
   /** The source table exists only within the transaction. */
   private void copyRows(ExternalFiles files, List<String> columnNames, boolean keepsEncodings) {
     StatementScope scope = createScope();
@@ -372,7 +395,7 @@ final class ExternalCommit {
             .filter(column -> columnNames.contains(column.name()))
             .map(column ->
                 quoteIdentifier(column.name())
-                    + (column.type().toString().startsWith("json") ? "::" + column.type() : ""))
+                    + (containsJson(column) ? "::" + formatType(column) : ""))
             .collect(Collectors.joining(", "));
     CatalogStatements.stageTable(
         CatalogStatements.createTableEntry(

@@ -276,6 +276,32 @@ class ExternalCommitTest {
         .hasMessageContaining("changing the table property");
   }
 
+  @Test
+  void refusesToEnableWriteAuditPublish() {
+    runSql(session, "CREATE TABLE audited (id int)");
+    Table table = loadTable("audited").getTable();
+
+    assertThatThrownBy(
+            table.updateProperties().set(TableProperties.WRITE_AUDIT_PUBLISH_ENABLED, "true")
+                ::commit)
+        .hasMessageContaining("write-audit-publish");
+  }
+
+  @Test
+  void appendsJsonWithinNestedColumns() throws IOException {
+    String type = "row(\"a b\" %s, price numeric(5, 2), seen timestamptz, tags map(text, %<s))";
+    runSql(session, "CREATE TABLE documents (details %s)".formatted(type.formatted("jsonb")));
+    IcebergClient client = loadTable("documents");
+    DataFile file =
+        client.writeFile(
+            "SELECT ROW('{\"z\":1,\"a\":2}', 1.5, NULL, NULL)::%s AS details"
+                .formatted(type.formatted("text")));
+    client.getTable().newAppend().appendFile(file).commit();
+
+    assertThat(runSql(session, "SELECT (details).\"a b\"::text || (details).price FROM documents"))
+        .containsExactly("{\"a\": 2, \"z\": 1}1.50");
+  }
+
   private static void overwritePartition(String tableName, String query, Object... partitionValues)
       throws IOException {
     IcebergClient client = loadTable(tableName);
