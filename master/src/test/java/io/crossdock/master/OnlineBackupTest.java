@@ -126,7 +126,7 @@ class OnlineBackupTest {
     Path manifest = manifests.get(manifests.size() / 2);
 
     flipBitInManifestLists();
-    failRestore(manifest);
+    failRestore(manifest, "restored", ".avro is damaged");
     flipBitInManifestLists();
     try (InProcessCluster cluster = restoreCluster("restored", manifest, 1);
         Session session = cluster.openSession("master-1")) {
@@ -261,7 +261,7 @@ class OnlineBackupTest {
       writeBackup(session);
     }
     flipBitInManifestLists();
-    failRestore(directory.resolve("backup"));
+    failRestore(directory.resolve("backup"), "restored", ".avro is damaged");
     flipBitInManifestLists();
     Files.move(directory.resolve("backup"), directory.resolve("moved"));
 
@@ -273,16 +273,55 @@ class OnlineBackupTest {
     }
   }
 
-  private void failRestore(Path backup) throws Exception {
+  @Test
+  void restoredJobsExportNothingUntilTheyAreResumed() throws Exception {
+    Path export = directory.resolve("export.csv");
+    String copy = "COPY (SELECT md5(id::text) FROM t) TO '%s' (FORMAT csv)".formatted(export);
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("original"), 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      runSql(session, "CREATE TABLE t AS SELECT i AS id FROM generate_series(1, 9) s(i)");
+      cluster.stopWorker("worker-1");
+      runSql(session, "CREATE JOB unfinished AS " + copy);
+      runSql(session, "CREATE JOB yearly SCHEDULE '0 0 29 2 *' AS " + copy);
+      runSql(session, "CREATE JOB internal AS CREATE TABLE u AS TABLE t");
+      writeBackup(session);
+    }
+    try (InProcessCluster cluster = restoreCluster("restored", directory.resolve("backup"), 1);
+        Session session = cluster.openSession("master-1")) {
+      runSql(session, "WAIT FOR JOB internal");
+      assertThat(
+              runSql(
+                  session,
+                  "SELECT name FROM system.jobs WHERE state = 'queued' AND queue_reason = 'paused'"))
+          .containsExactlyInAnyOrder("unfinished", "yearly");
+      assertThat(export).doesNotExist();
+
+      runSql(session, "RESUME JOB unfinished");
+      runSql(session, "WAIT FOR JOB unfinished");
+      assertThat(Files.readAllLines(export)).hasSize(9);
+    }
+  }
+
+  @Test
+  void refusesAWarehouseAmongTheFilesOfTheBackup() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("original"), 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      writeBackup(session);
+    }
+    failRestore(directory.resolve("backup"), "backup/files", "the warehouse must be outside");
+  }
+
+  private void failRestore(Path backup, String directoryName, String expectedMessage)
+      throws Exception {
     MasterConfig config =
         TestConfigs.buildConfig(
             "master-1",
             TestConfigs.allocateAddresses(List.of("master-1")),
-            directory.resolve("restored"),
+            directory.resolve(directoryName),
             MasterConfig.StartupMode.CREATE_CLUSTER);
     try (MasterServer master =
         MasterServer.start(config, MasterOptions.DEFAULT.withRestoreLocation(backup.toString()))) {
-      assertThat(master.getFailureFuture().get()).hasMessageContaining(".avro is damaged");
+      assertThat(master.getFailureFuture().get()).hasMessageContaining(expectedMessage);
       assertThat(master.isReady()).isFalse();
     }
   }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,15 +93,25 @@ class BackupTest {
           "CREATE MATERIALIZED VIEW doubled AS SELECT sum(weight * 2) AS weight FROM totals",
           "CREATE TABLE weights (weight INTEGER)",
           "CREATE SINK copier INTO weights AS SELECT weight FROM scans");
+      fixture.createTopic("published", 1);
+      fixture.executeSql(
+          "CREATE SINK publisher WITH (connector = 'kafka', bootstrap_servers = '%s', topic = 'published') AS SELECT weight FROM scans"
+              .formatted(fixture.getCluster().getEnvironment().get("KAFKA_BOOTSTRAP_SERVERS")),
+          fixture.formatCreateSource(
+              "monitored", "scans", "weight INTEGER", "group_id = 'monitor'"),
+          "CREATE MATERIALIZED VIEW monitored_count AS SELECT count(*) FROM monitored");
       String event = "{'ts': '2026-03-15 10:00:00', 'weight': %d}";
       String query = "SELECT *, (SELECT sum(weight) FROM weights) FROM totals, doubled";
       fixture.sendEvents("scans", 0, event.formatted(1), event.formatted(10));
       fixture.waitForRows(query, "2|11|22|11");
+      fixture.waitUntilCommitted("publisher", "monitored_count");
       fixture.executeSql(
           "CREATE JOB nightly AS CREATE TABLE counted AS SELECT count(DISTINCT md5(i::text)) AS value_count FROM generate_series(1, 2000000) t(i), weights",
-          "BACKUP TO '%s'".formatted(backupDirectory));
+          "BACKUP TO '%s'".formatted(backupDirectory),
+          "DROP SOURCE monitored CASCADE");
       fixture.sendEvents("scans", 0, event.formatted(10), event.formatted(100));
       fixture.waitForRows(query, "3|121|242|121");
+      fixture.waitUntilCommitted("publisher");
       fixture.deleteRecordsBefore("scans", 0, 2);
 
       try (TestCluster restored =
@@ -114,6 +125,17 @@ class BackupTest {
                 restored.queryRows(
                     "SELECT metadata_location FROM system.tables WHERE metadata_location IS NOT NULL"))
             .allMatch(location -> location.contains("online-restore"));
+        assertThat(restored.queryRows("SELECT name FROM system.streams WHERE state = 'paused'"))
+            .singleElement()
+            .asString()
+            .endsWith("publisher");
+        TestCluster.waitUntil(
+            "the view has caught up",
+            () -> restored.queryRows("TABLE monitored_count").equals(List.of("4")));
+        assertThat(listGroupOffsets(fixture)).doesNotContain(4L);
+        restored.executeSql("RESUME JOB monitored_count");
+        TestCluster.waitUntil(
+            "the group has the offset", () -> listGroupOffsets(fixture).contains(4L));
       }
       fixture.assertRows(query, "3|121|242|121");
     }
@@ -205,6 +227,18 @@ class BackupTest {
               "the newer log has started, and refers to files that the warehouse lacks")
           .isNotNull();
     }
+  }
+
+  private static List<Long> listGroupOffsets(StreamFixture fixture) throws Exception {
+    return fixture
+        .getAdmin()
+        .listConsumerGroupOffsets("monitor")
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .values()
+        .stream()
+        .map(OffsetAndMetadata::offset)
+        .toList();
   }
 
   private static void killNodes(TestCluster cluster) throws InterruptedException {

@@ -4,6 +4,7 @@ import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.backup.RestoreHold;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobRun;
@@ -98,7 +99,9 @@ public final class DurableJobManager implements AutoCloseable {
       JobLease lease = snapshot.get(JobLease.KEYSPACE, job.jobId()).orElseThrow();
       if (lease.masterName().equals(services.masters().getLocalName())
           && lease.masterIncarnation() == services.masters().getIncarnation()
-          && !executions.containsKey(job.jobId())) {
+          && !executions.containsKey(job.jobId())
+          && job.getUnfinishedRuns().stream()
+              .noneMatch(run -> RestoreHold.isHeld(snapshot, job, run))) {
         advanceJob(job, lease, now);
       }
     }
@@ -171,8 +174,9 @@ public final class DurableJobManager implements AutoCloseable {
         job.getUnfinishedRuns().stream()
             .findFirst()
             .orElseGet(() -> job.selectReportedRun(job.runs().getLast()));
+    boolean isHeld = RestoreHold.isHeld(snapshot, job, run);
     RunProgress progress =
-        run.state().isTerminal()
+        run.state().isTerminal() || isHeld
             ? new RunProgress(job.describeNextRun(), run.counters())
             : fetchProgress(snapshot.get(JobLease.KEYSPACE, job.jobId()).orElseThrow());
     Instant end = Objects.requireNonNullElseGet(run.finishedAt(), Instant::now);
@@ -180,7 +184,7 @@ public final class DurableJobManager implements AutoCloseable {
         job.jobId(),
         job.name(),
         JobKind.BATCH,
-        run.state(),
+        isHeld ? JobState.QUEUED : run.state(),
         job.userName(),
         job.sql(),
         run.error(),

@@ -4,6 +4,7 @@ import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.backup.RestoreHold;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.metastore.job.CronSchedule;
@@ -186,6 +187,9 @@ final class JobDefinitions {
 
   static void setPaused(String name, boolean isPaused, StatementScope scope) {
     DurableJob job = JobStatements.getJob(scope, name);
+    if (!isPaused) {
+      RestoreHold.releaseHold(scope.transaction(), job.jobId());
+    }
     scope
         .transaction()
         .put(

@@ -2,6 +2,7 @@ package io.crossdock.metastore.backup;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.TableFileKind;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MasterConfig;
@@ -20,6 +21,7 @@ import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +92,11 @@ public final class BackupRestorer {
     String latest =
         BackupManifest.findLatest(blobStore, location)
             .orElseThrow(() -> new IOException(location + " has no complete backup"));
+    if (FileLocations.isInside(
+        config.resolveInWarehouse("_owner"), BackupManifest.getFileDirectory(latest))) {
+      throw new IOException(
+          "the warehouse must be outside " + BackupManifest.getFileDirectory(latest));
+    }
     if (!log.isLeader()) {
       return false;
     }
@@ -142,6 +149,7 @@ public final class BackupRestorer {
             .distinct()
             .toList(),
         directory -> blobStore.abortUploads(config.resolveInWarehouse(directory)));
+    commitStep(earlier, RestoreHold::releaseAllHolds);
     if (earlier.equals(next)) {
       return;
     }
@@ -199,6 +207,8 @@ public final class BackupRestorer {
             transaction.putEncoded(
                 keyspace.name(), entry.key(), convertValue(keyspace, entry, relocation));
     commitInBatches(restore, manifest, insertion);
+    RestoreHold.listChanges(log.readSnapshot(), Instant.now())
+        .forEach(change -> commitStep(restore, change));
     commitStep(
         restore,
         transaction ->

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.backup.RestoreHold;
 import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.OutputSpec;
@@ -54,7 +55,8 @@ final class Publications {
     for (StreamOutput output : outputs) {
       if (output.spec().topic() != null && output.status() != StreamOutput.Status.FAILED) {
         int batchCount = Outbox.listBatches(snapshot, output.getId()).size();
-        if (output.isRunning() || batchCount > 0) {
+        if (output.isRunning()
+            || (batchCount > 0 && !RestoreHold.isHeld(snapshot, output.getId()))) {
           sinks.put(
               output.getId(),
               new Sink(output.spec(), !output.isRunning() || batchCount >= MAX_BATCH_COUNT));

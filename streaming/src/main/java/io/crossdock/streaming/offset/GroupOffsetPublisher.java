@@ -1,6 +1,7 @@
 package io.crossdock.streaming.offset;
 
 import io.crossdock.metadata.MetadataView;
+import io.crossdock.metastore.backup.RestoreHold;
 import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.plan.stream.SourceOffsets;
@@ -39,7 +40,7 @@ public final class GroupOffsetPublisher {
         .forEach((sourceId, source) -> {
           String groupId = source.options().get(StartupOptions.GROUP_ID);
           Map<Integer, Long> offsets =
-              groupId != null && sourceIds.contains(sourceId)
+              groupId != null && sourceIds.contains(sourceId) && !RestoreHold.isHeld(view, sourceId)
                   ? findLowestOffsets(view, sourceId)
                   : Map.of();
           if (groupId != null && !offsets.isEmpty()) {

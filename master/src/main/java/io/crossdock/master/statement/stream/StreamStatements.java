@@ -7,6 +7,7 @@ import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.access.DependencyChecks;
+import io.crossdock.metastore.backup.RestoreHold;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -155,6 +156,8 @@ final class StreamStatements {
           output = resetProgress(output, resume.isForced());
         }
         putOutput(output.withStatus(StreamOutput.Status.RUNNING, null));
+        RestoreHold.releaseHold(transaction, output.getId());
+        output.spec().sourceIds().forEach(id -> RestoreHold.releaseHold(transaction, id));
         yield "RESUME JOB";
       }
       default ->

@@ -1,0 +1,11 @@
+# A restore could rewrite its own backup
+
+**Who found it.** An independent model-run test of backups at 5caccb41, by reading the code.
+
+**How it showed.** It was not run. With `--warehouse BACKUP/files`, each file would be its own target.
+
+**Cause.** A restore checked only that its warehouse has no claim.
+
+**Fix.** It refuses a warehouse within the backup's `files`.
+
+**Test.** `OnlineBackupTest.refusesAWarehouseAmongTheFilesOfTheBackup`.
