@@ -14,6 +14,7 @@ import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.ErasureRequest;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.SinkTargets;
@@ -343,6 +344,9 @@ final class StreamStatements {
     transaction.remove(StreamCatalog.WATERMARKS, StreamCatalog.buildEventTimeKey(output.getId()));
     transaction.remove(StreamCatalog.WATERMARKS, StreamCatalog.buildSyncTimeKey(output.getId()));
     transaction.remove(StreamCatalog.HIGHEST_CLOCKS, output.getId());
+    if (transaction.get(ErasureRequest.KEYSPACE, output.getId()).isPresent()) {
+      transaction.remove(ErasureRequest.KEYSPACE, output.getId());
+    }
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     StreamJobs.advanceEpoch(transaction, output.spec().jobId());
     StreamJobs.regroupOutputs(transaction);
