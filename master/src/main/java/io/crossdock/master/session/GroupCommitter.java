@@ -11,6 +11,7 @@ import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +30,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The members have the same role, settings and target, so each check of the group's transaction
  * is that of every member. If the group fails, each member commits alone and gets its own error.
+ *
+ * <p>A cancelled member leaves a group that has not started. Otherwise it cancels the group's
+ * write, and the other members join the next group.
  */
 final class GroupCommitter {
-  /** A transaction commits alone after other members have cancelled this many of its groups. */
-  private static final int MAX_GROUP_ATTEMPTS = 3;
+  /**
+   * The time for which a repeated write continues after the cancellation of one member. It doubles
+   * with each repetition: after a stall, the timeouts of the waiting members expire in such quick
+   * succession that they would otherwise cancel every write.
+   */
+  private static final Duration FIRST_GRACE_PERIOD = Duration.ofMillis(250);
+
+  private static final int MAX_GRACE_DOUBLINGS = 5;
 
   private record Key(
       InsertBuffer.Target target,
@@ -38,7 +50,7 @@ final class GroupCommitter {
       @Nullable String roleId,
       SessionSettings settings) {}
 
-  /** The thread of the first member runs the commit. */
+  /** The thread of the member that closes the group runs the commit. */
   private static final class Group {
     final List<InsertBuffer> members = new ArrayList<>();
     final Cancellation cancellation = new Cancellation();
@@ -48,16 +60,35 @@ final class GroupCommitter {
 
     final CompletableFuture<?> predecessorEnd;
 
-    /** A cancelled group fails before its predecessor has ended. */
+    /** A group that all members have left finishes before its predecessor has ended. */
     final CompletableFuture<?> end;
 
     double fillRatio;
     boolean isClosed;
 
+    /** The most cancelled writes that one of the members was part of. */
+    int retryCount;
+
+    final AtomicInteger cancelledMemberCount = new AtomicInteger();
+
     Group(@Nullable Group predecessor) {
       predecessorEnd =
           predecessor == null ? CompletableFuture.completedFuture(null) : predecessor.end;
       end = CompletableFuture.allOf(predecessorEnd, failure);
+    }
+
+    /** Requires that the group is closed. Does not block. */
+    void cancelMember(QueryException reason) {
+      int cancelledCount = cancelledMemberCount.incrementAndGet();
+      if (retryCount == 0 || cancelledCount == members.size()) {
+        cancellation.cancel(reason);
+      } else if (cancelledCount == 1) {
+        long delayMillis =
+            FIRST_GRACE_PERIOD.toMillis() << Math.min(retryCount - 1, MAX_GRACE_DOUBLINGS);
+        CompletableFuture.delayedExecutor(
+                delayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+            .execute(() -> cancellation.cancel(reason));
+      }
     }
   }
 
@@ -81,21 +112,18 @@ final class GroupCommitter {
     Key key =
         new Key(
             rows.getTarget(), user.name(), user.id(), settings.withValue("application_name", ""));
-    for (int attempt = 0; attempt < MAX_GROUP_ATTEMPTS; attempt++) {
-      Group group;
-      boolean isFirstMember;
-      synchronized (this) {
-        group = lastGroups.get(key);
-        if (group == null || group.isClosed || group.fillRatio + rows.getFillRatio() > 1) {
-          group = new Group(group);
-          lastGroups.put(key, group);
+    for (int retryCount = 0; ; retryCount++) {
+      Group group = joinGroup(key, rows, retryCount);
+      try {
+        cancellation.waitFor(group.predecessorEnd);
+      } catch (QueryException reason) {
+        if (tryLeaveGroup(key, group, rows)) {
+          throw reason;
         }
-        isFirstMember = group.members.isEmpty();
-        group.members.add(rows);
-        group.fillRatio += rows.getFillRatio();
       }
-      cancellation.addListener(group.cancellation::cancel);
-      if (isFirstMember) {
+      boolean isWriter = tryCloseGroup(group);
+      cancellation.addListener(group::cancelMember);
+      if (isWriter) {
         runGroup(key, group, user, singleCommit);
       }
       QueryException failure = group.failure.join().orElse(null);
@@ -106,23 +134,50 @@ final class GroupCommitter {
         throw failure;
       }
       cancellation.throwIfCancelled();
-      if (failure.getSqlState() != SqlState.QUERY_CANCELED) {
-        break;
+      if (group.cancellation.findReason() == null) {
+        singleCommit.run();
+        return;
       }
     }
-    singleCommit.run();
+  }
+
+  private synchronized Group joinGroup(Key key, InsertBuffer rows, int retryCount) {
+    Group group = lastGroups.get(key);
+    if (group == null || group.isClosed || group.fillRatio + rows.getFillRatio() > 1) {
+      group = new Group(group);
+      lastGroups.put(key, group);
+    }
+    group.members.add(rows);
+    group.fillRatio += rows.getFillRatio();
+    group.retryCount = Math.max(group.retryCount, retryCount);
+    return group;
+  }
+
+  /** Returns false if {@code rows} are already part of the group's write. */
+  private synchronized boolean tryLeaveGroup(Key key, Group group, InsertBuffer rows) {
+    if (group.isClosed) {
+      return false;
+    }
+    group.members.remove(rows);
+    group.fillRatio -= rows.getFillRatio();
+    if (group.members.isEmpty()) {
+      group.isClosed = true;
+      finishGroup(key, group, null);
+    }
+    return true;
+  }
+
+  /** Returns false if another member has closed the group. */
+  private synchronized boolean tryCloseGroup(Group group) {
+    boolean wasOpen = !group.isClosed;
+    group.isClosed = true;
+    return wasOpen;
   }
 
   private void runGroup(Key key, Group group, Role user, Runnable singleCommit) {
     QueryException failure = null;
     try {
-      try {
-        group.cancellation.waitFor(group.predecessorEnd);
-      } finally {
-        synchronized (this) {
-          group.isClosed = true;
-        }
-      }
+      group.cancellation.throwIfCancelled();
       if (group.members.size() == 1) {
         singleCommit.run();
       } else {
@@ -132,6 +187,10 @@ final class GroupCommitter {
     } catch (Throwable e) {
       failure = QueryException.from(e);
     }
+    finishGroup(key, group, failure);
+  }
+
+  private void finishGroup(Key key, Group group, @Nullable QueryException failure) {
     group.cancellation.close();
     group.end.thenRun(() -> {
       synchronized (this) {

@@ -5,6 +5,7 @@ import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.vector.QueryException;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -113,6 +115,46 @@ class GroupCommitTest {
         .containsExactly("INSERT 0 1", "INSERT 0 2", "INSERT 0 1");
     assertThat(runSql(session, "SELECT * FROM t ORDER BY id"))
         .containsExactly("0|NULL", "2|b", "3|NULL", "4|c");
+  }
+
+  @Test
+  void cancellationsOfWaitingMembersDoNotSplitTheirGroup() throws IOException {
+    int initialCount = runSql(session, "TABLE \"t$snapshots\"").size();
+    PendingInsert blocker = blockCommits("admin");
+    PendingInsert first = startInsert("admin", "(1, 'a')");
+    PendingInsert second = startInsert("admin", "(2, 'b')");
+    for (int i = 0; i < 10; i++) {
+      PendingInsert cancelled = startInsert("admin", "(-1, NULL)");
+      cancelled.session().cancel();
+      assertThat(cancelled.result().join()).isEqualTo("57014");
+    }
+
+    assertThat(finishInserts(blocker, first, second)).containsOnly("INSERT 0 1");
+    assertThat(runSql(session, "SELECT id FROM t ORDER BY id")).containsExactly("0", "1", "2");
+    assertThat(runSql(session, "TABLE \"t$snapshots\"")).hasSize(initialCount + 2);
+  }
+
+  @Test
+  void membersOfACancelledWriteCommitTogether() throws IOException {
+    int initialCount = runSql(session, "TABLE \"t$snapshots\"").size();
+    PendingInsert blocker = blockCommits("admin");
+    List<PendingInsert> cancelledInserts =
+        IntStream.range(0, 4).mapToObj(_ -> startInsert("admin", "(-1, NULL)")).toList();
+    List<PendingInsert> inserts =
+        IntStream.range(0, 6).mapToObj(_ -> startInsert("admin", "(1, NULL)")).toList();
+    for (PendingInsert cancelled : Iterables.concat(List.of(blocker), cancelledInserts)) {
+      waitUntil(() -> {
+        cancelled.session().cancel();
+        return cancelled.result().isDone();
+      });
+      assertThat(cancelled.result().join()).isEqualTo("57014");
+    }
+
+    assertThat(finishInserts(inserts.toArray(PendingInsert[]::new))).containsOnly("INSERT 0 1");
+    assertThat(runSql(session, "SELECT id, count(*) FROM t GROUP BY id")).containsExactly("1|6");
+    // The first member that returns from the cancelled write can start the next one alone.
+    assertThat(runSql(session, "TABLE \"t$snapshots\""))
+        .hasSizeLessThan(initialCount + inserts.size());
   }
 
   @Test

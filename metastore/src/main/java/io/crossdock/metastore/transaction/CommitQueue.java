@@ -1,5 +1,6 @@
 package io.crossdock.metastore.transaction;
 
+import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -13,7 +14,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -62,21 +62,27 @@ public final class CommitQueue {
    * Commits {@code firstAttempt}, or after a conflict what {@code nextAttempt} builds on a new
    * snapshot. Throws 40001 if that repeatedly takes longer than other commits wait.
    */
-  void commitInOrder(MetadataTransaction firstAttempt, Supplier<MetadataTransaction> nextAttempt) {
-    commitInOrder(firstAttempt, nextAttempt, MAX_TICKET_COUNT);
+  void commitInOrder(
+      MetadataTransaction firstAttempt,
+      Supplier<MetadataTransaction> nextAttempt,
+      Cancellation cancellation) {
+    commitInOrder(firstAttempt, nextAttempt, cancellation, MAX_TICKET_COUNT);
   }
 
   private void commitInOrder(
       MetadataTransaction firstAttempt,
       Supplier<MetadataTransaction> nextAttempt,
+      Cancellation cancellation,
       int maxTicketCount) {
     List<String> relationKeys = firstAttempt.listWrittenKeys(Relations.KEYSPACE);
     boolean hasWaiters =
-        findPredecessor(log.getLocalSnapshot(), relationKeys, Long.MAX_VALUE).isPresent();
+        !listPredecessors(log.getLocalSnapshot(), relationKeys, Long.MAX_VALUE).isEmpty();
     if (!firstAttempt.hasWrites() || (!hasWaiters && log.commit(firstAttempt))) {
       return;
     }
-    for (int ticketCount = 1; !commitWithTicket(relationKeys, nextAttempt); ticketCount++) {
+    for (int ticketCount = 1;
+        !commitWithTicket(relationKeys, nextAttempt, cancellation);
+        ticketCount++) {
       if (ticketCount == maxTicketCount) {
         throw new QueryException(
             SqlState.SERIALIZATION_FAILURE,
@@ -88,7 +94,10 @@ public final class CommitQueue {
 
   /** Returns false if a waiter removed the ticket, and the attempt of that time had a conflict. */
   private boolean commitWithTicket(
-      List<String> relationKeys, Supplier<MetadataTransaction> nextAttempt) {
+      List<String> relationKeys,
+      Supplier<MetadataTransaction> nextAttempt,
+      Cancellation cancellation) {
+    cancellation.throwIfCancelled();
     String ticketId = UUID.randomUUID().toString();
     try {
       log.update(transaction -> {
@@ -100,7 +109,12 @@ public final class CommitQueue {
                 .orElse(0L);
         transaction.put(KEYSPACE, ticketId, new Ticket(relationKeys, masterName, incarnation));
       });
-      awaitPredecessors(relationKeys, log.getLocalSnapshot().getVersion(KEYSPACE.name(), ticketId));
+      MetadataSnapshot snapshot = log.getLocalSnapshot();
+      for (String predecessorId :
+          listPredecessors(
+              snapshot, relationKeys, snapshot.getVersion(KEYSPACE.name(), ticketId))) {
+        waitForRemoval(predecessorId, cancellation);
+      }
       do {
         MetadataTransaction attempt = nextAttempt.get();
         attempt.remove(KEYSPACE, ticketId);
@@ -123,46 +137,40 @@ public final class CommitQueue {
           body.accept(transaction);
           return transaction;
         };
-    commitInOrder(attempt.get(), attempt, Integer.MAX_VALUE);
+    commitInOrder(attempt.get(), attempt, new Cancellation(), Integer.MAX_VALUE);
   }
 
-  private void awaitPredecessors(List<String> relationKeys, long ticketIndex) {
-    String awaitedId = "";
-    long deadlineNanos = 0;
+  private void waitForRemoval(String ticketId, Cancellation cancellation) {
+    long deadlineNanos = System.nanoTime() + ticketTimeout.toNanos();
     while (true) {
       MetadataSnapshot snapshot = log.getLocalSnapshot();
-      Map.Entry<String, Ticket> predecessor =
-          findPredecessor(snapshot, relationKeys, ticketIndex).orElse(null);
-      if (predecessor == null) {
+      Ticket ticket = snapshot.get(KEYSPACE, ticketId).orElse(null);
+      if (ticket == null) {
         return;
       }
-      if (!predecessor.getKey().equals(awaitedId)) {
-        awaitedId = predecessor.getKey();
-        deadlineNanos = System.nanoTime() + ticketTimeout.toNanos();
-      }
-      Ticket ticket = predecessor.getValue();
       long remainingNanos = deadlineNanos - System.nanoTime();
       if (remainingNanos > 0
           && MasterRegistration.isCurrent(
               snapshot, ticket.masterName(), ticket.masterIncarnation())) {
-        log.watchChange(snapshot.getIndex())
-            .completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS)
-            .join();
+        cancellation.waitFor(
+            log.watchChange(snapshot.getIndex())
+                .completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS));
       } else {
-        removeTicket(awaitedId);
+        removeTicket(ticketId);
       }
     }
   }
 
-  /** Returns the oldest ticket for one of the relations that was logged before {@code logIndex}. */
-  private static Optional<Map.Entry<String, Ticket>> findPredecessor(
+  /** Returns the ids of the relations' tickets from before {@code logIndex}, oldest first. */
+  private static List<String> listPredecessors(
       MetadataSnapshot snapshot, List<String> relationKeys, long logIndex) {
     return snapshot.list(KEYSPACE).entrySet().stream()
         .filter(entry -> !Collections.disjoint(entry.getValue().relationKeys(), relationKeys))
-        .filter(entry -> snapshot.getVersion(KEYSPACE.name(), entry.getKey()) < logIndex)
-        .min(
-            Comparator.comparingLong(
-                entry -> snapshot.getVersion(KEYSPACE.name(), entry.getKey())));
+        .map(Map.Entry::getKey)
+        .filter(ticketId -> snapshot.getVersion(KEYSPACE.name(), ticketId) < logIndex)
+        .sorted(
+            Comparator.comparingLong(ticketId -> snapshot.getVersion(KEYSPACE.name(), ticketId)))
+        .toList();
   }
 
   private void removeTicket(String ticketId) {

@@ -455,7 +455,10 @@ public final class SqlTransaction {
     commit(new Cancellation());
   }
 
-  /** Like {@link #commit()}. {@code cancellation} can end it while it prepares another attempt. */
+  /**
+   * Like {@link #commit()}. {@code cancellation} can end it while it waits for other commits or
+   * prepares another attempt.
+   */
   public void commit(Cancellation cancellation) {
     jobs.forEach(TransactionJob::startCommit);
     if (hasChanges()) {
@@ -470,7 +473,7 @@ public final class SqlTransaction {
                 || fixedSnapshot != null
                 || log.getLocalSnapshot().getIndex() - getView().getSnapshot().getIndex()
                     > MAX_VIEW_AGE;
-        commitAttempt(needsNewView ? nextAttempt.get() : getView(), nextAttempt);
+        commitAttempt(needsNewView ? nextAttempt.get() : getView(), nextAttempt, cancellation);
       }
       startCleanup(List.of(), fileWrites.listSupersededFiles());
     }
@@ -482,10 +485,12 @@ public final class SqlTransaction {
    * Afterwards, a rollback deletes the prepared files only if the commit is known to have failed.
    */
   private void commitAttempt(
-      MetadataTransaction attempt, Supplier<MetadataTransaction> nextAttempt) {
+      MetadataTransaction attempt,
+      Supplier<MetadataTransaction> nextAttempt,
+      Cancellation cancellation) {
     mayBeCommitted = true;
     try {
-      commitQueue.commitInOrder(attempt, nextAttempt);
+      commitQueue.commitInOrder(attempt, nextAttempt, cancellation);
       warehouseLease.confirmCommit(log.getLocalSnapshot().getIndex());
     } catch (QueryException e) {
       mayBeCommitted = e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;

@@ -4,6 +4,7 @@ import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.InMemoryMetadataLog;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;
@@ -49,7 +50,8 @@ class CommitQueueTest {
   }
 
   private void commitAppend(CommitQueue commitQueue, String table, String name) {
-    commitQueue.commitInOrder(prepareAppend(table, name), () -> prepareAppend(table, name));
+    commitQueue.commitInOrder(
+        prepareAppend(table, name), () -> prepareAppend(table, name), new Cancellation());
   }
 
   private String getHistory(String table) {
@@ -89,7 +91,8 @@ class CommitQueueTest {
           waitUntil(() -> countTickets() == 2);
           commitAppend(queue, "other", "x");
           return attempt;
-        });
+        },
+        new Cancellation());
     laterCommit.join();
     assertThat(getHistory("t")).isEqualTo("abc");
     assertThat(countTickets()).isZero();
@@ -110,6 +113,27 @@ class CommitQueueTest {
   }
 
   @Test
+  void cancellationEndsTheWaitForEarlierTickets() {
+    log.update(transaction ->
+        transaction.put(
+            CommitQueue.KEYSPACE, "slow", new CommitQueue.Ticket(List.of("t"), "master-1", 7)));
+    Cancellation cancellation = new Cancellation();
+    CompletableFuture<Void> commit =
+        CompletableFuture.runAsync(
+            () ->
+                queue.commitInOrder(
+                    prepareAppend("t", "a"), () -> prepareAppend("t", "a"), cancellation),
+            Thread::startVirtualThread);
+    waitUntil(() -> countTickets() == 2);
+    QueryException reason = new QueryException(SqlState.QUERY_CANCELED, "timeout");
+    cancellation.cancel(reason);
+
+    assertThatThrownBy(commit::join).hasCause(reason);
+    assertThat(countTickets()).isOne();
+    assertThat(log.readSnapshot().get(TABLES, "t")).isEmpty();
+  }
+
+  @Test
   void removesTicketAfterFailure() {
     MetadataTransaction staleAttempt = prepareAppend("t", "b");
     commitAppend(queue, "t", "a");
@@ -118,7 +142,8 @@ class CommitQueueTest {
                 staleAttempt,
                 () -> {
                   throw new IllegalStateException("the table was dropped");
-                }))
+                },
+                new Cancellation()))
         .hasMessage("the table was dropped");
     waitUntil(() -> countTickets() == 0);
   }
@@ -133,7 +158,8 @@ class CommitQueueTest {
           commitAppend(shortTimeoutQueue, "t", "a");
           return attempt;
         };
-    assertThatThrownBy(() -> queue.commitInOrder(slowAttempt.get(), slowAttempt))
+    assertThatThrownBy(
+            () -> queue.commitInOrder(slowAttempt.get(), slowAttempt, new Cancellation()))
         .isInstanceOfSatisfying(
             QueryException.class,
             error -> assertThat(error.getSqlState()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
