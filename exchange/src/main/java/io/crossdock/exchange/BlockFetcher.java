@@ -6,6 +6,7 @@ import io.crossdock.exchange.SegmentMessage.ReadBlocks;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.Lane;
 import io.crossdock.storage.IoClass;
+import io.crossdock.vector.memory.HeapSizes;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -203,6 +204,28 @@ final class BlockFetcher {
   /** Returns the bytes of the blocks that are ready or requested; a page has at least one block. */
   synchronized long estimatePrefetchedBytes(int blockBytes) {
     return readyBytes + (requestedBytes == 0 ? 0 : Math.max(requestedBytes, blockBytes));
+  }
+
+  /**
+   * Returns the heap space of {@code currentPage}, and of the pages that are ready or requested.
+   */
+  synchronized long estimateHeapBytes(byte[] currentPage) {
+    long byteCount = HeapSizes.getArrayBytes(currentPage.length);
+    byte[] page = currentPage;
+    for (Block block : readyBlocks) {
+      if (block.bytes() != page) {
+        page = block.bytes();
+        byteCount += HeapSizes.getArrayBytes(page.length);
+      }
+    }
+    if (requestedBytes > 0) {
+      // The reply can start another request, until the prefetch buffer is full.
+      long expectedPageBytes = Math.max(pageBytes, currentPage.length);
+      long pageCount =
+          1 + Math.max(0, options.prefetchBytes() - readyBytes - pageBytes) / expectedPageBytes;
+      byteCount += pageCount * HeapSizes.getArrayBytes(expectedPageBytes);
+    }
+    return byteCount;
   }
 
   synchronized boolean hasFailedCopy() {

@@ -17,6 +17,7 @@ public final class SegmentReader implements AutoCloseable {
   private final List<DataType> types;
   private final boolean ownsFetcher;
   private int lastBlockBytes;
+  private byte[] lastPage = new byte[0];
 
   SegmentReader(BlockFetcher fetcher, List<DataType> types) {
     this(fetcher, types, true);
@@ -48,6 +49,7 @@ public final class SegmentReader implements AutoCloseable {
       return null;
     }
     lastBlockBytes = block.length();
+    lastPage = block.bytes();
     return decoder.decode(block.bytes(), block.offset());
   }
 
@@ -56,6 +58,14 @@ public final class SegmentReader implements AutoCloseable {
     return lastBlockBytes
         + decoder.getBufferBytes()
         + fetcher.estimatePrefetchedBytes(lastBlockBytes);
+  }
+
+  /**
+   * Like {@link #estimateBufferBytes}, for a reader without siblings whose consumer pauses: counts
+   * the heap space of the whole pages that its blocks are part of.
+   */
+  public long estimateHeapBytes() {
+    return decoder.getBufferBytes() + fetcher.estimateHeapBytes(lastPage);
   }
 
   public boolean isFinished() {

@@ -4,6 +4,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An error that ends a statement and reaches the client with its SQLSTATE. */
 public class QueryException extends RuntimeException {
+  /** A message can quote a value or a name of any length, and logs and histories retain it. */
+  private static final int MAX_MESSAGE_LENGTH = 10_000;
+
+  private static final String ELLIPSIS = "...";
+
   private final SqlState sqlState;
 
   public QueryException(SqlState sqlState, String message) {
@@ -12,8 +17,25 @@ public class QueryException extends RuntimeException {
 
   public QueryException(SqlState sqlState, String message, @Nullable Throwable cause) {
     // A data error can occur for every row, as in try_cast, and its stack trace tells nothing.
-    super(message, cause, true, !sqlState.isDataError());
+    super(
+        truncateMessage(String.valueOf(message), MAX_MESSAGE_LENGTH),
+        cause,
+        true,
+        !sqlState.isDataError());
     this.sqlState = sqlState;
+  }
+
+  /** Omits the middle, because the text on both sides of a quoted value explains the error. */
+  public static String truncateMessage(String message, int maxLength) {
+    if (message.length() <= maxLength) {
+      return message;
+    }
+    int suffixLength = maxLength / 4;
+    int prefixEnd = maxLength - suffixLength - ELLIPSIS.length();
+    int suffixStart = message.length() - suffixLength;
+    prefixEnd -= Character.isLowSurrogate(message.charAt(prefixEnd)) ? 1 : 0;
+    suffixStart += Character.isLowSurrogate(message.charAt(suffixStart)) ? 1 : 0;
+    return message.substring(0, prefixEnd) + ELLIPSIS + message.substring(suffixStart);
   }
 
   /** Returns the 0A000 error for a feature, for example {@code "recursive queries"}. */

@@ -138,6 +138,21 @@ class MasterLimitsTest {
     }
   }
 
+  /** A block of these rows is a little larger than half of a G1 region. */
+  @Test
+  void openResultsOfHumongousBlocksLeaveHeapForOtherStatements() throws SQLException {
+    cluster.executeSql(
+        "CREATE TABLE scans AS SELECT i, md5(i::text) AS code, repeat(md5(i::text), 3) AS note FROM generate_series(1, 40000) g(i)");
+    String declaration = "DECLARE c%1$d CURSOR FOR TABLE scans; FETCH c%1$d";
+    try (Connection connection = cluster.openConnection();
+        Statement statement = connection.createStatement()) {
+      // Three regions for each of 90 results are 70% of the heap.
+      assertThatThrownBy(
+              () -> statement.execute("BEGIN;" + joinItems(90, ";", declaration::formatted)))
+          .hasMessageContaining("the open results of this master");
+    }
+  }
+
   @Test
   void columnsOfALargeJsonObjectAreInferredWithoutItsTree() throws Exception {
     Path file = directory.resolve("routes.json");

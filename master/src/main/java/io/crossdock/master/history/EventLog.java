@@ -46,6 +46,12 @@ public final class EventLog<R extends Record> {
   private static final Pattern FILE_NAME = Pattern.compile("/(\\d{13})-[^/]*\\.jsonl\\.gz$");
   private static final Duration MAX_FILE_AGE = Duration.ofHours(1);
   private static final int MAX_FILE_BYTES = 256 << 10;
+
+  /**
+   * Exceeds the JSON of a row with truncated texts. Earlier releases wrote errors of any length.
+   */
+  private static final int MAX_ROW_BYTES = 64 << 10;
+
   private static final int MAX_PENDING_ROW_COUNT = 20_000;
 
   /** The master materializes a system table on its heap. */
@@ -155,10 +161,12 @@ public final class EventLog<R extends Record> {
     return rows.reversed();
   }
 
+  /** Omits an oversized row, which is always the last of its file. */
   private String readText(String location) {
     try (InputStream input =
         new GZIPInputStream(new ByteArrayInputStream(blobStore.readAll(location)))) {
-      return new String(input.readAllBytes(), UTF_8);
+      String text = new String(input.readNBytes(MAX_FILE_BYTES + MAX_ROW_BYTES), UTF_8);
+      return text.substring(0, text.lastIndexOf('\n') + 1);
     } catch (NoSuchFileException _) {
       // It has expired since the listing.
       return "";

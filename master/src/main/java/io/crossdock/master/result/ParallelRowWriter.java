@@ -30,6 +30,9 @@ public final class ParallelRowWriter implements AutoCloseable {
   private static final int PREPARED_ROW_COUNT = 128;
   private static final int MAX_BUFFERED_BYTES = 1_000_000;
 
+  /** A client that does not read keeps this buffer, of which every open result has one. */
+  private static final int MAX_DIRECT_BUFFERED_BYTES = 32 << 10;
+
   /** Buffers encoded rows. One thread calls it at a time. */
   public interface Encoder {
     /** Precedes the calls of {@link #encodeRow} for these rows, or for the first of them. */
@@ -124,9 +127,11 @@ public final class ParallelRowWriter implements AutoCloseable {
 
   private static void writeRange(Encoder encoder, RowBatch batch, int startRow, int endRow)
       throws IOException {
-    for (int row = startRow; row < endRow; ) {
-      row = encodeRows(encoder, batch, row, endRow);
-      encoder.flushRows();
+    for (int row = startRow; row < endRow; row++) {
+      encodeRow(encoder, batch, row, startRow, endRow);
+      if (encoder.getBufferedBytes() >= MAX_DIRECT_BUFFERED_BYTES || row == endRow - 1) {
+        encoder.flushRows();
+      }
     }
   }
 
@@ -141,11 +146,16 @@ public final class ParallelRowWriter implements AutoCloseable {
   private static int encodeRows(Encoder encoder, RowBatch batch, int startRow, int endRow) {
     int row = startRow;
     while (row < endRow && encoder.getBufferedBytes() < MAX_BUFFERED_BYTES) {
-      if ((row - startRow) % PREPARED_ROW_COUNT == 0) {
-        encoder.prepareRows(batch, row, Math.min(PREPARED_ROW_COUNT, endRow - row));
-      }
-      encoder.encodeRow(batch, row++);
+      encodeRow(encoder, batch, row++, startRow, endRow);
     }
     return row;
+  }
+
+  private static void encodeRow(
+      Encoder encoder, RowBatch batch, int row, int startRow, int endRow) {
+    if ((row - startRow) % PREPARED_ROW_COUNT == 0) {
+      encoder.prepareRows(batch, row, Math.min(PREPARED_ROW_COUNT, endRow - row));
+    }
+    encoder.encodeRow(batch, row);
   }
 }

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -123,6 +124,37 @@ class ClusterHistoryTest {
               "admin|CALL system.expire_snapshots( 't')|NULL",
               "admin|SELECT pg_cancel_backend(0)|NULL");
     }
+  }
+
+  @Test
+  void truncatesLongErrorMessages() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      assertThatThrownBy(() -> runSql(session, "SELECT date_trunc(repeat('x', 1000000), now())"))
+          .isInstanceOfSatisfying(
+              QueryException.class,
+              error -> assertThat(error.getMessage().length()).isBetween(9_000, 10_000));
+      for (String table : List.of("system.jobs", "system.query_history")) {
+        assertThat(runSql(session, "SELECT max(length(error)) FROM " + table))
+            .containsExactly("2000");
+      }
+    }
+  }
+
+  @Test
+  void oversizedRowHidesNoOtherRow() throws IOException {
+    EventLog<Note> log =
+        new EventLog<>(
+            Note.class,
+            BlobStores.create(null),
+            directory.toString(),
+            Duration.ofDays(2),
+            InstantSource.system());
+    log.addRow(new Note(1, "before"));
+    log.addRow(new Note(2, "x".repeat((int) (Runtime.getRuntime().maxMemory() / 128))));
+    log.addRow(new Note(3, "after"));
+    log.flushRows();
+    assertThat(log.readRows()).extracting(Note::id).containsExactly(1, 3);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -33,6 +34,25 @@ class ParallelRowWriterTest {
       writer.finishRows();
     }
     assertThat(output).isEqualTo(LongStream.range(0, nextId).boxed().toList());
+  }
+
+  @Test
+  void encoderOfTheCallerBuffersLittleForAClientThatDoesNotRead() throws IOException {
+    List<Integer> flushedRowCounts = new ArrayList<>();
+    List<Long> output =
+        new ArrayList<>() {
+          @Override
+          public boolean addAll(Collection<? extends Long> rows) {
+            return flushedRowCounts.add(rows.size());
+          }
+        };
+    LongVector ids = new LongVector(DataType.BIGINT);
+    LongStream.range(0, 200).forEach(ids::appendLong);
+    try (ParallelRowWriter writer =
+        new ParallelRowWriter(_ -> new IdEncoder(new ArrayList<>(), output))) {
+      writer.writeRows(RowBatch.of(200, ids), 0, 200);
+    }
+    assertThat(flushedRowCounts).containsExactly(32, 32, 32, 32, 32, 32, 8);
   }
 
   /** Reports 1 KB per row, so that a large batch fills its buffer. */

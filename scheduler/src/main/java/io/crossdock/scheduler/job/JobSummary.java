@@ -4,6 +4,7 @@ import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobState;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.system.InternalColumn;
+import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,23 @@ public record JobSummary(
         queueMs + earlier.queueMs,
         elapsedMs + Duration.between(earlier.submittedAt, submittedAt).toMillis(),
         counters.addCounters(earlier.counters),
+        roleId);
+  }
+
+  JobSummary withTruncatedError(int maxLength) {
+    return new JobSummary(
+        jobId,
+        name,
+        kind,
+        state,
+        userName,
+        sql,
+        error == null ? null : QueryException.truncateMessage(error, maxLength),
+        queueReason,
+        submittedAt,
+        queueMs,
+        elapsedMs,
+        counters,
         roleId);
   }
 

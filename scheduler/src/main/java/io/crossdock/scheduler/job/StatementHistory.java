@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 final class StatementHistory {
   private static final int MAX_ROW_COUNT = 5000;
+  private static final int MAX_ERROR_LENGTH = 2000;
 
   private final BoundedHistory<JobSummary> finishedRows =
       new BoundedHistory<>(MAX_ROW_COUNT, job -> job.state() != JobState.SUCCEEDED);
@@ -69,8 +70,9 @@ final class StatementHistory {
 
   private void addFinishedRow(Cancellation statement, JobSummary row) {
     stepTotals.remove(statement);
-    finishedRows.addEntry(row);
-    finishListener.accept(row);
+    JobSummary retained = row.withTruncatedError(MAX_ERROR_LENGTH);
+    finishedRows.addEntry(retained);
+    finishListener.accept(retained);
   }
 
   synchronized JobSummary addEarlierSteps(Cancellation statement, JobSummary job) {

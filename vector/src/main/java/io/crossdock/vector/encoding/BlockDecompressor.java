@@ -1,6 +1,7 @@
 package io.crossdock.vector.encoding;
 
 import io.crossdock.vector.encoding.BlockCompressor.Method;
+import io.crossdock.vector.memory.HeapSizes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -47,7 +48,8 @@ final class BlockDecompressor {
   }
 
   long getRetainedBytes() {
-    return block.getBytes().length + (long) values.length * Long.BYTES;
+    return HeapSizes.getArrayBytes(block.getBytes().length)
+        + HeapSizes.getArrayBytes((long) values.length * Long.BYTES);
   }
 
   /** Also makes room for that many {@link #values}. */

@@ -20,6 +20,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
+import io.crossdock.vector.memory.HeapSizes;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -144,8 +145,11 @@ public final class QueryResult implements StatementResult {
         RowBatch batch = current.pollBatch();
         if (batch != null && ++readerBatchCount > returnedBatchCount) {
           memory.setUsedBytes(
-              current.estimateBufferBytes()
-                  + batch.columns().stream().mapToLong(ColumnVector::getRetainedBytes).sum());
+              current.estimateHeapBytes()
+                  + batch.columns().stream()
+                      .mapToLong(ColumnVector::getRetainedBytes)
+                      .map(HeapSizes::getArrayBytes)
+                      .sum());
           returnedBatchCount++;
           return batch;
         }
