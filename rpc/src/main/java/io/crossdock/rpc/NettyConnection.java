@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -51,6 +52,7 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private volatile @Nullable Channel channel;
   private volatile @Nullable String closeReason;
   private volatile boolean authenticated;
+  private volatile boolean isRefused;
   private boolean isChangingEventLoop;
 
   /**
@@ -218,6 +220,14 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
     }
   }
 
+  void handleConnectFailure(Throwable cause) {
+    // A ConnectException has no error code, and also reports a prohibited or discarding route.
+    isRefused =
+        cause instanceof ConnectException
+            && String.valueOf(cause.getMessage()).contains("Connection refused");
+    close(String.valueOf(cause));
+  }
+
   private void releaseResources() {
     Channel currentChannel = channel;
     if (currentChannel != null && currentChannel.isOpen()) {
@@ -232,7 +242,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Connection {
   private RpcException createClosedException() {
     return new RpcException(
         Reason.CONNECTION_CLOSED,
-        "connection to %s is closed: %s".formatted(remoteAddress, closeReason));
+        "connection to %s is closed: %s".formatted(remoteAddress, closeReason),
+        isRefused);
   }
 
   @Override

@@ -219,7 +219,7 @@ public final class NettyTransport implements Transport {
         .connect(address)
         .addListener(result -> {
           if (!result.isSuccess()) {
-            connection.close(String.valueOf(result.cause()));
+            connection.handleConnectFailure(result.cause());
           }
         });
   }

@@ -10,10 +10,21 @@ public final class RpcException extends RuntimeException {
   }
 
   private final Reason reason;
+  private final boolean isConnectionRefused;
 
   public RpcException(Reason reason, String message) {
+    this(reason, message, false);
+  }
+
+  public RpcException(Reason reason, String message, boolean isConnectionRefused) {
     super(message);
+    this.isConnectionRefused = isConnectionRefused;
     this.reason = reason;
+  }
+
+  /** Returns whether the peer's host has answered that no process listens on the port. */
+  public boolean isConnectionRefused() {
+    return isConnectionRefused;
   }
 
   public Reason getReason() {

@@ -11,6 +11,8 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,6 +68,25 @@ class NettyTransportTest {
   private static RpcException.Reason getFailureReason(CompletableFuture<?> future) {
     return ((RpcException) Failures.unwrap(future.handle((_, failure) -> failure).join()))
         .getReason();
+  }
+
+  @Test
+  void reportsOnlyARefusalAsRefused() throws IOException {
+    NettyTransport client = startTransport("secret");
+    NettyTransport server = startTransport("other secret");
+    Supplier<RpcException> probe =
+        () ->
+            (RpcException)
+                Failures.unwrap(
+                    client
+                        .getConnection(server.getLocalAddress())
+                        .request(Lane.CONTROL, new Echo(1), Echo.class, TIMEOUT)
+                        .handle((_, failure) -> failure)
+                        .join());
+    assertThat(probe.get().isConnectionRefused()).isFalse();
+    server.close();
+    assertThat(Stream.generate(probe).limit(1000).anyMatch(RpcException::isConnectionRefused))
+        .isTrue();
   }
 
   @Test

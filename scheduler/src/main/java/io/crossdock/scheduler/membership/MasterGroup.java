@@ -298,7 +298,6 @@ public final class MasterGroup implements AutoCloseable {
   private void probePeers() {
     peers.forEach((name, peer) -> {
       peer.pinRetention.recordRound(isFenced(name));
-      long startNanos = System.nanoTime();
       if (peer.silentRounds.incrementAndGet() % MAX_SILENT_ROUNDS == 0) {
         // TCP may not notice for minutes that the other host has restarted.
         transport.disconnect(requireNonNull(knownAddresses.get(name)));
@@ -310,8 +309,7 @@ public final class MasterGroup implements AutoCloseable {
               MasterStatus.class,
               PROBE_INTERVAL.multipliedBy(MAX_SILENT_ROUNDS))
           .whenComplete((response, failure) -> {
-            peer.pinRetention.recordProbeResult(
-                failure != null && System.nanoTime() - startNanos < PROBE_INTERVAL.toNanos());
+            peer.pinRetention.recordProbeResult(failure);
             if (failure == null) {
               peer.status = response.message();
               peer.clearSuspicion();

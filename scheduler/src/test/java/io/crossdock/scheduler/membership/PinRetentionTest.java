@@ -2,16 +2,22 @@ package io.crossdock.scheduler.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.rpc.RpcException;
 import org.junit.jupiter.api.Test;
 
 class PinRetentionTest {
+  private static final RpcException REFUSAL =
+      new RpcException(RpcException.Reason.CONNECTION_CLOSED, "Connection refused", true);
+  private static final RpcException UNREACHABLE_ROUTE =
+      new RpcException(RpcException.Reason.CONNECTION_CLOSED, "Network is unreachable");
+
   private final PinRetention retention = new PinRetention();
 
   @Test
   void retainsThePinsOfASilentMasterForALimitedTime() {
     for (int round = 0; round < PinRetention.MAX_FENCED_ROUNDS; round++) {
       retention.recordRound(true);
-      retention.recordProbeResult(round % 20 == 0);
+      retention.recordProbeResult(round % 20 == 0 ? REFUSAL : UNREACHABLE_ROUTE);
       assertThat(retention.retainsPins()).isTrue();
     }
     retention.recordRound(true);
@@ -22,8 +28,8 @@ class PinRetentionTest {
 
   @Test
   void releasesThePinsOfAnEndedProcessOnceItIsFenced() {
-    for (int i = 0; i < PinRetention.MAX_IMMEDIATE_FAILURES; i++) {
-      retention.recordProbeResult(true);
+    for (int i = 0; i < PinRetention.MAX_REFUSALS; i++) {
+      retention.recordProbeResult(REFUSAL);
     }
     assertThat(retention.retainsPins()).isTrue();
     retention.recordRound(true);
