@@ -36,12 +36,15 @@ import org.jspecify.annotations.Nullable;
 final class MetadataStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final MetadataStore store;
+  private final StorageRepair repair;
   private final Consumer<Throwable> failureListener;
 
   /**
    * Passes failed writes, after which Ratis keeps the replica running, to {@code failureListener}.
    */
-  MetadataStateMachine(MetadataStore store, Consumer<Throwable> failureListener) {
+  MetadataStateMachine(
+      MetadataStore store, StorageRepair repair, Consumer<Throwable> failureListener) {
+    this.repair = repair;
     this.store = store;
     this.failureListener = failureListener;
   }
@@ -110,6 +113,7 @@ final class MetadataStateMachine extends BaseStateMachine {
   }
 
   private long writeSnapshot() throws IOException {
+    repair.checkConfigurationStored();
     TermIndex last = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     Path temporary = file.toPath().resolveSibling("partial-image");
@@ -118,8 +122,11 @@ final class MetadataStateMachine extends BaseStateMachine {
       RecordCodec.encodeTo(store.createImage(), output);
     }
     StorageSynchronizer.syncPath(temporary);
+    MD5Hash digest = MD5FileUtil.computeMd5ForFile(temporary.toFile());
+    // A snapshot without a digest is valid, unlike one with that of an earlier file of its name.
+    Files.deleteIfExists(StorageRepair.getDigestFile(file.toPath()));
     Files.move(temporary, file.toPath(), StandardCopyOption.ATOMIC_MOVE);
-    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
+    StorageRepair.writeDigest(file.toPath(), digest);
     // Ratis purges the log next, so the rename must be durable.
     StorageSynchronizer.syncPath(file.getParentFile().toPath());
     storage.updateLatestSnapshot(

@@ -87,6 +87,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final int MAX_COMMAND_BYTES = 8 << 20;
+  private static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf(MAX_COMMAND_BYTES + 65_536);
 
   /** Every master holds several copies of a change while it applies it. */
   private static final long MAX_CHANGE_BYTES =
@@ -99,6 +100,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private final RecoveryGuard guard = new RecoveryGuard();
   private final ReplicaGroup replicas;
   private final StorageSynchronizer storage;
+  private final StorageRepair repair;
   private final TransportServerRpc serverRpc;
   private final Map<String, BatchedRequest<ReadState>> peerStateRequests =
       new ConcurrentHashMap<>();
@@ -130,6 +132,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     replicas = new ReplicaGroup(config, transport, store, guard, witness);
     Path directory = config.dataDirectory().resolve("raft");
     storage = new StorageSynchronizer(directory);
+    repair = new StorageRepair(directory);
     serverRpc = new TransportServerRpc(transport, replicas, witness, guard, storage, diskProbe);
     if (config.masters().size() == 1
         && config.startupMode() == StartupMode.JOIN
@@ -165,6 +168,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private RaftServer startOrDiscardLog(RaftServer.Builder builder, Path directory)
       throws IOException {
     try {
+      repair.repairFiles(MAX_ENTRY_SIZE);
       return startServer(builder);
     } catch (IOException | RuntimeException e) {
       boolean isCorrupt =
@@ -176,7 +180,8 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
             "could not open the metadata log in %s: %s".formatted(directory, e.getMessage()), e);
       }
       Path corruptDirectory =
-          directory.resolveSibling("raft-corrupt-" + Instant.now().toEpochMilli());
+          directory.resolveSibling(
+              StorageRepair.CORRUPT_DIRECTORY_PREFIX + Instant.now().toEpochMilli());
       LOGGER.error(
           "The metadata log is corrupt. Moving it to {} and copying it from the other masters",
           corruptDirectory,
@@ -190,7 +195,8 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     RaftServer started =
         builder
             .setStateMachine(
-                new MetadataStateMachine(store, cause -> writeFailure.compareAndSet(null, cause)))
+                new MetadataStateMachine(
+                    store, repair, cause -> writeFailure.compareAndSet(null, cause)))
             .build();
     try {
       started.start();
@@ -227,8 +233,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
         properties, SizeInBytes.valueOf(2L * MAX_COMMAND_BYTES));
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
     RaftServerConfigKeys.Log.setPurgeGap(properties, snapshotInterval);
-    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
-        properties, SizeInBytes.valueOf(MAX_COMMAND_BYTES + 65_536));
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_ENTRY_SIZE);
     RaftServerConfigKeys.Log.setWriteBufferSize(
         properties, SizeInBytes.valueOf(MAX_COMMAND_BYTES + 131_072));
     return properties;

@@ -51,6 +51,16 @@ final class RecoveryGuard {
                 || Sets.difference(group, verifiedNames).size() <= group.size() / 2);
   }
 
+  /**
+   * Returns whether those of {@code peers} that have a log intersect every quorum. One of them then
+   * has each committed entry, which is not certain if several masters have lost their disks.
+   */
+  static boolean hasEnoughLogs(ReplicaStatus local, Map<String, ReplicaStatus> peers) {
+    Set<String> names = Maps.filterValues(peers, peer -> !peer.position().isEmpty()).keySet();
+    return findLatestVoters(local, peers.values()).groups().stream()
+        .allMatch(group -> Sets.difference(group, names).size() <= group.size() / 2);
+  }
+
   /** {@code upperBound} covers every term and entry that this master can have forgotten. */
   void open(LogPosition upperBound) {
     bound = upperBound;

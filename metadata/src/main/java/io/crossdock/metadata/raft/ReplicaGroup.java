@@ -85,6 +85,7 @@ public final class ReplicaGroup implements AutoCloseable {
   private volatile long startupCommitIndex;
   private volatile boolean isReportedRemoved;
   private volatile boolean isWitnessEnabled;
+  private volatile boolean isBoundComplete;
   private int comparisonCount;
 
   ReplicaGroup(
@@ -224,6 +225,7 @@ public final class ReplicaGroup implements AutoCloseable {
         peers.values().stream()
             .map(ReplicaStatus::position)
             .reduce(LogPosition.EMPTY, LogPosition::mergeWith);
+    isBoundComplete = RecoveryGuard.hasEnoughLogs(local, peers);
     if (RecoveryGuard.hasEnoughPeers(local, peers)) {
       return Optional.of(bound)
           .filter(_ ->
@@ -243,6 +245,11 @@ public final class ReplicaGroup implements AutoCloseable {
             restriction.matchesLog(local.position())
                 && peers.keySet().containsAll(restriction.partnerNames()))
         .map(restriction -> bound.mergeWith(restriction.position()));
+  }
+
+  /** Returns whether the bound of the open guard covers every entry that was ever committed. */
+  boolean isBoundComplete() {
+    return isBoundComplete;
   }
 
   /** Includes a master that is being added, which must not be excluded while it catches up. */

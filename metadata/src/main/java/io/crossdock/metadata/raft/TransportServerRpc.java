@@ -29,6 +29,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
@@ -83,7 +84,7 @@ final class TransportServerRpc implements RaftServerRpc {
             RequestVoteReplyProto vote = server.requestVote(request);
             syncVote(request);
             checkSender(request.getServerRequest());
-            yield vote;
+            yield replaceEmptyLastEntry(vote);
           }
           case APPEND_ENTRIES -> {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
@@ -203,6 +204,22 @@ final class TransportServerRpc implements RaftServerRpc {
           "the recovery guard withholds the vote in term " + request.getCandidateTerm());
     }
     return request;
+  }
+
+  /**
+   * Ratis ignores the vote of an empty log, without which two masters have no quorum. This master
+   * has voted as if it held the log of the guard's bound, so it reports that.
+   */
+  private RequestVoteReplyProto replaceEmptyLastEntry(RequestVoteReplyProto vote) {
+    if (vote.getLastEntry().getTerm() > 0 || !replicas.isBoundComplete()) {
+      return vote;
+    }
+    return vote.toBuilder()
+        .setLastEntry(
+            TermIndexProto.newBuilder()
+                .setTerm(guard.getBound().lastEntryTerm())
+                .setIndex(guard.getBound().lastEntryIndex()))
+        .build();
   }
 
   private void syncVote(RequestVoteRequestProto request) throws IOException {

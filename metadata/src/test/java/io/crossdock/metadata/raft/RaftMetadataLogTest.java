@@ -26,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -208,6 +209,111 @@ class RaftMetadataLogTest {
 
     startMaster("c", StartupMode.JOIN);
     assertThat(readCounter("c")).isEqualTo(80);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft-meta", "raft-meta.conf", "snapshot.*md5"})
+  void filesThatAFullDiskHasEmptiedAreRestoredOnAllMasters(String namePattern) throws IOException {
+    incrementCounter("a", 40);
+    NAMES.forEach(this::readCounter);
+    stopCluster();
+    for (String name : NAMES) {
+      truncateFiles(name, namePattern);
+      startMaster(name, StartupMode.JOIN);
+      assertThat(directory.resolve(name).toFile().list())
+          .noneMatch(file -> file.contains("corrupt"));
+    }
+    incrementCounter("b", 1);
+    NAMES.forEach(name -> assertThat(readCounter(name)).isEqualTo(41));
+  }
+
+  @Test
+  void singleMasterWithoutItsTermContinuesAfterTheTermOfItsLog() throws IOException {
+    stopCluster();
+    addresses.clear();
+    addresses.putAll(TestConfigs.allocateAddresses(List.of("single")));
+    for (int startCount = 1; startCount <= 3; startCount++) {
+      startMaster("single", startCount == 1 ? StartupMode.CREATE_CLUSTER : StartupMode.JOIN);
+      incrementCounter("single", 1);
+      assertThat(readCounter("single")).isEqualTo(startCount);
+      assertThat(logs.get("single").getReplicas().getLocalStatus().position().lastEntryTerm())
+          .isGreaterThanOrEqualTo(startCount);
+      stopMaster("single");
+      truncateFiles("single", "raft-meta");
+    }
+  }
+
+  @Test
+  void logsThatWereDiscardedForAnEmptyDigestAreUsedAgain() throws IOException {
+    incrementCounter("a", 40);
+    NAMES.forEach(this::readCounter);
+    stopCluster();
+    for (String name : NAMES) {
+      truncateFiles(name, "snapshot.*md5");
+      Files.move(directory.resolve(name, "raft"), directory.resolve(name, "raft-corrupt-1"));
+      Files.createDirectories(getGroupDirectory(name).resolve("current"));
+      startMaster(name, StartupMode.JOIN);
+    }
+    NAMES.forEach(name -> assertThat(readCounter(name)).isEqualTo(40));
+  }
+
+  @Test
+  void logIsNotPurgedWhileItsConfigurationIsNotStored() throws IOException {
+    String follower = selectFollower();
+    // An election would write the file again.
+    waitUntil(() -> {
+      incrementCounter(selectOtherMaster(follower), 1);
+      if (logs.get(follower).findFailure().isPresent()) {
+        return true;
+      }
+      listFiles(follower, "current", "raft-meta.conf").forEach(RaftMetadataLogTest::truncateFile);
+      return false;
+    });
+    assertThat(logs.get(follower).findFailure().orElseThrow())
+        .hasMessageContaining("raft-meta.conf");
+  }
+
+  @Test
+  void emptyMasterOfTwoCatchesUp() throws IOException {
+    stopCluster();
+    addresses.clear();
+    addresses.putAll(TestConfigs.allocateAddresses(List.of("x", "y")));
+    startMaster("x", StartupMode.CREATE_CLUSTER);
+    startMaster("y", StartupMode.CREATE_CLUSTER);
+    incrementCounter("x", 5);
+    stopCluster();
+    MoreFiles.deleteRecursively(directory.resolve("y"), RecursiveDeleteOption.ALLOW_INSECURE);
+    startMaster("x", StartupMode.JOIN);
+    startMaster("y", StartupMode.JOIN);
+    assertThat(readCounter("y")).isEqualTo(5);
+  }
+
+  @Test
+  void twoEmptyMastersOfThreeElectNoLeader() throws Exception {
+    incrementCounter("a", 5);
+    stopCluster();
+    for (String name : List.of("b", "c")) {
+      MoreFiles.deleteRecursively(directory.resolve(name), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    for (String name : NAMES) {
+      startMaster(name, StartupMode.JOIN);
+    }
+    checkExcluded("a");
+  }
+
+  private void truncateFiles(String masterName, String namePattern) {
+    List<File> files = new ArrayList<>(listFiles(masterName, "current", namePattern));
+    files.addAll(listFiles(masterName, "sm", namePattern));
+    assertThat(files).isNotEmpty();
+    files.forEach(RaftMetadataLogTest::truncateFile);
+  }
+
+  private static void truncateFile(File file) {
+    try {
+      Files.write(file.toPath(), new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test
