@@ -3,7 +3,6 @@ package io.crossdock.metastore.garbage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import com.google.common.primitives.Longs;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
@@ -56,6 +55,7 @@ public final class GarbageCollector implements AutoCloseable {
   /** An attempt at a stored entry reads its blob, so a pinned one is not tried in every round. */
   static final int STORED_ENTRY_RETRY_ROUNDS = 10;
 
+  private static final int EARLY_RETRY_ROUNDS = 30;
   private static final int ROUNDS_PER_WARNING = 60;
   private static final int THREADS_PER_KIND = 8;
 
@@ -90,6 +90,7 @@ public final class GarbageCollector implements AutoCloseable {
   private final PeriodicTask task = new PeriodicTask();
   private final Map<Kind, ExecutorService> executors;
   private final Map<String, Deletion> deletions = new HashMap<>();
+  private final Map<String, CompletableFuture<Optional<Garbage>>> earlyAttempts = new HashMap<>();
 
   /** The keys of the entries that wait for a retry, in the order of their last failure. */
   private final SequencedSet<String> failedKeys = new LinkedHashSet<>();
@@ -177,11 +178,8 @@ public final class GarbageCollector implements AutoCloseable {
     List<PinnedFiles> localPins =
         snapshot.list(MasterRegistration.KEYSPACE).keySet().stream().map(pinsByMaster).toList();
     long releasedIndex = localPins.stream().mapToLong(PinnedFiles::oldestIndex).min().orElse(0);
-    long oldestIndex =
-        Longs.min(
-            releasedIndex,
-            ReaderLeases.getOldestIndex(snapshot),
-            PackExpiry.getUnpackedIndex(snapshot));
+    long unreadIndex = Math.min(releasedIndex, ReaderLeases.getOldestIndex(snapshot));
+    long oldestIndex = Math.min(unreadIndex, PackExpiry.getUnpackedIndex(snapshot));
     if (oldestIndex == PinnedFiles.ALL.oldestIndex()) {
       // The versions of a master whose status is unknown must not count as released.
       return;
@@ -191,10 +189,12 @@ public final class GarbageCollector implements AutoCloseable {
     packs.runRound(snapshot, releasedIndex, versions, deletionGuard);
     SortedMap<String, Garbage> entries = snapshot.list(Garbage.KEYSPACE);
     deletions.keySet().retainAll(entries.keySet());
+    earlyAttempts.keySet().retainAll(entries.keySet());
+    long deletableIndex = packs.hasFailedGroup() ? unreadIndex : oldestIndex;
     long newestIndex =
         entries.keySet().stream()
             .mapToLong(key -> snapshot.getVersion(Garbage.KEYSPACE.name(), key))
-            .filter(index -> index <= oldestIndex)
+            .filter(index -> index <= deletableIndex)
             .max()
             .orElse(0);
     if (!deletionGuard.test(newestIndex)) {
@@ -203,13 +203,16 @@ public final class GarbageCollector implements AutoCloseable {
     scheduleRetries();
     Map<String, Optional<Garbage>> updates = new HashMap<>();
     entries.forEach((key, garbage) -> {
-      if (snapshot.getVersion(Garbage.KEYSPACE.name(), key) <= oldestIndex) {
+      long index = snapshot.getVersion(Garbage.KEYSPACE.name(), key);
+      if (index <= oldestIndex) {
         Optional<Garbage> remainder =
             advanceDeletion(
                 key, deletions.computeIfAbsent(key, _ -> new Deletion(versions)), garbage);
         if (!remainder.equals(Optional.of(garbage))) {
           updates.put(key, remainder);
         }
+      } else if (index <= deletableIndex) {
+        deleteBeforeUnpacking(key, garbage, versions);
       }
     });
     if (!updates.isEmpty()) {
@@ -218,6 +221,30 @@ public final class GarbageCollector implements AutoCloseable {
               remainder.ifPresentOrElse(
                   garbage -> transaction.put(Garbage.KEYSPACE, key, garbage),
                   () -> transaction.remove(Garbage.KEYSPACE, key))));
+    }
+  }
+
+  /**
+   * Frees the space that the unpacking may lack. The entry stays for its regular deletion, because
+   * the unpacking can create more of its files.
+   */
+  private void deleteBeforeUnpacking(String key, Garbage garbage, List<Version> versions) {
+    if (garbage.storedLocation() != null && !garbage.directories().isEmpty()) {
+      // Its blob can be inside the directory, and the regular deletion needs it.
+      return;
+    }
+    CompletableFuture<Optional<Garbage>> last = earlyAttempts.get(key);
+    boolean isIncomplete =
+        last != null
+            && last.isDone()
+            && (last.isCompletedExceptionally() || last.join().isPresent());
+    if (last == null || (isIncomplete && round % EARLY_RETRY_ROUNDS == 0)) {
+      earlyAttempts.put(
+          key,
+          startAttempt(
+              new GarbageDeleter(blobStore, versions, deletionListener),
+              garbage,
+              /* isLastPass= */ false));
     }
   }
 

@@ -47,6 +47,7 @@ final class PackExpiry {
     long requiredIndex;
 
     @Nullable CompletableFuture<Boolean> attempt;
+    boolean hasFailed;
   }
 
   private final MetadataLog log;
@@ -67,6 +68,11 @@ final class PackExpiry {
         .mapToLong(key -> snapshot.getVersion(PackGroup.KEYSPACE.name(), key) - 1)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns whether a group that remains has failed to unpack, as in a full warehouse. */
+  boolean hasFailedGroup() {
+    return progressByDirectory.values().stream().anyMatch(progress -> progress.hasFailed);
   }
 
   /**
@@ -90,6 +96,7 @@ final class PackExpiry {
         progress.requiredIndex = snapshot.getIndex();
       }
       boolean isIdle = progress.attempt == null || progress.attempt.isDone();
+      progress.hasFailed |= progress.attempt != null && !progress.attempt.getNow(true);
       if (progress.attempt != null && progress.attempt.getNow(false)) {
         unpacked.add(directory);
       } else if (isIdle

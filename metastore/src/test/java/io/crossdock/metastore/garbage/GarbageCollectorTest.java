@@ -103,6 +103,44 @@ class GarbageCollectorTest {
   }
 
   @Test
+  void freesSpaceWhileTheUnpackingFailsAndRepeatsTheDeletionAfterwards() throws IOException {
+    Path droppedFile = createFile("dropped/a");
+    PackingBlobStore store = new PackingBlobStore(blobStore);
+    String liveFile;
+    try (FilePack pack = store.openPack(directory + "/packs/job-1/0")) {
+      liveFile = pack.resolveDirectory(directory + "/table/data") + "/live";
+      store.writeAll(liveFile, new byte[] {1});
+      store.writeAll(pack.resolveDirectory(directory + "/dropped/data") + "/b", new byte[] {2});
+      pack.commit();
+    }
+    log.update(transaction ->
+        transaction.put(PackGroup.KEYSPACE, directory + "/packs/job-1", new PackGroup(List.of())));
+    log.update(transaction -> Garbage.addDirectory(transaction, directory + "/dropped"));
+    BlobStore fullStore =
+        Reflection.newProxy(
+            BlobStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("writeAll") && Files.exists(droppedFile)) {
+                throw new IOException("No space left on device");
+              }
+              return method.invoke(blobStore, arguments);
+            });
+    try (GarbageCollector fullCollector =
+        new GarbageCollector(
+            log,
+            fullStore,
+            tables,
+            _ -> pins.getPinnedFiles(),
+            MoreExecutors::newDirectExecutorService)) {
+      IntStream.range(0, 2 * PackExpiry.RETAINED_ROUNDS).forEach(_ -> fullCollector.runRound());
+    }
+    assertThat(blobStore.list(directory.toString()))
+        .extracting(BlobInfo::location)
+        .containsExactly(liveFile);
+    assertThat(log.readSnapshot().list(Garbage.KEYSPACE)).isEmpty();
+  }
+
+  @Test
   void keepsFilesWhileAPinPrecedesTheirRemoval() throws IOException {
     Path file = createFile("table/a");
     try (SnapshotPins.Pin pin = pins.acquirePin()) {
