@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -78,6 +79,20 @@ class PlanningCancellationTest {
                 Collectors.joining(
                     ", ", "WITH s0 AS (SELECT id AS r FROM parcels), ", " SELECT r FROM s40")),
         "54001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sum(id)", "(SELECT sum(id) FROM parcels)"})
+  void exponentialRepetitionOfABoundArgumentIsRefused(String argument) {
+    runSql(
+        session,
+        "CREATE OR REPLACE FUNCTION add_fee(x bigint) RETURNS bigint RETURN CASE WHEN x < 100 THEN x + 1 ELSE x END");
+    IntFunction<String> buildQuery =
+        depth ->
+            "SELECT %s%s%s FROM parcels LIMIT 1"
+                .formatted("add_fee(".repeat(depth), argument, ")".repeat(depth));
+    assertThat(runSql(session, buildQuery.apply(7))).containsExactly("62");
+    assertSqlState(session, buildQuery.apply(22), "54001");
   }
 
   @Test

@@ -26,6 +26,9 @@ final class FunctionExpander {
   private static final int MAX_DEPTH = 16;
   private static final int MAX_NODE_COUNT = 10_000;
 
+  /** A bound argument is converted once, but the planner visits it for each of its references. */
+  private static final int MAX_VISITED_NODE_COUNT = 100_000;
+
   private final Function<QualifiedName, Optional<RelationResolver.ResolvedFunction>> functionFinder;
 
   FunctionExpander(
@@ -71,7 +74,36 @@ final class FunctionExpander {
           SqlState.STATEMENT_TOO_COMPLEX,
           "a call of %s expands to more than %d nodes".formatted(name, MAX_NODE_COUNT));
     }
+    if (countVisitedNodes(expansion, Map.of()) > MAX_VISITED_NODE_COUNT) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "a call of %s expands to more than %d nodes with the repetitions of its aggregates and subqueries"
+              .formatted(name, MAX_VISITED_NODE_COUNT));
+    }
     return expansion;
+  }
+
+  /** An aggregate or subquery becomes one column. Counts at most one node above the limit. */
+  private static int countVisitedNodes(SqlNode node, Map<Construct, Integer> countsByArgument) {
+    if (!(node instanceof ConstructCall call) || requiresBinding(call.getConstruct())) {
+      return 1;
+    }
+    List<SqlNode> operands = call.getOperandList();
+    if (call.getConstruct() instanceof Construct.ArgumentBinding binding) {
+      Map<Construct, Integer> bodyCounts = new HashMap<>(countsByArgument);
+      bodyCounts.put(binding.reference(), countVisitedNodes(operands.getFirst(), countsByArgument));
+      return countVisitedNodes(operands.getLast(), bodyCounts);
+    }
+    int nodeCount =
+        call.getConstruct() instanceof Construct.BoundArgument argument
+            ? countsByArgument.getOrDefault(argument, 1)
+            : 1;
+    for (SqlNode operand : operands) {
+      nodeCount =
+          Math.min(
+              nodeCount + countVisitedNodes(operand, countsByArgument), MAX_VISITED_NODE_COUNT + 1);
+    }
+    return nodeCount;
   }
 
   private SqlNode expandBody(
