@@ -6,9 +6,9 @@ import io.crossdock.rpc.RpcException;
 import org.junit.jupiter.api.Test;
 
 class PinRetentionTest {
-  private static final RpcException REFUSAL =
+  private final RpcException refusal =
       new RpcException(RpcException.Reason.CONNECTION_CLOSED, "Connection refused", true);
-  private static final RpcException UNREACHABLE_ROUTE =
+  private final RpcException unreachableRoute =
       new RpcException(RpcException.Reason.CONNECTION_CLOSED, "Network is unreachable");
 
   private final PinRetention retention = new PinRetention();
@@ -17,7 +17,7 @@ class PinRetentionTest {
   void retainsThePinsOfASilentMasterForALimitedTime() {
     for (int round = 0; round < PinRetention.MAX_FENCED_ROUNDS; round++) {
       retention.recordRound(true);
-      retention.recordProbeResult(round % 20 == 0 ? REFUSAL : UNREACHABLE_ROUTE);
+      retention.recordProbeResult(round % 20 == 0 ? refusal : unreachableRoute);
       assertThat(retention.retainsPins()).isTrue();
     }
     retention.recordRound(true);
@@ -29,7 +29,7 @@ class PinRetentionTest {
   @Test
   void releasesThePinsOfAnEndedProcessOnceItIsFenced() {
     for (int i = 0; i < PinRetention.MAX_REFUSALS; i++) {
-      retention.recordProbeResult(REFUSAL);
+      retention.recordProbeResult(refusal);
     }
     assertThat(retention.retainsPins()).isTrue();
     retention.recordRound(true);
