@@ -12,5 +12,8 @@ would show other engines a state that was never committed. Each further write of
 its files again; that was not measured. Appends around a compaction of older files stay separate snapshots, because readers of
 appends skip an overwrite. A history that already has a gap keeps it.
 
+The first version stopped at the first ancestor with a restore point. After a rollback to a snapshot whose restore point then
+expired, it added that snapshot's files again, and a later expiry deleted them. It now compares sequence numbers.
+
 **Test.** `ExternalCommitTest.transactionAddsOneSnapshotForIncrementalReaders` and
 `TableHistoryTest.transactionsAddOneSnapshotEachAndKeepTheirFiles`.

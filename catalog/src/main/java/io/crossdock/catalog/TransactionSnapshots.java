@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
@@ -90,11 +91,17 @@ final class TransactionSnapshots {
    */
   private static List<Snapshot> listUncommittedSnapshots(
       StagedTable staged, List<RestorePoint> restorePoints) {
-    Set<Long> committedIds =
-        restorePoints.stream().map(RestorePoint::storedSnapshotId).collect(Collectors.toSet());
+    // The target of a rollback can have lost its restore point, but later ones share its files.
+    long lastCommittedNumber =
+        restorePoints.stream()
+            .flatMap(
+                point -> Stream.ofNullable(staged.current().snapshot(point.storedSnapshotId())))
+            .mapToLong(Snapshot::sequenceNumber)
+            .max()
+            .orElse(-1);
     return Streams.stream(SnapshotUtil.currentAncestors(staged.getTable()))
         .takeWhile(snapshot ->
-            !committedIds.contains(snapshot.snapshotId())
+            snapshot.sequenceNumber() > lastCommittedNumber
                 && staged.ownsFile(snapshot.manifestListLocation())
                 && !snapshot.summary().containsKey(SnapshotSummary.ADDED_DELETE_FILES_PROP))
         .toList()

@@ -161,6 +161,27 @@ class TableHistoryTest {
   }
 
   @Test
+  void transactionKeepsTheFilesOfARollbackTargetWhoseRestorePointExpires() throws IOException {
+    commitEdit(new TableEdit.SetOptions(Map.of("snapshot_retention", "1 hour")));
+    commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
+    String firstFile = liveFiles.first();
+    for (int i = 0; i < 2; i++) {
+      commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
+    }
+    RestorePoint target = listVersions().getFirst();
+    commitEdit(new TableEdit.RollBack(target, false));
+    for (TableEdit edit :
+        List.of(
+            new TableEdit.ExpireSnapshots(TableHistory.getEnd(target)),
+            new TableEdit.WriteFiles(createChange(List.of(), false)))) {
+      commitVersion(store.prepareEdit(location, edit, false));
+    }
+    commitEdit(new TableEdit.ExpireSnapshots(Instant.MAX));
+
+    assertThat(undeletedDataFiles).contains(firstFile);
+  }
+
+  @Test
   void keepsTheVersionBeforeAnOverwriteThroughManyAppendsAndStreamCommits() throws IOException {
     for (int i = 0; i < 3; i++) {
       commitEdit(new TableEdit.WriteFiles(createChange(List.of(), false)));
