@@ -219,16 +219,18 @@ final class KeyedJoin extends BufferedOperator {
       long[] weights = source.getWeights();
       long[] otherWeights = other.loadedRows.getWeights();
       for (int i = 0; side.emitsAlone() && i < count; i++) {
-        matchCounts[probeRows[i]] += otherWeights[otherRows[i]];
+        matchCounts[probeRows[i]] =
+            Weights.addWeights(matchCounts[probeRows[i]], otherWeights[otherRows[i]]);
       }
       for (int i = 0; changesOtherCounts && i < count; i++) {
-        addedCounts[otherRows[i]] += weights[probeRows[i]];
+        addedCounts[otherRows[i]] =
+            Weights.addWeights(addedCounts[otherRows[i]], weights[probeRows[i]]);
       }
       if (isChange && emitsPairs) {
         outputWeights.reset(count);
         long[] products = outputWeights.getValues();
         for (int i = 0; i < count; i++) {
-          products[i] = weights[probeRows[i]] * otherWeights[otherRows[i]];
+          products[i] = Weights.multiplyWeights(weights[probeRows[i]], otherWeights[otherRows[i]]);
         }
         addOutput(
             outputColumns.selectColumns(
@@ -239,7 +241,9 @@ final class KeyedJoin extends BufferedOperator {
     @Override
     public void onError(int probeRow, int otherRow, String values, String reason) {
       if (isChange) {
-        long weight = source.getWeights()[probeRow] * other.loadedRows.getWeights()[otherRow];
+        long weight =
+            Weights.multiplyWeights(
+                source.getWeights()[probeRow], other.loadedRows.getWeights()[otherRow]);
         context.sink().addRowError(values, reason, weight);
       }
     }
@@ -252,7 +256,9 @@ final class KeyedJoin extends BufferedOperator {
       addAloneSteps(
           other,
           other.loadedRows,
-          row -> other.countAlone(counts[row] + addedCounts[row]) - other.countAlone(counts[row]));
+          row ->
+              other.countAlone(Weights.addWeights(counts[row], addedCounts[row]))
+                  - other.countAlone(counts[row]));
     }
   }
 }

@@ -347,7 +347,7 @@ final class WeightedRows {
       if (match == count) {
         rows[count++] = row;
       } else {
-        weights[rows[match]] += weights[row];
+        weights[rows[match]] = Weights.addWeights(weights[rows[match]], weights[row]);
         weights[row] = 0;
       }
       if (weights[rows[match]] == 0) {

@@ -115,6 +115,20 @@ class LargeKeyTest {
   }
 
   @Test
+  void failsIfARowCountOverflows(@TempDir Path directory) throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(0))) {
+      job.createOutput(
+          "combinations",
+          "SELECT count(*) FROM stored a JOIN stored b USING (k) JOIN stored c USING (k)",
+          SimulatedJob.VIEW);
+      List<Object> copies = TestRows.createRow(0L, 1L, "", 1L, 0.0, 1L << 22);
+      assertThatThrownBy(() ->
+              job.commitStep(Map.of("stored", List.of(copies)), new SimulatedOutput.StepTime(0, 0)))
+          .hasMessageContaining("more than " + Long.MAX_VALUE + " times");
+    }
+  }
+
+  @Test
   void failureRemovesOnlyItsSession(@TempDir Path directory) throws IOException {
     String sql =
         "SELECT window_start, count(DISTINCT 600 / %s) FROM TABLE(SESSION(TABLE x, DESCRIPTOR(ts), INTERVAL '1' SECOND)) GROUP BY 1";
