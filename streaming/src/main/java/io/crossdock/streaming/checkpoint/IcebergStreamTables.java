@@ -264,6 +264,14 @@ public final class IcebergStreamTables implements StreamTables {
         : filter.mapChildren(IcebergStreamTables::hideCharColumns);
   }
 
+  /** The plan pads a CHAR to the length of {@code expected}. */
+  private static boolean hasOtherCharLength(TableColumn column, TableColumn expected) {
+    return expected.type().containsType(DataType::isChar)
+        && expected.modifier() != null
+        && column.modifier() != null
+        && column.modifier().value() != expected.modifier().value();
+  }
+
   /**
    * Matches by name, because a table that was replaced has new field ids. A plan of the first
    * release has json for jsonb, and one of 20858241 or earlier has CHAR for BPCHAR. Each reads the
@@ -273,6 +281,7 @@ public final class IcebergStreamTables implements StreamTables {
       String outputId, String tableName, List<TableColumn> tableColumns, TableColumn expected) {
     return tableColumns.stream()
         .filter(column -> column.name().equals(expected.name()))
+        .filter(column -> !hasOtherCharLength(column, expected))
         .flatMap(column -> Stream.of(column, replaceType(column, DataType.JSONB, DataType.JSON)))
         .flatMap(column ->
             expected.type().containsType(DataType::isChar)
@@ -283,7 +292,11 @@ public final class IcebergStreamTables implements StreamTables {
         .orElseThrow(() ->
             new OutputFailedException(
                 outputId,
-                "the joined table %s no longer has the column %s of type %s"
-                    .formatted(tableName, expected.name(), expected.type())));
+                "the joined table %s no longer has the column %s of type %s%s"
+                    .formatted(
+                        tableName,
+                        expected.name(),
+                        expected.type(),
+                        expected.type().containsType(DataType::isChar) ? " and its length" : "")));
   }
 }
