@@ -5,6 +5,7 @@ import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.UncommittedRewrite;
+import io.crossdock.metastore.stream.ViewCursor;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StageHead;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The outputs that run one long step beside the checkpoints of an epoch: after a rescale, an
@@ -69,6 +71,8 @@ final class StateRewrites {
         outputs.stream()
             .filter(output ->
                 !joinsTablesInKeyedTask(output.spec().plan())
+                    && (!mustChangeWithOthers(snapshot, output, outputs)
+                        || scanBytes.applyAsLong(output) == 0)
                     && (needsLargeRewrite(snapshot, output)
                         || scanBytes.applyAsLong(output) > MAX_CHECKPOINT_SCAN_BYTES))
             .map(StreamOutput::getId)
@@ -84,6 +88,28 @@ final class StateRewrites {
                         .get(StreamCatalog.REWRITES, outputId)
                         .map(aborted -> aborted.abortCount() + 1)
                         .orElse(0)));
+  }
+
+  /**
+   * A rewrite commits alone, and reads the views as they were at the epoch's start. So after its
+   * first scan, a view takes its changes in the checkpoint of its readers, and a reader takes those
+   * of a table in the checkpoint of its views.
+   */
+  private static boolean mustChangeWithOthers(
+      MetadataSnapshot snapshot, StreamOutput output, List<StreamOutput> outputs) {
+    StreamPlan plan = output.spec().plan();
+    List<String> tableInputIds =
+        plan.listStages(StageHead.TableChanges.class).stream()
+            .map(ViewCursor::getTableInputId)
+            .toList();
+    boolean isFirstScan =
+        Stream.concat(tableInputIds.stream(), plan.listViewIds().stream())
+            .flatMap(inputId -> ViewCursor.findCursor(snapshot, output.getId(), inputId).stream())
+            .allMatch(cursor -> cursor.metadataLocation() == null);
+    return !isFirstScan
+        && ((!tableInputIds.isEmpty() && !plan.listViewIds().isEmpty())
+            || outputs.stream()
+                .anyMatch(reader -> reader.spec().plan().listViewIds().contains(output.getId())));
   }
 
   /** The snapshots of joined tables are bound and pinned for one checkpoint interval. */
