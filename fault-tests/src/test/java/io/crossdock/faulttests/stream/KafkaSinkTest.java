@@ -131,6 +131,31 @@ class KafkaSinkTest {
   }
 
   @Test
+  void givesEqualUpsertKeysTheSameText() throws Exception {
+    fixture.createSource(
+        "tariffs", 1, "v INTEGER, n NUMERIC, d DOUBLE PRECISION, i INTERVAL, j JSONB");
+    SinkTopic topic = new SinkTopic(fixture, "latest_tariffs", 1);
+    fixture.executeSql(
+        topic.formatCreateSink(
+            "SELECT DISTINCT ON (n) n, d, i, j, ARRAY[d] AS a, v FROM tariffs ORDER BY n, v DESC",
+            "envelope = 'upsert'",
+            "key = 'n, d, i, j, a'"));
+    for (String fields :
+        List.of(
+            "'v': 1, 'n': 7, 'd': 0, 'i': '1 day', 'j': {'1.0': [10, 0.05]}",
+            "'v': 2, 'n': 7.0, 'd': -0.0, 'i': '24 hours', 'j': {'1.0': [10.0, 0.0500]}")) {
+      fixture.sendEvents("tariffs", 0, "{'ts': '2026-01-01', %s}".formatted(fields));
+      fixture.waitUntilCommitted("latest_tariffs");
+    }
+    assertThat(topic.readRecords())
+        .hasSize(2)
+        .allMatch(record -> record.value() != null)
+        .extracting(record -> record.key().replace('"', '\''))
+        .containsOnly("{'n':7,'d':0,'i':'1 day','j':{'1.0': [10, 0.05]},'a':[0]}");
+    fixture.executeSql("DROP SOURCE tariffs CASCADE");
+  }
+
+  @Test
   void refusesInvalidStatements() throws Exception {
     fixture.createSource("checked", 1, "v INTEGER");
     SinkTopic topic = new SinkTopic(fixture, "refused", 1);

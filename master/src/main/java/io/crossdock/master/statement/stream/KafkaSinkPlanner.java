@@ -91,7 +91,10 @@ final class KafkaSinkPlanner {
     Expression key =
         keyNames.isEmpty()
             ? Expression.Literal.ofNull(DataType.TEXT)
-            : encodeObject(findKeyColumns(query));
+            : encodeObject(
+                Maps.transformValues(
+                    findKeyColumns(query),
+                    column -> isUpsert ? UpsertKeys.normalizeKey(column) : column));
     return new PlanNode.Project(
         query.root(),
         List.of(
@@ -148,7 +151,7 @@ final class KafkaSinkPlanner {
     return keyColumns;
   }
 
-  private static Expression encodeObject(Map<String, Column> columns) {
+  private static Expression encodeObject(Map<String, ? extends Expression> columns) {
     DataType type =
         DataType.ofRow(
             columns.entrySet().stream()
@@ -156,7 +159,7 @@ final class KafkaSinkPlanner {
                 .toList());
     Expression row =
         new Expression.Cast(
-            FunctionRegistry.createCall("row", List.copyOf(columns.values())), type);
+            FunctionRegistry.createCall("row", List.<Expression>copyOf(columns.values())), type);
     return new Expression.Cast(FunctionRegistry.createCall("to_json", List.of(row)), DataType.TEXT);
   }
 
