@@ -168,6 +168,32 @@ class TableViewTest {
         () -> fixture.executeAsRole("analyst", "TABLE people_errors"), "42501", "the error table");
   }
 
+  @Test
+  void failsIfTheLengthOfACharChanges() throws Exception {
+    fixture.executeSql(
+        "CREATE TABLE codes AS SELECT 'KI'::char(3) AS code",
+        "CREATE MATERIALIZED VIEW records AS SELECT concat(code, '|') FROM codes",
+        "CREATE OR REPLACE TABLE codes AS SELECT 'HH'::char(3) AS code",
+        "REFRESH MATERIALIZED VIEW records",
+        "CREATE OR REPLACE TABLE codes AS SELECT 'UL'::char(5) AS code");
+    assertThat(fixture.waitForFailure("records")).contains("code", "length");
+    fixture.assertRows("TABLE records", "HH |");
+  }
+
+  @Test
+  void anEventThatFailsInOneScanHasNoEffectInAnother() throws Exception {
+    fixture.createSource("divisors", 1, "v INTEGER");
+    fixture.sendValues("divisors", 0, 2, 5, 3);
+    fixture.executeSql(
+        """
+        CREATE MATERIALIZED VIEW both_quotients AS SELECT 10 / v FROM divisors
+        UNION ALL SELECT v FROM divisors UNION ALL SELECT 30 / (v - 5) FROM divisors\
+        """);
+    fixture.waitUntilCommitted("both_quotients");
+    fixture.waitForRows("TABLE both_quotients", "5", "2", "-10", "3", "3", "-15");
+    fixture.waitForRows("SELECT \"offset\" FROM both_quotients_errors", "0", "2");
+  }
+
   private void createView(String name, String query) throws Exception {
     fixture.executeSql("CREATE MATERIALIZED VIEW %s AS %s".formatted(name, query));
     queries.put(name, query);

@@ -19,16 +19,47 @@ import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.RowBatch;
+import io.crossdock.vector.RowSelector;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** What a source task does with the events of one source for one output. Not thread-safe. */
 final class EventPipeline implements AutoCloseable {
   /** A stage that reads the source columns {@code columnNames}. */
-  private record Scan(List<String> columnNames, StagePipeline pipeline) {}
+  private record Scan(List<String> columnNames, StagePipeline pipeline) {
+    RowBatch selectColumns(SharedReader.Events events) {
+      return events
+          .rows()
+          .selectColumns(columnNames.stream().mapToInt(events.columnNames()::indexOf).toArray());
+    }
+
+    /** Processes the rows from {@code firstRow} on that are not among {@code failedRows}. */
+    void addRemainingRows(
+        SharedReader.Events events,
+        int firstRow,
+        BitSet failedRows,
+        StagePipeline.ErrorHandler errorHandler) {
+      RowBatch rows = selectColumns(events);
+      if (failedRows.isEmpty()) {
+        pipeline.addRows(rows, firstRow, errorHandler);
+        return;
+      }
+      int[] remainingRows =
+          IntStream.range(firstRow, rows.rowCount()).filter(row -> !failedRows.get(row)).toArray();
+      RowSelector selector =
+          new RowSelector(rows.columns().stream().map(ColumnVector::getType).toList());
+      pipeline.addRows(
+          selector.selectRows(rows, remainingRows, remainingRows.length),
+          0,
+          (row, reason) -> errorHandler.onError(remainingRows[row], reason));
+    }
+  }
 
   private final String outputId;
   private final String sourceId;
@@ -183,10 +214,12 @@ final class EventPipeline implements AutoCloseable {
             errors.addEventError(source, events.chunk(), events.recordIndexes()[row], reason);
           }
         };
+    // An event that fails in one scan must have no effect in the others.
+    for (Scan scan : scans.subList(1, scans.size())) {
+      scan.pipeline().findFailedRows(scan.selectColumns(events), firstRow, errorHandler);
+    }
     for (Scan scan : scans) {
-      int[] columnIndexes =
-          scan.columnNames().stream().mapToInt(events.columnNames()::indexOf).toArray();
-      scan.pipeline().addRows(events.rows().selectColumns(columnIndexes), firstRow, errorHandler);
+      scan.addRemainingRows(events, firstRow, failedRows, errorHandler);
     }
     stages.addFlushSteps(steps);
   }

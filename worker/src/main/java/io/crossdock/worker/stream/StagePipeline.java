@@ -171,7 +171,15 @@ final class StagePipeline implements AutoCloseable {
 
   /** Processes the rows from {@code firstRow} on. {@link #addFlushSteps} must follow. */
   void addRows(RowBatch rows, int firstRow, ErrorHandler errorHandler) {
-    RowRouter router = new RowRouter(errorHandler);
+    routeRows(rows, firstRow, new RowRouter(errorHandler, /* isDryRun= */ false));
+  }
+
+  /** Reports the rows for which {@link #addRows} would fail, and has no other effect. */
+  void findFailedRows(RowBatch rows, int firstRow, ErrorHandler errorHandler) {
+    routeRows(rows, firstRow, new RowRouter(errorHandler, /* isDryRun= */ true));
+  }
+
+  private void routeRows(RowBatch rows, int firstRow, RowRouter router) {
     operators.processBatch(hasOriginColumn ? addRowIndexes(rows) : rows, firstRow, router);
     router.reportExpiredRows();
   }
@@ -264,11 +272,13 @@ final class StagePipeline implements AutoCloseable {
   /** Routes the outcomes of the rows of one input batch. */
   private final class RowRouter implements IsolatingPipeline.Listener {
     private final ErrorHandler errorHandler;
+    private final boolean isDryRun;
     private final BitSet expiredInputs = new BitSet();
     private final BitSet retainedInputs = new BitSet();
     private final BitSet lateInputs = new BitSet();
 
-    RowRouter(ErrorHandler errorHandler) {
+    RowRouter(ErrorHandler errorHandler, boolean isDryRun) {
+      this.isDryRun = isDryRun;
       this.errorHandler = errorHandler;
     }
 
@@ -284,12 +294,16 @@ final class StagePipeline implements AutoCloseable {
     public void onRows(RowBatch batch) {
       RowBatch rows = hasOriginColumn ? batch.selectColumns(outputIndexes) : batch;
       for (Receiver receiver : receivers) {
-        receiver
-            .sender()
-            .addRows(
-                canExpire
-                    ? removeExpiredRows(receiver.format(), rows, batch.columns().getLast())
-                    : rows);
+        RowBatch retainedRows =
+            canExpire
+                ? removeExpiredRows(receiver.format(), rows, batch.columns().getLast())
+                : rows;
+        if (!isDryRun) {
+          receiver.sender().addRows(retainedRows);
+        }
+      }
+      if (isDryRun) {
+        return;
       }
       if (appendsRows) {
         requireNonNull(files).rows().appendBatch(rows);
