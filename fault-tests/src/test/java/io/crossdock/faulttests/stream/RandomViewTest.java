@@ -57,6 +57,62 @@ class RandomViewTest {
     }
   }
 
+  /**
+   * The views start with empty inputs. Each input revises its rows, so that the changes of the
+   * table revise the result.
+   */
+  @Test
+  void subqueriesEqualTheirBatchQueriesThroughTableChangesAndErasures() throws Exception {
+    try (StreamFixture fixture = new StreamFixture("stream-random-tables", "--masters=1")) {
+      long firstSeed = Long.getLong("firstSeed", 0);
+      for (long seed = firstSeed; seed < firstSeed + Long.getLong("seedCount", 1); seed++) {
+        compareSubqueries(fixture, seed);
+      }
+    }
+  }
+
+  private static void compareSubqueries(StreamFixture fixture, long seed) throws Exception {
+    NestedQueryGenerator generator = new NestedQueryGenerator(new Random(seed));
+    Supplier<String> eventGenerator = createNestedQueries(seed).eventGenerator();
+    String source = "subquery_events_" + seed;
+    fixture.createSource(source, PARTITION_COUNT, NestedQueryGenerator.COLUMNS);
+    fixture.executeSql(
+        "CREATE TABLE stored (ts TIMESTAMP, %s)".formatted(NestedQueryGenerator.COLUMNS));
+    List<String> inputs =
+        List.of(
+            "stored", "(SELECT * FROM %s WHERE ts > now() - INTERVAL '99' YEAR)".formatted(source));
+    Map<String, String> queries = new LinkedHashMap<>();
+    while (queries.size() < VIEW_COUNT / 2) {
+      String view = "view_" + queries.size();
+      queries.put(view, generator.generateSubqueries(inputs, 1));
+      fixture.executeSql("CREATE MATERIALIZED VIEW %s AS %s".formatted(view, queries.get(view)));
+    }
+    String insert = "INSERT INTO stored SELECT ts, k % 20, s, v, d FROM " + source;
+    for (String change :
+        List.of(insert, "UPDATE stored SET k = v % 7 WHERE v < 50", "DELETE FROM stored", insert)) {
+      waitForEqualRows(fixture, queries);
+      fixture.sendEvents(
+          source, 0, Stream.generate(eventGenerator).limit(20).toArray(String[]::new));
+      fixture.executeSql(change);
+      if (change.startsWith("DELETE")) {
+        waitForEqualRows(fixture, queries);
+        for (String view : queries.keySet()) {
+          fixture.executeSql("CALL system.expire_snapshots('%s')".formatted(view));
+        }
+      }
+    }
+    waitForEqualRows(fixture, queries);
+    fixture.executeSql("DROP SOURCE %s CASCADE".formatted(source), "DROP TABLE stored CASCADE");
+  }
+
+  private static void waitForEqualRows(StreamFixture fixture, Map<String, String> queries)
+      throws Exception {
+    for (Map.Entry<String, String> view : queries.entrySet()) {
+      String difference = StreamGraphRecoveryTest.formatDifference(view.getKey(), view.getValue());
+      fixture.waitForRows(difference, "0");
+    }
+  }
+
   private static Workload createAggregations(long seed) {
     RandomViewGenerator generator = new RandomViewGenerator(seed);
     return new Workload(

@@ -43,6 +43,7 @@ class StreamGraphRecoveryTest {
   private TestCluster cluster;
   private SinkTopic appended;
   private SinkTopic upserted;
+  private SinkTopic ordered;
   private volatile boolean isStopping;
   private List<Future<?>> tasks;
 
@@ -59,6 +60,7 @@ class StreamGraphRecoveryTest {
     fixture.createSource("orders", 2, "id BIGINT, customer BIGINT");
     appended = new SinkTopic(fixture, "appended", 2);
     upserted = new SinkTopic(fixture, "upserted", 2);
+    ordered = new SinkTopic(fixture, "ordered", 2);
     fixture.executeSql(
         "CREATE TABLE scan_history (seq BIGINT, order_id BIGINT)",
         "CREATE TABLE order_history (id BIGINT, customer BIGINT)",
@@ -67,6 +69,11 @@ class StreamGraphRecoveryTest {
         "CREATE MATERIALIZED VIEW joined AS " + JOIN.formatted("scans", "orders"),
         "CREATE MATERIALIZED VIEW totals AS " + TOTALS,
         appended.formatCreateSink("SELECT seq FROM scans JOIN orders ON order_id = id"),
+        "CREATE TABLE even_labels AS SELECT 0 AS parity, 'even' AS label",
+        ordered.formatCreateSink(
+            "SELECT seq / %d %% 2 AS scan_partition, seq, label FROM scans LEFT JOIN even_labels ON seq %% 2 = parity"
+                .formatted(EVENTS_PER_SEND),
+            "key = 'scan_partition'"),
         upserted.formatCreateSink(
             "SELECT * FROM totals", "envelope = 'upsert'", "key = 'customer'"));
     tasks = List.of(executor.submit(this::produceEvents), executor.submit(this::checkStates));
@@ -147,6 +154,28 @@ class StreamGraphRecoveryTest {
                 .filter(message -> !message.startsWith("{'customer':null}")))
         .doesNotHaveDuplicates()
         .noneMatch(message -> message.endsWith(" null"));
+    verifyKeyOrder();
+  }
+
+  /** Each key has the scans of one partition, of which every second has no match in the table. */
+  private void verifyKeyOrder() throws Exception {
+    List<ConsumerRecord<String, String>> records = ordered.readRecords();
+    for (int partition = 0; partition < 2; partition++) {
+      String key = "{\"scan_partition\":%d}".formatted(partition);
+      assertThat(
+              records.stream()
+                  .filter(record -> record.key().equals(key))
+                  .map(ConsumerRecord::value)
+                  .toList())
+          .isEqualTo(
+              fixture.queryRows(
+                  """
+                  SELECT to_json(result) FROM (SELECT seq / %d %% 2 AS scan_partition, seq, label
+                    FROM scan_history LEFT JOIN even_labels ON seq %% 2 = parity) AS result
+                  WHERE scan_partition = %d ORDER BY seq\
+                  """
+                      .formatted(EVENTS_PER_SEND, partition)));
+    }
   }
 
   private List<String> queryJson(String query) throws SQLException {
