@@ -7,7 +7,10 @@ import io.crossdock.testing.StreamFixture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Continues the views and sinks of {@code formats/create-text-archive.sh}. */
+/**
+ * Continues the views and sinks of {@code formats/create-text-archive.sh} and {@code
+ * formats/create_plan_archive.py}.
+ */
 @Timeout(900)
 class ReplannedStreamTest {
   @Test
@@ -49,6 +52,32 @@ class ReplannedStreamTest {
           sendEvent(fixture);
 
           fixture.assertRows("SELECT * FROM by_label", "ab  .|3");
+        });
+  }
+
+  @Test
+  void stopsExactlyTheOutputsWithWrongPlans() throws Throwable {
+    checkArchive(
+        "4-plans",
+        fixture -> {
+          fixture.assertRows(
+              "SELECT name FROM system.streams WHERE (state = 'failed') <> (name LIKE 'wrong%')");
+          fixture.assertRows(
+              "SELECT left(name, 5), state, count(*) FROM system.streams GROUP BY 1, 2",
+              "right|running|8",
+              "wrong|failed|10");
+          assertThat(fixture.waitForFailure("wrong_lookup")).contains("correlated", "SWAP");
+          String createView =
+              "CREATE MATERIALIZED VIEW rebuilt AS SELECT code, (SELECT max(name) FROM hubs h WHERE h.hub_id <= s.hub_id) FROM scans s";
+          fixture.assertRefused(createView, "55000");
+          fixture.executeSql("ALTER CLUSTER FINALIZE UPGRADE", createView);
+          fixture.waitUntilCommitted("rebuilt");
+          fixture.executeSql(
+              "ALTER MATERIALIZED VIEW wrong_lookup SWAP WITH rebuilt",
+              "INSERT INTO hubs VALUES (1, 'new hub')");
+          fixture.waitForCheckpoints("wrong_lookup", 3);
+          fixture.sendEvents("scans", 0, "{'hub_id': 1, 'code': '2', 'ts': '2026-03-15'}");
+          fixture.waitForRows("SELECT * FROM wrong_lookup", "1|hub 1", "2|new hub");
         });
   }
 

@@ -86,6 +86,7 @@ public final class CatalogUpgrade {
             (transaction, output, searchPath) ->
                 OutputReplanner.planOutput(output, createScope(transaction, searchPath)))
         .upgradeOutputs(log);
+    new DefectivePlanUpgrade(this::createScope).stopDefectiveOutputs(log);
     SinkTableUpgrade.unlockTables(log);
   }
 

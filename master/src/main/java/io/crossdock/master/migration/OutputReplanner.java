@@ -1,24 +1,33 @@
 package io.crossdock.master.migration;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.master.statement.query.ReadListener;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.stream.OutputPlanner;
+import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.stream.Dependency;
+import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.LogicalPlan;
+import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.stream.StreamTarget;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +43,9 @@ final class OutputReplanner {
     }
   }
 
+  private record OutputQuery(
+      ParsedQuery query, StreamTarget.Kind kind, Map<String, String> options) {}
+
   private OutputReplanner() {}
 
   /**
@@ -45,19 +57,13 @@ final class OutputReplanner {
     Set<Input> inputs = new HashSet<>();
     try {
       SqlPlanner planner =
-          new SqlPlanner(
-              scope
-                  .withSetting("timezone", context.timeZone())
-                  .createRelationResolver(
-                      new ReadListener(
-                          (relation, _) ->
-                              inputs.add(
-                                  new Input(
-                                      Dependency.of(
-                                          relation, output.ownerName(), Privilege.SELECT))),
-                          _ -> {})),
-              context,
-              ids);
+          createPlanner(
+              output,
+              scope,
+              ids,
+              relation ->
+                  inputs.add(
+                      new Input(Dependency.of(relation, output.ownerName(), Privilege.SELECT))));
       LogicalPlan logical = planStatement(output, planner);
       Set<Input> expectedInputs =
           output.dependencies().stream()
@@ -79,6 +85,80 @@ final class OutputReplanner {
       LOGGER.debug("The query of output {} is invalid with this search path", output.getId(), e);
       return Optional.empty();
     }
+  }
+
+  /**
+   * Plans the output's query alone, without the conversion to its table or topic. Returns empty
+   * unless the query reads relations with the recorded names in {@code scope}.
+   */
+  static Optional<StreamPlan> planQuery(StreamOutput output, StatementScope scope) {
+    IdAllocator ids = new IdAllocator();
+    Map<String, Relation> relations = new HashMap<>();
+    try {
+      OutputQuery query = parseQuery(output);
+      LogicalPlan logical =
+          createPlanner(
+                  output,
+                  scope,
+                  ids,
+                  relation -> relations.put(relation.getQualifiedName(), relation))
+              .planQuery(query.query(), List.of());
+      Set<String> expectedNames =
+          output.dependencies().stream()
+              .filter(dependency -> dependency.privilege() == Privilege.SELECT)
+              .map(Dependency::qualifiedName)
+              .collect(Collectors.toSet());
+      if (!relations.keySet().equals(expectedNames)) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          new OutputPlanner(scope.getScanPlanner(), output.spec().plan().context(), ids)
+              .planStream(
+                  logical.root(),
+                  OutputPlanner.createTarget(query.kind(), query.options()),
+                  scan ->
+                      scan.source() instanceof ScanSource.IcebergTable table
+                          ? StreamCatalog.findView(
+                                  scope.transaction(),
+                                  requireNonNull(relations.get(table.name())).id())
+                              .map(OutputPlanner::createViewInput)
+                              .orElse(null)
+                          : null));
+    } catch (RuntimeException | StackOverflowError e) {
+      LOGGER.debug("The query of output {} is invalid with this search path", output.getId(), e);
+      return Optional.empty();
+    }
+  }
+
+  private static OutputQuery parseQuery(StreamOutput output) {
+    return switch (SqlParser.parseStatements(output.sql()).getFirst().statement()) {
+      case Statement.CreateMaterializedView view ->
+          new OutputQuery(view.query(), StreamTarget.Kind.VIEW, view.options());
+      case Statement.CreateSink sink ->
+          new OutputQuery(sink.query(), StreamTarget.Kind.APPEND, sink.options());
+      case Statement.CreateKafkaSink sink ->
+          new OutputQuery(
+              sink.query(),
+              output.spec().plan().isAppendOnly()
+                  ? StreamTarget.Kind.APPEND
+                  : StreamTarget.Kind.CHANGES,
+              sink.options());
+      default ->
+          throw new IllegalStateException(
+              "the statement of output %s creates no view or sink".formatted(output.getId()));
+    };
+  }
+
+  private static SqlPlanner createPlanner(
+      StreamOutput output, StatementScope scope, IdAllocator ids, Consumer<Relation> readListener) {
+    EvaluationContext context = output.spec().plan().context();
+    return new SqlPlanner(
+        scope
+            .withSetting("timezone", context.timeZone())
+            .createRelationResolver(
+                new ReadListener((relation, _) -> readListener.accept(relation), _ -> {})),
+        context,
+        ids);
   }
 
   private static LogicalPlan planStatement(StreamOutput output, SqlPlanner planner) {

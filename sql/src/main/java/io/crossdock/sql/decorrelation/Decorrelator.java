@@ -98,7 +98,7 @@ public final class Decorrelator {
         && guard != null
         && !outerColumns.isEmpty()
         && PartialFunctions.occurInPlan(right)) {
-      Column isReached = ids.createColumn("is_reached", DataType.BOOLEAN);
+      Column isReached = ids.createColumn(SubqueryGuard.COLUMN_NAME, DataType.BOOLEAN);
       left = LogicalNodes.appendColumn(left, isReached, guard);
       right = new SubqueryGuard(isReached, Set.copyOf(outerColumns)).guardPlan(right);
       outerColumns = OuterColumns.findOuterColumns(right);

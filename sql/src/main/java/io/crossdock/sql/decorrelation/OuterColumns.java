@@ -30,7 +30,7 @@ public final class OuterColumns {
   }
 
   /** Returns the expressions of a logical node that can be more than a column or a literal. */
-  static List<Expression> getExpressions(PlanNode node) {
+  public static List<Expression> getExpressions(PlanNode node) {
     return switch (node) {
       case PlanNode.Filter filter -> List.of(filter.predicate());
       case PlanNode.Project project ->

@@ -15,7 +15,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isReached an outer column, which is true for the rows that reach the subquery
  */
-record SubqueryGuard(Column isReached, Set<Column> outerColumns) {
+public record SubqueryGuard(Column isReached, Set<Column> outerColumns) {
+  static final String COLUMN_NAME = "is_reached";
+
+  /** Returns true if {@code expression} is a value that a guard computes only for some rows. */
+  public static boolean isGuardedValue(Expression expression) {
+    return expression instanceof Expression.Case(List<Expression.When> cases, _)
+        && cases.getFirst().condition() instanceof Column condition
+        && condition.name().equals(COLUMN_NAME);
+  }
+
   PlanNode guardPlan(PlanNode plan) {
     return switch (plan.mapInputs(this::guardPlan)) {
       case PlanNode.Filter filter when OuterColumns.readsAny(filter.predicate(), outerColumns) ->

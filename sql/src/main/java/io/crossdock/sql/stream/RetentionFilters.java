@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * lookups of the events, which a retraction could not repeat.
  */
 final class RetentionFilters {
+  /** The column with the last time of a row's window. */
+  static final String WINDOW_TIME_NAME = "last_window_time";
+
   private final TableReads reads;
   private final long retentionMicros;
   private final IdAllocator ids;
@@ -63,7 +66,7 @@ final class RetentionFilters {
     for (Column key : aggregate.groupKeys()) {
       Long offsetMicros = findWindowEndOffset(aggregate.input(), key);
       if (offsetMicros != null) {
-        Column lastTime = ids.createColumn("window_time", key.type());
+        Column lastTime = ids.createColumn(WINDOW_TIME_NAME, key.type());
         Expression value = ClockConditions.addMicros(key, offsetMicros - 1);
         return node.mapInputs(
             input -> addFilter(LogicalNodes.appendColumn(input, lastTime, value), lastTime));

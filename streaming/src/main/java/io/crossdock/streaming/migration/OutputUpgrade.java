@@ -260,7 +260,7 @@ public final class OutputUpgrade {
   }
 
   /** Returns for each schema a path that starts with it, with the likeliest schemas first. */
-  private static List<List<String>> listSearchPaths(
+  public static List<List<String>> listSearchPaths(
       MetadataTransaction transaction, StreamOutput output) {
     Set<String> schemaNames =
         new LinkedHashSet<>(List.of(output.ownerName(), Relations.DEFAULT_SCHEMA));

@@ -43,7 +43,6 @@ import io.crossdock.streaming.StreamService;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -135,7 +134,9 @@ final class OutputCreator {
     LogicalPlan logical = createPlanner().planQuery(statement.query(), List.of());
 
     StreamPlan plan =
-        planStream(logical.root(), createTarget(StreamTarget.Kind.VIEW, statement.options()));
+        planStream(
+            logical.root(),
+            OutputPlanner.createTarget(StreamTarget.Kind.VIEW, statement.options()));
     int keyGroupCount = getKeyGroupCount(statement.options(), plan);
     // Every check precedes the first file.
     StreamOptions.isCopyOnWrite(statement.options());
@@ -174,7 +175,7 @@ final class OutputCreator {
     LogicalPlan query = createPlanner().planQuery(statement.query(), List.of());
     PlanNode messages = planner.encodeRows(query);
     StreamTarget target =
-        createTarget(
+        OutputPlanner.createTarget(
             planner.isUpsert() ? StreamTarget.Kind.CHANGES : StreamTarget.Kind.APPEND,
             statement.options());
     StreamPlan plan = planStream(messages, target);
@@ -274,7 +275,7 @@ final class OutputCreator {
                     statement.columnNames(),
                     List.of())
                 .root(),
-            createTarget(StreamTarget.Kind.APPEND, statement.options()));
+            OutputPlanner.createTarget(StreamTarget.Kind.APPEND, statement.options()));
     if (!allowsDuplicates
         && dependencies.stream()
             .anyMatch(dependency -> dependency.relationId().equals(table.id()))) {
@@ -284,14 +285,6 @@ final class OutputCreator {
     }
     addDependency(table, ownerName, Privilege.INSERT, /* isDirect= */ true);
     return plan;
-  }
-
-  private static StreamTarget createTarget(StreamTarget.Kind kind, Map<String, String> options) {
-    Duration lateness = StreamOptions.getAllowedLateness(options);
-    return new StreamTarget(
-        kind,
-        TimeUnit.MICROSECONDS.convert(StreamOptions.getRetention(options)),
-        lateness.isZero() ? null : TimeUnit.MICROSECONDS.convert(lateness));
   }
 
   private StreamPlan planStream(PlanNode query, StreamTarget target) {
@@ -318,15 +311,14 @@ final class OutputCreator {
       return null;
     }
     StreamPlan plan = view.spec().plan();
-    List<String> columnNames =
-        view.spec().table().columns().stream().map(TableColumn::name).toList();
+    ViewInput input = OutputPlanner.createViewInput(view);
     for (PlanNode.ScanColumn column : scan.columns()) {
       DataType computedType =
           plan.stages()
               .getLast()
               .transform()
               .getOutputTypes()
-              .get(columnNames.indexOf(column.source().name()));
+              .get(input.columnNames().indexOf(column.source().name()));
       if (!computedType.equals(column.column().type())) {
         throw QueryException.createUnsupported(
             "reading the changes of column \"%s\" of view %s, which computes it as %s and stores it as %s"
@@ -334,7 +326,7 @@ final class OutputCreator {
                     column.source().name(), source.name(), computedType, column.column().type()));
       }
     }
-    return new ViewInput(view.getId(), columnNames, plan.isAppendOnly());
+    return input;
   }
 
   private Relation createErrorTable(QualifiedName name, String outputId, StreamPlan plan) {

@@ -1,5 +1,7 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.metastore.stream.StreamOptions;
+import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.IdAllocator;
@@ -7,12 +9,16 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.table.StoredNumerics;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.optimizer.Optimizer;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.stream.StreamPlanner;
 import io.crossdock.sql.stream.StreamTarget;
 import io.crossdock.sql.stream.ViewInput;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +34,21 @@ public record OutputPlanner(ScanPlanner scanPlanner, EvaluationContext context, 
             scanPlanner, ids, context.toStreamContext(), new OptimizerSettings(1, 1, 1L << 30));
     return StreamPlanner.planStream(
         checkStoredNumbers(query), optimizer::optimizeLogical, context, ids, target, viewFinder);
+  }
+
+  public static StreamTarget createTarget(StreamTarget.Kind kind, Map<String, String> options) {
+    Duration lateness = StreamOptions.getAllowedLateness(options);
+    return new StreamTarget(
+        kind,
+        TimeUnit.MICROSECONDS.convert(StreamOptions.getRetention(options)),
+        lateness.isZero() ? null : TimeUnit.MICROSECONDS.convert(lateness));
+  }
+
+  public static ViewInput createViewInput(StreamOutput view) {
+    return new ViewInput(
+        view.getId(),
+        view.spec().table().columns().stream().map(TableColumn::name).toList(),
+        view.spec().plan().isAppendOnly());
   }
 
   /**

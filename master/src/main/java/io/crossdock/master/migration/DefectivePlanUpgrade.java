@@ -1,0 +1,99 @@
+package io.crossdock.master.migration;
+
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.metadata.ClusterVersion;
+import io.crossdock.metadata.Keyspace;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.rpc.VersionRange;
+import io.crossdock.sql.stream.PlanDefects;
+import io.crossdock.streaming.migration.OutputUpgrade;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Stops the outputs that have {@link PlanDefects}. They keep their rows, state and offsets. A
+ * master of 5caccb41 can add such an output until the upgrade is finalized, so each start repeats
+ * the check until one has followed that.
+ */
+final class DefectivePlanUpgrade {
+  /** Shows that no plan of an earlier cluster version is unchecked. */
+  record PlanCheck(int clusterVersion) {}
+
+  private static final Keyspace<PlanCheck> CHECKS =
+      new Keyspace<>("stream_plan_checks", PlanCheck.class);
+  private static final String KEY = "latest";
+
+  private final BiFunction<MetadataTransaction, List<String>, StatementScope> scopeFactory;
+
+  /** {@code scopeFactory} returns a superuser's scope with a search path. */
+  DefectivePlanUpgrade(BiFunction<MetadataTransaction, List<String>, StatementScope> scopeFactory) {
+    this.scopeFactory = scopeFactory;
+  }
+
+  void stopDefectiveOutputs(MetadataLog log) {
+    MetadataSnapshot snapshot = log.readSnapshot();
+    if (snapshot.get(CHECKS, KEY).isPresent()) {
+      return;
+    }
+    for (StreamOutput output : snapshot.list(StreamCatalog.OUTPUTS).values()) {
+      findDefect(snapshot, output)
+          .ifPresent(defect -> log.update(transaction -> stopOutput(transaction, output, defect)));
+    }
+    int version = ClusterVersion.getVersion(snapshot);
+    if (version >= VersionRange.VERSION_5) {
+      log.update(transaction -> transaction.put(CHECKS, KEY, new PlanCheck(version)));
+    }
+  }
+
+  private Optional<String> findDefect(MetadataSnapshot snapshot, StreamOutput output) {
+    MetadataTransaction transaction = new MetadataTransaction(snapshot);
+    Set<Integer> stageIdsWithState =
+        StreamCatalog.listState(snapshot, StreamCatalog.STATE_FILES, output.getId())
+            .values()
+            .stream()
+            .map(file -> file.segment().stageId())
+            .collect(Collectors.toSet());
+    return PlanDefects.findDefect(
+        output.spec().plan(),
+        stageIdsWithState,
+        () ->
+            OutputUpgrade.listSearchPaths(transaction, output).stream()
+                .flatMap(searchPath ->
+                    OutputReplanner.planQuery(output, scopeFactory.apply(transaction, searchPath))
+                        .stream())
+                .findFirst());
+  }
+
+  private static void stopOutput(
+      MetadataTransaction transaction, StreamOutput checked, String defect) {
+    StreamOutput output = transaction.get(StreamCatalog.OUTPUTS, checked.getId()).orElse(null);
+    if (output == null || !output.sql().equals(checked.sql())) {
+      return;
+    }
+    String error =
+        "the plan of an earlier release %s; %s"
+            .formatted(
+                defect,
+                output.sinkName() == null
+                    ? "create a second view and SWAP them"
+                    : "drop the sink, remove its rows and create it again");
+    if (!error.equals(output.error())) {
+      transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
+      transaction.put(
+          StreamCatalog.OUTPUTS,
+          output.getId(),
+          output.withStatus(StreamOutput.Status.FAILED, error));
+      transaction
+          .get(JobLease.KEYSPACE, output.spec().jobId())
+          .ifPresent(lease -> lease.advanceEpoch(transaction));
+    }
+  }
+}
