@@ -316,14 +316,18 @@ final class WeightedRows {
         + (long) sortedRows.length * Integer.BYTES;
   }
 
-  /** Returns the share of {@link #getRetainedBytes} of the key of the last added row. */
+  /**
+   * Returns the size of the rows of the last added row's key. Unlike {@link #getRetainedBytes}, it
+   * excludes the capacity that earlier rows have left.
+   */
   long estimateLastKeyBytes() {
-    long keyHash = RowLayout.getKeyHash(getHashes()[getRowCount() - 1]);
-    long rowCount =
-        Arrays.stream(getHashes(), 0, getRowCount())
-            .filter(hash -> RowLayout.getKeyHash(hash) == keyHash)
-            .count();
-    return getRetainedBytes() / getRowCount() * rowCount;
+    RowBatch batch = getBatch();
+    long[] hashes = getHashes();
+    long keyHash = RowLayout.getKeyHash(hashes[getRowCount() - 1]);
+    return IntStream.range(0, getRowCount())
+        .filter(row -> RowLayout.getKeyHash(hashes[row]) == keyHash)
+        .mapToLong(row -> batch.getRowBytes(row) + 2 * Long.BYTES + Integer.BYTES)
+        .sum();
   }
 
   private void sumWeights() {

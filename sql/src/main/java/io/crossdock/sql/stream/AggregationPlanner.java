@@ -14,6 +14,7 @@ import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.vector.DataType;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans the aggregations that keep one state for each group, instead of their input rows. */
@@ -53,6 +54,24 @@ final class AggregationPlanner {
     }
     return aggregate.calls().stream()
         .allMatch(call -> input.isWeighted() ? SignedSums.canSubtract(call) : canMerge(call));
+  }
+
+  /**
+   * Returns true if {@code aggregate} has calls with DISTINCT, and can be two aggregations of
+   * revised rows that do not need all rows of a group.
+   */
+  static boolean canGroupByDistinctArguments(PlanNode.Aggregate aggregate) {
+    List<AggregateCall> distinctCalls =
+        aggregate.calls().stream().filter(AggregateCall::isDistinct).toList();
+    return !distinctCalls.isEmpty()
+        && Stream.<Expression>concat(
+                aggregate.groupKeys().stream(),
+                distinctCalls.stream().flatMap(call -> call.arguments().stream()))
+            .allMatch(key -> key.type().hasExactEquality())
+        && aggregate.calls().stream()
+            .allMatch(call ->
+                call.sortKeys().isEmpty()
+                    && (SignedSums.isCountOrExactSum(call) || ExtremeAggregation.isExtreme(call)));
   }
 
   /**

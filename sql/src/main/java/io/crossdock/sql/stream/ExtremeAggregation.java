@@ -87,7 +87,7 @@ final class ExtremeAggregation {
         .selectColumns(aggregate.getOutputColumns());
   }
 
-  private static boolean isExtreme(AggregateCall call) {
+  static boolean isExtreme(AggregateCall call) {
     return Set.of("min", "max", "min_by", "max_by").contains(call.name())
         && call.arguments().stream()
             .noneMatch(argument -> argument.type().containsType(DataType::isJson));

@@ -18,6 +18,7 @@ import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.sql.optimizer.analysis.Plans;
+import io.crossdock.sql.optimizer.rule.DistinctAggregateRewriter;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -268,6 +269,15 @@ final class FlowPlanner {
         && AggregationPlanner.canKeepStates(aggregate, input)
         && !recomputations.canExtend(aggregate, aggregate.groupKeys())) {
       return aggregations.planAggregation(root, aggregate, input, isViewResult);
+    }
+    // With a time among the keys, the recomputation expires its state.
+    if (input.isWeighted()
+        && AggregationPlanner.canGroupByDistinctArguments(aggregate)
+        && input.delays().listTimes(aggregate.groupKeys()).isEmpty()
+        && !recomputations.canExtend(aggregate, aggregate.groupKeys())) {
+      plannedFlows.put(aggregate.input(), input);
+      PlanNode rewritten = new DistinctAggregateRewriter(ids, "max").rewriteAggregate(aggregate);
+      return planNode(StreamPlanner.replaceNode(root, aggregate, rewritten), isViewResult);
     }
     if (input.isWeighted()
         && ExtremeAggregation.canSplit(aggregate)

@@ -41,16 +41,20 @@ final class SignedSums {
   }
 
   static boolean canSubtract(AggregateCall call) {
-    return !call.isDistinct()
-        && switch (call.name()) {
-          case "count" -> true;
-          case "sum", "avg" -> {
-            DataType type = call.arguments().getFirst().type();
-            yield type.isInteger()
-                || (type.kind() == TypeKind.NUMERIC && !type.isUnconstrainedNumeric());
-          }
-          default -> false;
-        };
+    return !call.isDistinct() && isCountOrExactSum(call);
+  }
+
+  /** Ignores DISTINCT. */
+  static boolean isCountOrExactSum(AggregateCall call) {
+    return switch (call.name()) {
+      case "count" -> true;
+      case "sum", "avg" -> {
+        DataType type = call.arguments().getFirst().type();
+        yield type.isInteger()
+            || (type.kind() == TypeKind.NUMERIC && !type.isUnconstrainedNumeric());
+      }
+      default -> false;
+    };
   }
 
   static Result rewriteAggregate(Flow input, PlanNode.Aggregate aggregate, IdAllocator ids) {

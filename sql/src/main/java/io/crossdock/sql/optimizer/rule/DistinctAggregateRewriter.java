@@ -41,9 +41,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DistinctAggregateRewriter {
   private final IdAllocator idAllocator;
+  private final String selectionFunctionName;
 
   public DistinctAggregateRewriter(IdAllocator idAllocator) {
+    this(idAllocator, "single_value");
+  }
+
+  /** {@code selectionFunctionName} passes on the one result of a call without DISTINCT. */
+  public DistinctAggregateRewriter(IdAllocator idAllocator, String selectionFunctionName) {
     this.idAllocator = idAllocator;
+    this.selectionFunctionName = selectionFunctionName;
   }
 
   public PlanNode rewritePlan(PlanNode plan) {
@@ -57,6 +64,11 @@ public final class DistinctAggregateRewriter {
                         key -> call.isDistinct() && call.arguments().contains(key.column())))) {
       return node;
     }
+    return rewriteAggregate(aggregate);
+  }
+
+  /** Requires a call with DISTINCT, and that only such a call is ordered, by its arguments. */
+  public PlanNode rewriteAggregate(Aggregate aggregate) {
     Map<Set<Column>, List<AggregateCall>> distinctCalls =
         aggregate.calls().stream()
             .filter(AggregateCall::isDistinct)
@@ -159,7 +171,7 @@ public final class DistinctAggregateRewriter {
       outerCalls.add(
           new AggregateCall(
               outerResult,
-              "single_value",
+              selectionFunctionName,
               List.of(innerResult),
               false,
               isPlainRow,
