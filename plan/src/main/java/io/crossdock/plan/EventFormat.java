@@ -10,6 +10,8 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -22,11 +24,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The options of a source that decide how its dates and timestamps are read.
  *
+ * @param zone the zone of a TIMESTAMPTZ that has no offset
  * @param unitsByOptionName has {@code timestamp_unit} for the source, and names such as {@code
  *     timestamp_unit.column.field} for columns and the fields of rows
  * @param checksUnits whether an inherited unit must not give a timestamp near the epoch
  */
 public record EventFormat(
+    ZoneId zone,
     TextFormat.@Nullable DateOrder dateOrder,
     Map<String, EpochUnit> unitsByOptionName,
     boolean checksUnits) {
@@ -35,6 +39,9 @@ public record EventFormat(
 
   /** An internal option. A stored source can lack it, and then rejects no timestamp near 1970. */
   private static final String UNIT_CHECK = "timestamp_unit_check";
+
+  /** An internal option: the zone of the creating session. A source without it has UTC. */
+  private static final String TIME_ZONE = "time_zone";
 
   /** A unit of time since 1970-01-01 00:00 UTC. */
   public enum EpochUnit {
@@ -74,7 +81,8 @@ public record EventFormat(
   }
 
   /**
-   * The unit of the timestamps in a column or field, including its array elements and map values.
+   * The unit of the timestamps, times or intervals in a column or field, including its array
+   * elements and map values.
    *
    * @param optionName the option that sets the unit of exactly this column or field
    * @param epochUnit null if a number is not a timestamp
@@ -83,10 +91,13 @@ public record EventFormat(
   public record ColumnUnit(
       String optionName,
       @Nullable EpochUnit epochUnit,
+      boolean isInherited,
       boolean rejectsNearEpoch,
       List<ColumnUnit> fields) {
     /** A unit that is 1,000 times too small maps the years 971 to 2968 into this distance. */
     private static final long NEAR_EPOCH_MICROS = TimeUnit.DAYS.toMicros(365);
+
+    private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
 
     public long convertToMicros(BigDecimal count) {
       long micros = requireNonNull(epochUnit).convertToMicros(count);
@@ -98,11 +109,46 @@ public record EventFormat(
       }
       return micros;
     }
+
+    /** Converts a count since midnight. */
+    public long convertTimeToMicros(BigDecimal count) {
+      long micros = convertDurationToMicros(count);
+      // A unit that is 1,000 times too small maps the day into its first thousandth.
+      boolean isNearMidnight = micros > 0 && micros <= DAY_MICROS / 1000;
+      if (micros < 0 || micros > DAY_MICROS || (isInherited && isNearMidnight)) {
+        throw createUnitError(count, "is outside the day or in its first 87 seconds");
+      }
+      return micros;
+    }
+
+    /** No range reveals a wrong unit, so only that of Debezium's intervals is inherited. */
+    public long convertIntervalToMicros(BigDecimal count) {
+      if (isInherited && epochUnit != EpochUnit.MICROSECONDS) {
+        throw createUnitError(count, "has the unit of timestamps, which an interval may not share");
+      }
+      return convertDurationToMicros(count);
+    }
+
+    private long convertDurationToMicros(BigDecimal count) {
+      return requireNonNull(epochUnit).convertToMicros(count);
+    }
+
+    private QueryException createUnitError(BigDecimal count, String reason) {
+      return new QueryException(
+          SqlState.DATETIME_FIELD_OVERFLOW,
+          "%s %s %s; set the option \"%s\""
+              .formatted(
+                  count,
+                  requireNonNull(epochUnit).name().toLowerCase(Locale.ROOT),
+                  reason,
+                  optionName));
+    }
   }
 
   /** Validates and reads the options of a source. */
   public static EventFormat parseOptions(Map<String, String> options) {
     return new EventFormat(
+        options.containsKey(TIME_ZONE) ? ZoneId.of(options.get(TIME_ZONE)) : ZoneOffset.UTC,
         options.containsKey(DATE_ORDER)
             ? TextFormat.parseChoice(options, DATE_ORDER, TextFormat.DateOrder.DMY)
             : null,
@@ -121,6 +167,15 @@ public record EventFormat(
     return storedOptions;
   }
 
+  /** Returns the options to store for a source that a session in {@code zone} creates. */
+  public static Map<String, String> addTimeZone(Map<String, String> options, ZoneId zone) {
+    Map<String, String> storedOptions = new TreeMap<>(options);
+    if (!zone.normalized().equals(ZoneOffset.UTC)) {
+      storedOptions.put(TIME_ZONE, zone.getId());
+    }
+    return storedOptions;
+  }
+
   /** Returns the names of the unit options that a source with {@code columns} accepts. */
   public static Set<String> listUnitOptionNames(List<DataType.Field> columns) {
     Set<String> names = listUnitOptionNames(TIMESTAMP_UNIT, columns);
@@ -134,6 +189,8 @@ public record EventFormat(
       String name = prefix + "." + field.name();
       DataType type = unwrapCollections(field.type());
       if (names.addAll(listUnitOptionNames(name, type.fields()))
+          || type.kind() == TypeKind.TIME
+          || type.kind() == TypeKind.INTERVAL
           || type.kind() == TypeKind.TIMESTAMP
           || type.kind() == TypeKind.TIMESTAMPTZ) {
         names.add(name);
@@ -155,6 +212,7 @@ public record EventFormat(
     return new ColumnUnit(
         name,
         unit,
+        isInherited,
         checksUnits && isInherited,
         unwrapCollections(field.type()).fields().stream()
             .map(child -> resolveUnit(child, name, unit))

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param registryUrl without a trailing slash; null if the records are JSON
  * @param hasTextDecimals whether Debezium writes decimals as text, and not as Base64
+ * @param binaryMode how Debezium writes bytes as a string; null if the source does not declare it
  * @param skipsUnsupportedChanges whether a change that cannot be applied is only an invalid event
  */
 public record SourceEncoding(
     Envelope envelope,
     @Nullable String registryUrl,
     boolean hasTextDecimals,
+    @Nullable BinaryMode binaryMode,
     boolean skipsUnsupportedChanges) {
   public static final String FORMAT = "format";
   public static final String ENVELOPE = "envelope";
@@ -27,6 +29,7 @@ public record SourceEncoding(
   public static final String REGISTRY_USERNAME = "schema_registry_username";
   public static final String REGISTRY_PASSWORD = "schema_registry_password";
   public static final String DECIMAL_HANDLING_MODE = "decimal_handling_mode";
+  public static final String BINARY_HANDLING_MODE = "binary_handling_mode";
   public static final String ON_UNSUPPORTED_CHANGE = "on_unsupported_change";
   public static final Set<String> OPTION_NAMES =
       Set.of(
@@ -36,6 +39,7 @@ public record SourceEncoding(
           REGISTRY_USERNAME,
           REGISTRY_PASSWORD,
           DECIMAL_HANDLING_MODE,
+          BINARY_HANDLING_MODE,
           ON_UNSUPPORTED_CHANGE);
 
   /** What a record's value is. */
@@ -53,6 +57,13 @@ public record SourceEncoding(
     PRECISE,
     DOUBLE,
     STRING
+  }
+
+  /** The values of Debezium's {@code binary.handling.mode}. In JSON, bytes are Base64 too. */
+  public enum BinaryMode {
+    BYTES,
+    BASE64,
+    HEX
   }
 
   private enum FailureAction {
@@ -82,6 +93,9 @@ public record SourceEncoding(
         format.equals("json") ? null : url,
         TextFormat.parseChoice(options, DECIMAL_HANDLING_MODE, DecimalMode.PRECISE)
             == DecimalMode.STRING,
+        options.containsKey(BINARY_HANDLING_MODE)
+            ? TextFormat.parseChoice(options, BINARY_HANDLING_MODE, BinaryMode.BYTES)
+            : null,
         TextFormat.parseChoice(options, ON_UNSUPPORTED_CHANGE, FailureAction.FAIL)
             == FailureAction.SKIP);
   }

@@ -147,7 +147,7 @@ public final class StreamFixture implements AutoCloseable {
     producer.send(record).get();
   }
 
-  private static byte @Nullable [] encodeJson(@Nullable String json) {
+  public static byte @Nullable [] encodeJson(@Nullable String json) {
     return json == null ? null : json.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
   }
 

@@ -30,6 +30,9 @@ public final class JsonDecoder {
   /** Why the record at {@code recordIndex} has no row. */
   public record RecordError(int recordIndex, SqlState sqlState, String reason) {}
 
+  /** A JSON or JSONB column reads this string as the JSON value null, and null as SQL NULL. */
+  public static final String JSON_NULL_MARKER = "\0json null\0";
+
   private static final int MAX_PREDICTED_MEMBERS = 256;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 

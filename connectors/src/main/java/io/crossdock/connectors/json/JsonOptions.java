@@ -3,7 +3,6 @@ package io.crossdock.connectors.json;
 import io.crossdock.formats.DateFormat;
 import io.crossdock.plan.EventFormat;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Map;
 
 /**
@@ -15,6 +14,6 @@ import java.util.Map;
 public record JsonOptions(ZoneId zone, DateFormat dates, EventFormat eventFormat) {
   static JsonOptions parseSourceOptions(Map<String, String> options) {
     EventFormat format = EventFormat.parseOptions(options);
-    return new JsonOptions(ZoneOffset.UTC, new DateFormat(format.dateOrder()), format);
+    return new JsonOptions(format.zone(), new DateFormat(format.dateOrder()), format);
   }
 }

@@ -21,6 +21,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +33,11 @@ import java.util.Map;
  * TIMESTAMP with a zone offset is converted to UTC.
  */
 final class JsonValueConverter {
+  private static final byte[] JSON_NULL = "null".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] JSON_NULL_MARKER =
+      ('"' + JsonDecoder.JSON_NULL_MARKER.replace("\0", "\\u0000") + '"')
+          .getBytes(StandardCharsets.US_ASCII);
+
   private final JsonOptions options;
   private final ZoneId zone;
   private final TextBuffer text = new TextBuffer();
@@ -123,6 +129,10 @@ final class JsonValueConverter {
     boolean isBoolean = token == 't' || token == 'f';
     if (token == 'n') {
       output.appendNull();
+    } else if (type.isJson()
+        && Arrays.equals(
+            data, start, start + length, JSON_NULL_MARKER, 0, JSON_NULL_MARKER.length)) {
+      ValueText.appendParsed(JSON_NULL, 0, JSON_NULL.length, zone, output);
     } else if (type.kind() == TypeKind.TEXT || type.kind() == TypeKind.JSON) {
       ((BytesVector) output).appendBytes(data, start, length);
     } else if (isNumber
@@ -133,6 +143,16 @@ final class JsonValueConverter {
               unit.convertToMicros(
                   NumberText.parseNumeric(
                       new String(data, start, length, StandardCharsets.US_ASCII))));
+    } else if (isNumber
+        && unit.epochUnit() != null
+        && (type.kind() == TypeKind.TIME || type.kind() == TypeKind.INTERVAL)) {
+      BigDecimal count =
+          NumberText.parseNumeric(new String(data, start, length, StandardCharsets.US_ASCII));
+      if (type.kind() == TypeKind.TIME) {
+        ((LongVector) output).appendLong(unit.convertTimeToMicros(count));
+      } else {
+        new ScalarValue.Int128Value(0, unit.convertIntervalToMicros(count)).appendTo(output);
+      }
     } else if (isNumber && type.isInteger()) {
       // Producers that have only floating-point numbers write 12.0 or 1.2e1.
       BigDecimal number =

@@ -20,6 +20,7 @@ final class MessageColumns {
   private final List<String> columnNames;
   private final DataType rowType;
   private final JsonDecoder decoder;
+  private final MessageJson formatter = new MessageJson();
   private final BytesVector messages = new BytesVector(DataType.BYTEA);
   private final int[] rowIndexes = new int[RowBatch.MAX_ROW_COUNT];
   private final @Nullable String[] errors = new String[RowBatch.MAX_ROW_COUNT];
@@ -53,6 +54,10 @@ final class MessageColumns {
     return columnNames;
   }
 
+  DataType getRowType() {
+    return rowType;
+  }
+
   void clearMessages() {
     Arrays.fill(errors, null);
     messages.clear();
@@ -65,11 +70,11 @@ final class MessageColumns {
   }
 
   /** Like {@link #setJson}, for a {@linkplain MessageJson message value}. */
-  void setValue(int recordIndex, Object value, MessageJson formatter) {
+  void setValue(int recordIndex, Object value, MessageJson.Dialect dialect) {
     if (!(value instanceof Map)) {
       throw MessageJson.createInvalid("the row is not an object or record with fields");
     }
-    setJson(recordIndex, formatter.formatValue(value, rowType));
+    setJson(recordIndex, formatter.formatValue(value, rowType, dialect));
   }
 
   void setError(int recordIndex, QueryException error) {

@@ -67,18 +67,21 @@ record MetadataColumn(DataType.Field column, RecordField field, boolean isRequir
   private boolean isNull(RecordChunk chunk, int recordIndex) {
     return switch (field) {
       case KEY -> chunk.getKey(recordIndex) == null;
-      case TIMESTAMP ->
-          chunk.getTimestampMillis(recordIndex) < 0
-              || chunk.getTimestampMillis(recordIndex) >= END_MILLIS;
+      case TIMESTAMP -> !hasTimestamp(chunk, recordIndex);
       default -> false;
     };
+  }
+
+  static boolean hasTimestamp(RecordChunk chunk, int recordIndex) {
+    long millis = chunk.getTimestampMillis(recordIndex);
+    return millis >= 0 && millis < END_MILLIS;
   }
 
   private static void appendHeaders(Map<String, byte @Nullable []> headers, FlatVector output) {
     if (!(output instanceof ArrayVector maps)) {
       Map<String, @Nullable String> texts = new LinkedHashMap<>();
       headers.forEach((name, value) -> texts.put(name, value == null ? null : toText(value)));
-      byte[] json = new MessageJson(false, false).formatValue(texts, output.getType());
+      byte[] json = MessageJson.formatTexts(texts);
       ValueText.appendParsed(json, 0, json.length, ZoneOffset.UTC, output);
       return;
     }

@@ -14,6 +14,7 @@ import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.SqlState;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +35,7 @@ public final class RecordDecoder {
           SourceDefinition.PARTITION,
           RecordField.PARTITION,
           SourceDefinition.OFFSET,
-          RecordField.OFFSET,
-          SourceDefinition.TIMESTAMP,
-          RecordField.TIMESTAMP);
+          RecordField.OFFSET);
 
   /**
    * The result for a chunk, valid until the next one is decoded.
@@ -208,6 +208,9 @@ public final class RecordDecoder {
       MetadataColumn metadata = createMetadataColumn(column, field);
       return (chunk, recordIndex, _, output) -> metadata.appendValue(chunk, recordIndex, output);
     }
+    if (!isDeclared && column.equals(SourceDefinition.TIMESTAMP)) {
+      return this::appendChangeTime;
+    }
     if (!isDeclared) {
       return (_, _, isDeletion, output) -> ((BooleanVector) output).appendBoolean(isDeletion);
     }
@@ -228,6 +231,22 @@ public final class RecordDecoder {
         messages.getOldKeys().appendValue(recordIndex, keyIndex, output);
       }
     };
+  }
+
+  /**
+   * A record's timestamp has milliseconds, and the microseconds order the changes within one. A row
+   * that moves to another record key is deleted under the old one first. Without record keys, a
+   * deletion is no such move, and follows the row that it deletes.
+   */
+  private void appendChangeTime(
+      RecordChunk chunk, int recordIndex, boolean isDeletion, FlatVector output) {
+    if (!MetadataColumn.hasTimestamp(chunk, recordIndex)) {
+      output.appendNull();
+      return;
+    }
+    int rank = !isDeletion ? 1 : chunk.getKey(recordIndex) == null ? 2 : 0;
+    ((LongVector) output)
+        .appendLong(TimeUnit.MILLISECONDS.toMicros(chunk.getTimestampMillis(recordIndex)) + rank);
   }
 
   private MetadataColumn createMetadataColumn(DataType.Field column, RecordField field) {

@@ -3,7 +3,9 @@ package io.crossdock.connectors.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.connectors.schema.ConnectJson;
+import io.crossdock.connectors.schema.FieldSelection;
 import io.crossdock.connectors.schema.MessageJson;
+import io.crossdock.connectors.schema.MessageJson.Dialect;
 import io.crossdock.connectors.schema.PlainChanges;
 import io.crossdock.connectors.schema.SchemaRegistry;
 import io.crossdock.connectors.schema.UnsupportedChangeException;
@@ -13,17 +15,24 @@ import io.crossdock.plan.SourceEncoding.Envelope;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * Splits each record of a chunk into its key, its new row and its old row, by the source's format
  * and envelope. Not thread-safe.
  */
 final class RecordMessages {
+  /**
+   * A string, or an integer that is too long for an Avro integer and too short for an Avro string.
+   */
+  private static final Pattern JSON_SCALAR = Pattern.compile("(?s)\".*\"|[-0-9][0-9]{1,19}");
+
   private final Envelope envelope;
   private final boolean hasSingleKeyColumn;
   private final MessageColumns newRows;
@@ -34,13 +43,12 @@ final class RecordMessages {
   private final BitSet tombstones = new BitSet();
   private final NavigableMap<Integer, String> unsupportedChanges = new TreeMap<>();
   private final PlainChanges plainChanges;
-  private final MessageJson formatter;
-  private final MessageJson base64Formatter = new MessageJson(true, true);
+  private final FieldSelection valueSelection;
+  private final FieldSelection keySelection;
 
   RecordMessages(SourceDefinition source, List<String> columnNames) {
     envelope = SourceEncoding.parseOptions(source.options()).envelope();
     hasSingleKeyColumn = source.primaryKey().size() == 1;
-    formatter = new MessageJson(envelope == Envelope.DEBEZIUM, false);
     List<DataType.Field> columns =
         source.columns().stream()
             .filter(column -> !source.metadataColumns().containsKey(column.name()))
@@ -55,6 +63,16 @@ final class RecordMessages {
     plainChanges = new PlainChanges(columns);
     keys = new MessageColumns(source, keyColumns, _ -> true);
     oldKeys = new MessageColumns(source, keyColumns, _ -> true);
+    keySelection = FieldSelection.forType(keys.getRowType());
+    valueSelection =
+        FieldSelection.forType(
+            envelope == Envelope.DEBEZIUM
+                ? DataType.ofRow(
+                    List.of(
+                        new DataType.Field("op", DataType.TEXT),
+                        new DataType.Field("before", oldKeys.getRowType()),
+                        new DataType.Field("after", newRows.getRowType())))
+                : newRows.getRowType());
   }
 
   /** A record that has neither a new row nor an error here is a deletion. */
@@ -115,12 +133,10 @@ final class RecordMessages {
     }
   }
 
-  /** Returns the formatter for the latest message of {@code json} or of the registry. */
-  private MessageJson selectFormatter(RecordChunk chunk, ConnectJson json) {
-    boolean hasSchema = chunk.getRegistry() != null || json.hasAppliedSchema();
-    return envelope != Envelope.DEBEZIUM || hasSchema || chunk.getEncoding().hasTextDecimals()
-        ? formatter
-        : base64Formatter;
+  /** Returns the dialect of the latest message of {@code json} or of the registry. */
+  private static Dialect selectDialect(RecordChunk chunk, ConnectJson json) {
+    return Dialect.forMessage(
+        chunk.getEncoding(), chunk.getRegistry() != null || json.hasAppliedSchema());
   }
 
   private void readValue(RecordChunk chunk, int recordIndex) {
@@ -143,25 +159,27 @@ final class RecordMessages {
         }
         return;
       }
-      value = registry == null ? valueJson.decodeMessage(message) : registry.decodeMessage(message);
+      value =
+          registry == null
+              ? valueJson.decodeMessage(message)
+              : registry.decodeMessage(message, valueSelection);
     }
 
     if (value == null) {
       tombstones.set(recordIndex);
     } else if (envelope != Envelope.DEBEZIUM) {
-      newRows.setValue(recordIndex, value, formatter);
+      newRows.setValue(recordIndex, value, selectDialect(chunk, valueJson));
     } else if (value instanceof Map<?, ?> change && change.get("op") instanceof String operation) {
-      readChange(recordIndex, operation, change, selectFormatter(chunk, valueJson));
+      readChange(recordIndex, operation, change, selectDialect(chunk, valueJson));
     } else {
       throw MessageJson.createInvalid(
           "the value is not a Debezium envelope, because it has no field \"op\"");
     }
   }
 
-  private void readChange(
-      int recordIndex, String operation, Map<?, ?> change, MessageJson rowFormatter) {
+  private void readChange(int recordIndex, String operation, Map<?, ?> change, Dialect dialect) {
     if (change.get("before") instanceof Map<?, ?> oldRow) {
-      oldKeys.setValue(recordIndex, oldRow, rowFormatter);
+      oldKeys.setValue(recordIndex, oldRow, dialect);
     }
     switch (operation) {
       case "c", "r", "u" -> {
@@ -170,7 +188,7 @@ final class RecordMessages {
           throw MessageJson.createInvalid(
               "the Debezium operation \"%s\" has no row in \"after\"".formatted(operation));
         }
-        newRows.setValue(recordIndex, newRow, rowFormatter);
+        newRows.setValue(recordIndex, newRow, dialect);
       }
       case "d" -> {}
       case "t" ->
@@ -191,6 +209,16 @@ final class RecordMessages {
     return index < key.length && key[0] == '{' && (key[index] == '"' || key[index] == '}');
   }
 
+  /**
+   * Returns true if the bytes after a registry's prefix are JSON and have no binary reading. A
+   * single digit is also an Avro integer, and any 8 bytes are also a big-endian long.
+   */
+  private static boolean hasJsonAfterPrefix(byte[] key) {
+    byte[] message = Arrays.copyOfRange(key, SchemaRegistry.PREFIX_BYTES, key.length);
+    return key.length != Long.BYTES
+        && (startsObject(message) || JSON_SCALAR.matcher(new String(message, UTF_8)).matches());
+  }
+
   /** A key has fields, or is the value of the primary key's only column. */
   private void readKey(RecordChunk chunk, int recordIndex) {
     byte[] key = keys.getColumnNames().isEmpty() ? null : chunk.getKey(recordIndex);
@@ -203,7 +231,10 @@ final class RecordMessages {
     boolean isObject = startsObject(key);
     Object value;
     if (hasPrefix && registry != null) {
-      value = registry.decodeMessage(key);
+      value = registry.decodeMessage(key, keySelection);
+    } else if (hasPrefix && !hasJsonAfterPrefix(key)) {
+      throw MessageJson.createInvalid(
+          "it can be binary, such as Avro or an 8-byte integer; make a BYTEA column with METADATA FROM 'key' the primary key");
     } else if (isObject
         && !keyJson.isWrapped(key)
         && (envelope == Envelope.UPSERT || plainChanges.isPlainRow(key))) {
@@ -219,12 +250,14 @@ final class RecordMessages {
     }
 
     if (value instanceof Map) {
-      keys.setValue(recordIndex, value, selectFormatter(chunk, keyJson));
+      keys.setValue(recordIndex, value, selectDialect(chunk, keyJson));
     } else if (value != null && hasSingleKeyColumn) {
       keys.setValue(
           recordIndex,
           Map.of(keys.getColumnNames().getFirst(), value),
-          firstByte == '"' ? selectFormatter(chunk, keyJson) : formatter);
+          firstByte == '"'
+              ? selectDialect(chunk, keyJson)
+              : Dialect.forMessage(chunk.getEncoding(), true));
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -36,10 +37,11 @@ final class AvroSchema implements MessageSchema {
   }
 
   @Override
-  public @Nullable Object decodeMessage(byte[] message, int start) throws IOException {
+  public @Nullable Object decodeMessage(byte[] message, int start, FieldSelection selection)
+      throws IOException {
     try {
       Reader reader = new Reader(message, start);
-      Object value = reader.readValue(rootSchema, 0);
+      Object value = reader.readValue(rootSchema, selection, 0);
       if (!reader.decoder.isEnd()) {
         throw new IOException("bytes follow its end");
       }
@@ -52,6 +54,7 @@ final class AvroSchema implements MessageSchema {
   private static final class Reader {
     final BinaryDecoder decoder;
     private final int messageBytes;
+    private final ValueBudget budget = new ValueBudget();
     private long valueCount;
 
     Reader(byte[] message, int start) {
@@ -59,7 +62,9 @@ final class AvroSchema implements MessageSchema {
       messageBytes = message.length;
     }
 
-    @Nullable Object readValue(Schema schema, int depth) throws IOException {
+    /** Without a {@code selection}, only skips the value. */
+    @Nullable Object readValue(Schema schema, @Nullable FieldSelection selection, int depth)
+        throws IOException {
       if (depth > JsonScanner.MAX_DEPTH
           || ++valueCount > (long) MAX_VALUES_PER_BYTE * messageBytes) {
         throw new IOException(
@@ -78,12 +83,12 @@ final class AvroSchema implements MessageSchema {
             case BYTES -> readBytes(decoder.readLong());
             case FIXED -> readBytes(schema.getFixedSize());
             case ENUM -> readChoice(schema.getEnumSymbols());
-            case UNION -> readValue(readChoice(schema.getTypes()), depth);
-            case ARRAY -> readArray(schema.getElementType(), depth + 1);
-            case MAP -> readMap(schema.getValueType(), depth + 1);
-            case RECORD -> readRecord(schema, depth + 1);
+            case UNION -> readValue(readChoice(schema.getTypes()), selection, depth);
+            case ARRAY -> readArray(schema.getElementType(), selection, depth + 1);
+            case MAP -> readMap(schema.getValueType(), selection, depth + 1);
+            case RECORD -> readRecord(schema, selection, depth + 1);
           };
-      if (!schema.hasProps()) {
+      if (selection == null || !schema.hasProps()) {
         return value;
       }
       String logicalType = schema.getProp("logicalType");
@@ -102,37 +107,78 @@ final class AvroSchema implements MessageSchema {
       return requireNonNullElse(Ints.tryParse(String.valueOf(scale)), 0);
     }
 
-    /** A field also has the names of its aliases, so a column outlasts a rename. */
-    private Map<String, @Nullable Object> readRecord(Schema schema, int depth) throws IOException {
+    private Map<String, @Nullable Object> readRecord(
+        Schema schema, @Nullable FieldSelection selection, int depth) throws IOException {
       Map<String, @Nullable Object> fields = new LinkedHashMap<>();
       for (Schema.Field field : schema.getFields()) {
-        Object value = readValue(field.schema(), depth);
-        fields.put(field.name(), value);
-        for (String alias : field.aliases()) {
-          if (schema.getField(alias) == null) {
-            fields.put(alias, value);
+        List<String> names = new ArrayList<>(1);
+        FieldSelection fieldSelection = null;
+        for (String name : listNames(schema, field, selection)) {
+          FieldSelection named = selection == null ? null : selection.findField(name);
+          if (named != null) {
+            names.add(name);
+            fieldSelection =
+                fieldSelection == null || fieldSelection.equals(named) ? named : FieldSelection.ALL;
           }
+        }
+        Object value = readValue(field.schema(), fieldSelection, depth);
+        for (String name : names) {
+          budget.reserveValue();
+          fields.put(name, value);
+        }
+      }
+      if (selection != null) {
+        budget.reserveCollection();
+        if (fields.isEmpty() && !schema.getFields().isEmpty()) {
+          // A source rejects an event that has only undeclared fields.
+          fields.put(schema.getFields().getFirst().name(), null);
         }
       }
       return fields;
     }
 
-    private List<@Nullable Object> readArray(Schema elementSchema, int depth) throws IOException {
+    /** In a row, a field also has the names of its aliases, so a column outlasts a rename. */
+    private static List<String> listNames(
+        Schema schema, Schema.Field field, @Nullable FieldSelection selection) {
+      if (selection == null || !selection.isRow() || field.aliases().isEmpty()) {
+        return List.of(field.name());
+      }
+      return Stream.concat(
+              Stream.of(field.name()),
+              field.aliases().stream().filter(alias -> schema.getField(alias) == null))
+          .toList();
+    }
+
+    private List<@Nullable Object> readArray(
+        Schema elementSchema, @Nullable FieldSelection selection, int depth) throws IOException {
       List<@Nullable Object> elements = new ArrayList<>();
       for (long count = decoder.readArrayStart(); count > 0; count = decoder.arrayNext()) {
         for (long i = 0; i < count; i++) {
-          elements.add(readValue(elementSchema, depth));
+          Object element = readValue(elementSchema, selection, depth);
+          if (selection != null) {
+            budget.reserveValue();
+            elements.add(element);
+          }
         }
       }
       return elements;
     }
 
-    private Map<String, @Nullable Object> readMap(Schema valueSchema, int depth)
-        throws IOException {
+    private Map<String, @Nullable Object> readMap(
+        Schema valueSchema, @Nullable FieldSelection selection, int depth) throws IOException {
       Map<String, @Nullable Object> entries = new LinkedHashMap<>();
+      if (selection != null) {
+        budget.reserveCollection();
+      }
       for (long count = decoder.readMapStart(); count > 0; count = decoder.mapNext()) {
         for (long i = 0; i < count; i++) {
-          entries.put(readString(), readValue(valueSchema, depth));
+          String key = readString();
+          Object value =
+              readValue(valueSchema, selection == null ? null : selection.findField(key), depth);
+          if (selection != null) {
+            budget.reserveValue();
+            entries.put(key, value);
+          }
         }
       }
       return entries;

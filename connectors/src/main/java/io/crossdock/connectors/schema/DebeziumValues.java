@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.plan.SourceEncoding;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -24,6 +25,9 @@ final class DebeziumValues {
 
   /** The characters of the strings that are both Base64 and a number, such as 12e3 and 0x1F. */
   private static final Pattern BASE64_NUMBER = Pattern.compile("[0-9+][0-9A-Za-z+]*");
+
+  /** Debezium writes lower-case digits. */
+  private static final Pattern HEXADECIMAL_DIGITS = Pattern.compile("[0-9a-f]+");
 
   private DebeziumValues() {}
 
@@ -61,6 +65,26 @@ final class DebeziumValues {
     throw text.chars().allMatch(Character::isDigit)
         ? new UnsupportedChangeException(reason)
         : MessageJson.createInvalid(reason);
+  }
+
+  /**
+   * Decodes the {@code text} of a BYTEA column. Without a {@code mode}, it must not be ambiguous.
+   */
+  static byte[] decodeBinary(String text, SourceEncoding.@Nullable BinaryMode mode) {
+    boolean isHexadecimal = text.length() % 2 == 0 && HEXADECIMAL_DIGITS.matcher(text).matches();
+    if (mode == SourceEncoding.BinaryMode.HEX) {
+      if (!isHexadecimal && !text.isEmpty()) {
+        throw MessageJson.createInvalid("a binary value is not hexadecimal");
+      }
+      return HexFormat.of().parseHex(text);
+    }
+    if (mode == null && isHexadecimal) {
+      throw new UnsupportedChangeException(
+          "a binary value in a string can be hexadecimal or Base64; set %s on the source to 'hex' if Debezium has binary.handling.mode=hex, and otherwise to 'base64'"
+              .formatted(SourceEncoding.BINARY_HANDLING_MODE));
+    }
+    // The mode base64-url-safe differs in two characters.
+    return ConnectJson.decodeBase64(text.replace('-', '+').replace('_', '/'));
   }
 
   private static boolean equalsInteger(@Nullable Object element, int expected) {

@@ -2,12 +2,16 @@ package io.crossdock.connectors.schema;
 
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /** The logical types of Avro, Kafka Connect and Debezium. */
@@ -38,6 +42,9 @@ final class LogicalTypes {
       case byte[] bytes when typeName.equals("uuid") && bytes.length == 2 * Long.BYTES ->
           new UUID(ByteBuffer.wrap(bytes).getLong(), ByteBuffer.wrap(bytes).getLong(Long.BYTES))
               .toString();
+      case byte[] bytes when typeName.equals("big-decimal") -> readBigDecimal(bytes);
+      case byte[] bytes when typeName.equals("duration") && bytes.length == 3 * Integer.BYTES ->
+          formatDuration(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN));
       case Map<?, ?> fields
           when typeName.equals("io.debezium.data.VariableScaleDecimal")
               || typeName.equals("confluent.type.Decimal") ->
@@ -49,6 +56,31 @@ final class LogicalTypes {
           new MessageJson.JsonText(text);
       case null, default -> value;
     };
+  }
+
+  /** Avro's big-decimal contains the unscaled bytes and the scale, in Avro's encoding. */
+  private static Object readBigDecimal(byte[] bytes) {
+    BinaryDecoder decoder = DecoderFactory.get().binaryDecoder(bytes, null);
+    try {
+      byte[] unscaledBytes = new byte[Math.clamp(decoder.readLong(), 0, bytes.length)];
+      decoder.readFixed(unscaledBytes);
+      int scale = decoder.readInt();
+      if (!decoder.isEnd()) {
+        throw new IOException("bytes follow the scale");
+      }
+      return createDecimal(unscaledBytes, scale);
+    } catch (IOException _) {
+      return new MessageJson.UnreadableValue("a big-decimal is not an unscaled value and a scale");
+    }
+  }
+
+  /** Avro's duration has unsigned months, days and milliseconds. */
+  private static String formatDuration(ByteBuffer parts) {
+    return "P%sM%sDT%sS"
+        .formatted(
+            Integer.toUnsignedString(parts.getInt()),
+            Integer.toUnsignedString(parts.getInt()),
+            BigDecimal.valueOf(Integer.toUnsignedLong(parts.getInt()), 3));
   }
 
   private static BigDecimal createDecimal(byte[] unscaledBytes, int scale) {

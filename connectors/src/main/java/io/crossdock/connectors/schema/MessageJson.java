@@ -3,6 +3,8 @@ package io.crossdock.connectors.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossdock.connectors.json.FieldNames;
+import io.crossdock.connectors.json.JsonDecoder;
+import io.crossdock.plan.SourceEncoding;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -10,13 +12,17 @@ import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.JsonScanner;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
@@ -28,11 +34,20 @@ import tools.jackson.databind.json.JsonMapper;
  * {@link JsonText} or {@link UnreadableValue}, or a list or map of these. Not thread-safe.
  */
 public final class MessageJson {
+  private static final int MAX_JSON_MEBIBYTES = 32;
+
+  /** Bounds the heap of a parsed document, as {@link ValueBudget} does for the other formats. */
+  private static final int MAX_TOKEN_COUNT = 1 << 21;
+
+  private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
+
   static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
                   .recyclerPool(JsonRecyclerPools.threadLocalPool())
                   .rootValueSeparator("")
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build())
                   .build())
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .build();
@@ -43,22 +58,31 @@ public final class MessageJson {
   /** Makes its record invalid if a column reads it. */
   record UnreadableValue(String reason) {}
 
-  private final boolean isDebezium;
-  private final boolean hasBase64Decimals;
-  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  /**
+   * How a message encodes the values that have no logical type.
+   *
+   * @param isDebezium whether a value has the encoding that Debezium uses for its column's type
+   * @param hasBase64Decimals whether a string can be an undecoded decimal
+   * @param binaryMode null if the source does not declare Debezium's encoding of bytes
+   */
+  public record Dialect(
+      boolean isDebezium,
+      boolean hasBase64Decimals,
+      SourceEncoding.@Nullable BinaryMode binaryMode) {
+    public static Dialect forMessage(SourceEncoding encoding, boolean hasSchema) {
+      boolean isDebezium = encoding.envelope() == SourceEncoding.Envelope.DEBEZIUM;
+      return new Dialect(
+          isDebezium,
+          isDebezium && !hasSchema && !encoding.hasTextDecimals(),
+          encoding.binaryMode());
+    }
+  }
+
+  private ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private final IdentityHashMap<DataType, FieldNames> namesByRowType = new IdentityHashMap<>();
 
   /** Null after a failure, which leaves a generator inside a value. */
   private @Nullable JsonGenerator idleGenerator;
-
-  /**
-   * With {@code isDebezium}, a value without a logical type has the encoding that Debezium uses for
-   * its column's type. With {@code hasBase64Decimals}, a string can be an undecoded decimal.
-   */
-  public MessageJson(boolean isDebezium, boolean hasBase64Decimals) {
-    this.isDebezium = isDebezium;
-    this.hasBase64Decimals = hasBase64Decimals;
-  }
 
   /** Returns the error of a record that goes to the error table. */
   public static QueryException createInvalid(String reason) {
@@ -78,37 +102,58 @@ public final class MessageJson {
     }
   }
 
+  /** Returns the JSON object with the members {@code texts}. */
+  public static byte[] formatTexts(Map<String, @Nullable String> texts) {
+    return MAPPER.writeValueAsBytes(texts);
+  }
+
   /** Returns the JSON that is read as {@code value} by a column of {@code type}. */
-  public byte[] formatValue(@Nullable Object value, DataType type) {
+  public byte[] formatValue(@Nullable Object value, DataType type, Dialect dialect) {
     buffer.reset();
     JsonGenerator json = idleGenerator == null ? MAPPER.createGenerator(buffer) : idleGenerator;
     idleGenerator = null;
     try {
-      writeValue(json, value, type);
+      writeValue(json, value, type, dialect);
       json.flush();
       idleGenerator = json;
+      return buffer.toByteArray();
     } catch (JacksonException e) {
       throw new QueryException(SqlState.INVALID_TEXT_REPRESENTATION, e.getOriginalMessage(), e);
+    } finally {
+      if (buffer.size() > MAX_RETAINED_BUFFER_BYTES) {
+        buffer = new ByteArrayOutputStream();
+        idleGenerator = null;
+      }
     }
-    return buffer.toByteArray();
   }
 
-  private void writeValue(JsonGenerator json, @Nullable Object value, DataType type) {
+  private void writeValue(
+      JsonGenerator json, @Nullable Object value, DataType type, Dialect dialect) {
+    // A schema can repeat a long name or default for each element of a message.
+    if (buffer.size() > MAX_JSON_MEBIBYTES << 20) {
+      throw ValueBudget.createTooLarge(MAX_JSON_MEBIBYTES, "as JSON");
+    }
+    boolean isDebezium = dialect.isDebezium();
     if (isDebezium) {
       DebeziumValues.checkAvailable(value);
     }
-    if (hasBase64Decimals && type.isNumber() && value instanceof String text) {
+    if (dialect.hasBase64Decimals() && type.isNumber() && value instanceof String text) {
       DebeziumValues.checkNotBase64(text);
     }
     switch (value) {
       case null -> json.writeNull();
       case String text when isDebezium && type.isJson() ->
-          writeValue(json, new JsonText(text), type);
+          writeValue(json, new JsonText(text), type, dialect);
       case String text when isDebezium && type.kind() == TypeKind.BYTEA ->
-          writeValue(json, ConnectJson.decodeBase64(text), type);
+          writeValue(json, DebeziumValues.decodeBinary(text, dialect.binaryMode()), type, dialect);
       case String text -> json.writeString(text);
       case Integer dayCount when isDebezium && type.kind() == TypeKind.DATE ->
-          writeValue(json, TemporalValue.ofDate(dayCount), type);
+          writeValue(json, TemporalValue.ofDate(dayCount), type, dialect);
+      // The shortest digits identify a floating-point number only within its own type.
+      case Float number when type.kind() == TypeKind.DOUBLE ->
+          json.writeNumber(number.doubleValue());
+      case Number number when isFloatingPointInteger(number, type) ->
+          json.writeNumber(number.longValue());
       case Integer number -> json.writeNumber(number);
       case Long number -> json.writeNumber(number);
       case Float number -> json.writeNumber(number);
@@ -119,8 +164,12 @@ public final class MessageJson {
       case UnreadableValue(String reason) -> throw createInvalid(reason);
       case Boolean flag -> json.writeBoolean(flag);
       case TemporalValue time when type.isNumber() -> json.writeNumber(time.count());
-      case TemporalValue time -> json.writeString(time.formatLiteral());
-      case byte[] bytes -> json.writeString("\\x" + HexFormat.of().formatHex(bytes));
+      case TemporalValue time -> json.writeString(time.formatLiteral(type));
+      case byte[] bytes when !isDebezium && type.kind() == TypeKind.TEXT ->
+          json.writeString(decodeText(bytes));
+      case byte[] bytes -> json.writeString(formatBytes(bytes));
+      case JsonText(String text) when type.isJson() && text.strip().equals("null") ->
+          json.writeString(JsonDecoder.JSON_NULL_MARKER);
       case JsonText(String text) when type.isJson() || type.isNested() -> {
         byte[] document = text.getBytes(UTF_8);
         JsonScanner scanner = new JsonScanner().reset(document, 0, document.length);
@@ -129,22 +178,70 @@ public final class MessageJson {
         json.writeRawValue(text);
       }
       case JsonText(String text) -> json.writeString(text);
+      case List<?> entries when type.kind() == TypeKind.MAP ->
+          writeMembers(json, collectEntries(entries), type, dialect);
       case List<?> elements -> {
         json.writeStartArray();
         for (Object element : elements) {
           writeValue(
               json,
               element,
-              type.kind() == TypeKind.ARRAY ? type.getElementType() : DataType.UNKNOWN);
+              type.kind() == TypeKind.ARRAY ? type.getElementType() : DataType.UNKNOWN,
+              dialect);
         }
         json.writeEndArray();
       }
-      default -> writeMembers(json, (Map<?, ?>) value, type);
+      default -> writeMembers(json, (Map<?, ?>) value, type, dialect);
     }
   }
 
+  /** Returns true if {@code number} is a float or double that an exact type reads as a long. */
+  private static boolean isFloatingPointInteger(Number number, DataType type) {
+    return (number instanceof Float || number instanceof Double)
+        && (type.isInteger() || type.kind() == TypeKind.NUMERIC)
+        && Math.rint(number.doubleValue()) == number.doubleValue()
+        && number.doubleValue() >= -0x1p63
+        && number.doubleValue() < 0x1p63;
+  }
+
+  /** In Avro and Protobuf, a field can change between string and bytes. */
+  private static String decodeText(byte[] bytes) {
+    String text = new String(bytes, UTF_8);
+    if (!Arrays.equals(bytes, text.getBytes(UTF_8))) {
+      throw createInvalid("a binary value is not UTF-8; declare its column as BYTEA");
+    }
+    return text;
+  }
+
+  /** Kafka Connect writes a map whose keys are not strings as records of a key and a value. */
+  private static Map<String, @Nullable Object> collectEntries(List<?> records) {
+    Map<String, @Nullable Object> entries = new LinkedHashMap<>();
+    for (Object element : records) {
+      if (!(element instanceof Map<?, ?> entry && entry.keySet().equals(Set.of("key", "value")))) {
+        throw createInvalid("an entry of a map is not a record of a key and a value");
+      }
+      entries.put(formatKey(entry.get("key")), entry.get("value"));
+    }
+    return entries;
+  }
+
+  private static String formatKey(@Nullable Object key) {
+    return switch (key) {
+      case String text -> text;
+      case Number number -> number.toString();
+      case Boolean flag -> flag.toString();
+      case TemporalValue time -> time.formatLiteral(DataType.UNKNOWN);
+      case byte[] bytes -> formatBytes(bytes);
+      case null, default -> throw createInvalid("a key of a map is null or not a scalar");
+    };
+  }
+
+  private static String formatBytes(byte[] bytes) {
+    return "\\x" + HexFormat.of().formatHex(bytes);
+  }
+
   /** An undeclared field of a row becomes null, so that its value cannot fail. */
-  private void writeMembers(JsonGenerator json, Map<?, ?> members, DataType type) {
+  private void writeMembers(JsonGenerator json, Map<?, ?> members, DataType type, Dialect dialect) {
     FieldNames names =
         type.kind() == TypeKind.ROW
             ? namesByRowType.computeIfAbsent(type, _ -> new FieldNames(type.fields()))
@@ -159,14 +256,15 @@ public final class MessageJson {
             value,
             type.kind() == TypeKind.MAP
                 ? type.getElementType().fields().getLast().type()
-                : DataType.UNKNOWN);
+                : DataType.UNKNOWN,
+            dialect);
         return;
       }
       int index = names.findField(name);
       if (index < 0) {
         json.writeNull();
       } else {
-        writeValue(json, value, type.fields().get(index).type());
+        writeValue(json, value, type.fields().get(index).type(), dialect);
       }
     });
     json.writeEndObject();

@@ -5,6 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A parsed schema of a registry. Thread-safe. */
 interface MessageSchema {
-  /** Returns the {@linkplain MessageJson message value} of the bytes from {@code start} on. */
-  @Nullable Object decodeMessage(byte[] message, int start) throws IOException;
+  /**
+   * Returns the {@linkplain MessageJson message value} of the bytes from {@code start} on. It can
+   * lack the fields outside {@code selection}.
+   */
+  @Nullable Object decodeMessage(byte[] message, int start, FieldSelection selection)
+      throws IOException;
 }

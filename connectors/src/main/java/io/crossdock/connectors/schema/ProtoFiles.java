@@ -1,10 +1,14 @@
 package io.crossdock.connectors.schema;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.AnyProto;
+import com.google.protobuf.ApiProto;
+import com.google.protobuf.DescriptorProtos;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
@@ -14,8 +18,11 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DurationProto;
 import com.google.protobuf.EmptyProto;
 import com.google.protobuf.FieldMaskProto;
+import com.google.protobuf.SourceContextProto;
 import com.google.protobuf.StructProto;
+import com.google.protobuf.TextFormat;
 import com.google.protobuf.TimestampProto;
+import com.google.protobuf.TypeProto;
 import com.google.protobuf.WrappersProto;
 import com.squareup.wire.Syntax;
 import com.squareup.wire.schema.Field;
@@ -37,18 +44,20 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Converts the text of .proto files to descriptors. It omits the options, services and extensions,
- * which do not affect decoding. Not thread-safe.
+ * Converts the text of .proto files to descriptors. It omits the services, the extensions and the
+ * options that do not affect decoding. Not thread-safe.
  */
 final class ProtoFiles {
   private static final Pattern MAP_TYPE = Pattern.compile("map<\\s*(\\w+)\\s*,\\s*([\\w.]+)\\s*>");
 
-  /**
-   * A registry lists no reference for these imports, nor for those of {@link #BUILT_IN_MESSAGES}.
-   */
+  /** A registry lists no reference for these imports, nor for those of {@link BuiltInImports}. */
   private static final List<FileDescriptor> WELL_KNOWN_FILES =
       List.of(
           AnyProto.getDescriptor(),
+          ApiProto.getDescriptor(),
+          DescriptorProtos.getDescriptor(),
+          SourceContextProto.getDescriptor(),
+          TypeProto.getDescriptor(),
           DurationProto.getDescriptor(),
           EmptyProto.getDescriptor(),
           FieldMaskProto.getDescriptor(),
@@ -56,25 +65,16 @@ final class ProtoFiles {
           TimestampProto.getDescriptor(),
           WrappersProto.getDescriptor());
 
-  private static final Map<String, String> BUILT_IN_MESSAGES =
-      Map.of(
-          "confluent/type/decimal.proto",
-              "package confluent.type; message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }",
-          "google/type/date.proto",
-              "package google.type; message Date { int32 year = 1; int32 month = 2; int32 day = 3; }",
-          "google/type/timeofday.proto",
-              "package google.type; message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; }",
-          "google/type/latlng.proto",
-              "package google.type; message LatLng { double latitude = 1; double longitude = 2; }",
-          "google/type/money.proto",
-              "package google.type; message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }");
-
   private final Map<String, FileDescriptor> filesByName =
       new HashMap<>(Maps.uniqueIndex(WELL_KNOWN_FILES, FileDescriptor::getName));
 
   /** Adds a file after those that it imports. A type of any other import becomes a placeholder. */
   FileDescriptor addFile(String name, String text) throws DescriptorValidationException {
-    ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
+    // The parser returns an octal or hexadecimal escape as a character, although it is a byte. So
+    // it gets one character for each byte of the text.
+    ProtoFileElement parsed =
+        ProtoParser.Companion.parse(
+            Location.get(name), new String(text.getBytes(UTF_8), ISO_8859_1));
     boolean isProto3 = parsed.getSyntax() == Syntax.PROTO_3;
     FileDescriptorProto.Builder file =
         FileDescriptorProto.newBuilder()
@@ -82,13 +82,15 @@ final class ProtoFiles {
             .setPackage(requireNonNullElse(parsed.getPackageName(), ""))
             .setSyntax(isProto3 ? "proto3" : "proto2");
     List<FileDescriptor> dependencies = new ArrayList<>();
-    for (String imported :
+    for (String literal :
         Iterables.concat(parsed.getPublicImports(), parsed.getImports(), parsed.getWeakImports())) {
-      if (!filesByName.containsKey(imported) && BUILT_IN_MESSAGES.containsKey(imported)) {
-        addFile(imported, "syntax = \"proto3\"; " + BUILT_IN_MESSAGES.get(imported));
+      String imported = decodeLiteral(literal);
+      String builtInText = BuiltInImports.findText(imported);
+      if (!filesByName.containsKey(imported) && builtInText != null) {
+        addFile(imported, builtInText);
       }
       if (filesByName.containsKey(imported)) {
-        if (parsed.getPublicImports().contains(imported)) {
+        if (parsed.getPublicImports().contains(literal)) {
           file.addPublicDependency(dependencies.size());
         }
         file.addDependency(imported);
@@ -101,6 +103,10 @@ final class ProtoFiles {
         FileDescriptor.buildFrom(file.build(), dependencies.toArray(FileDescriptor[]::new), true);
     filesByName.put(name, descriptor);
     return descriptor;
+  }
+
+  private static String decodeLiteral(String literal) {
+    return new String(literal.getBytes(ISO_8859_1), UTF_8);
   }
 
   /** Returns a message whose nested types are {@code types}. */
@@ -130,6 +136,12 @@ final class ProtoFiles {
     }
     DescriptorProto.Builder message =
         convertTypes(element.getNestedTypes(), isProto3).setName(element.getName());
+    // A registry prints the map of a registered descriptor as a repeated message with this option.
+    if (element.getOptions().stream()
+        .anyMatch(
+            option -> option.getName().equals("map_entry") && option.getValue().equals("true"))) {
+      message.getOptionsBuilder().setMapEntry(true);
+    }
     for (OneOfElement oneOf : element.getOneOfs()) {
       oneOf
           .getFields()
@@ -155,9 +167,13 @@ final class ProtoFiles {
     if (!map.matches()) {
       FieldDescriptorProto.Builder converted =
           addField(message, field.getName(), field.getTag(), field.getType());
-      return field.getDefaultValue() == null
+      String literal = field.getDefaultValue();
+      return literal == null
           ? converted
-          : converted.setDefaultValue(field.getDefaultValue());
+          : converted.setDefaultValue(
+              field.getType().equals("bytes")
+                  ? TextFormat.escapeBytes(literal.getBytes(ISO_8859_1))
+                  : decodeLiteral(literal));
     }
     DescriptorProto.Builder entry =
         message.addNestedTypeBuilder().setName(field.getName() + "_Entry");

@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.SourceEncoding;
+import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.EOFException;
@@ -18,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,7 +43,7 @@ import tools.jackson.databind.node.MissingNode;
  */
 public final class SchemaRegistry {
   /** A zero byte and the schema id. */
-  static final int PREFIX_BYTES = 1 + Integer.BYTES;
+  public static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
@@ -66,6 +68,7 @@ public final class SchemaRegistry {
   private final String url;
   private final SourceDefinition source;
   private final Map<Integer, MessageSchema> schemasById = new ConcurrentHashMap<>();
+  private @Nullable Response lastLoaded;
 
   /** The options of {@code source} are decrypted. */
   public SchemaRegistry(String url, SourceDefinition source) {
@@ -86,43 +89,74 @@ public final class SchemaRegistry {
    * Loads those of {@code schemaIds} that exist. Blocks.
    *
    * @param recordAge that of the newest record with one of the ids
-   * @throws QueryException with SQLSTATE 58000 unless the registry returns each schema or confirms
-   *     that it has none
+   * @throws QueryException with SQLSTATE 58000 unless the registry returns each schema, or is the
+   *     topic's registry and has none
    */
   public void loadSchemas(Set<Integer> schemaIds, Duration recordAge) throws InterruptedException {
-    Duration delay =
-        recordAge.isNegative() ? REPLICATION_DELAY : REPLICATION_DELAY.minus(recordAge);
-    boolean hasSubjects = false;
+    List<Integer> missingIds = new ArrayList<>();
     for (int schemaId : schemaIds) {
-      try {
-        if (schemaId <= 0 || schemasById.containsKey(schemaId) || tryLoadSchema(schemaId)) {
-          continue;
-        }
-        // A registry that has lost its data must not invalidate every record.
-        if (!hasSubjects && sendRequest("/subjects").requireBody().isEmpty()) {
-          throw new IOException("the registry has no subjects");
-        }
-        hasSubjects = true;
-        if (delay.isPositive()) {
-          Thread.sleep(delay);
-          delay = Duration.ZERO;
-          tryLoadSchema(schemaId);
-        }
-      } catch (IOException | DescriptorValidationException | RuntimeException e) {
-        throw new QueryException(
-            SqlState.SYSTEM_ERROR,
-            "cannot load schema %d of source \"%s\" from the schema registry %s: %s"
-                .formatted(schemaId, source.name(), url, e.getMessage()),
-            e);
+      if (schemaId > 0 && !schemasById.containsKey(schemaId) && !tryLoadSchema(schemaId)) {
+        missingIds.add(schemaId);
       }
     }
+    if (missingIds.isEmpty()) {
+      return;
+    }
+    checkIdentity(missingIds.getFirst());
+    Duration delay =
+        recordAge.isNegative() ? REPLICATION_DELAY : REPLICATION_DELAY.minus(recordAge);
+    if (delay.isPositive()) {
+      Thread.sleep(delay);
+      for (int schemaId : missingIds) {
+        tryLoadSchema(schemaId);
+      }
+    }
+  }
+
+  /**
+   * Throws unless this is the topic's registry. One that has lost its data, or another one at the
+   * same address, must not invalidate every record.
+   */
+  private void checkIdentity(int missingId) throws InterruptedException {
+    try {
+      JsonNode subjects = sendRequest("/subjects").requireBody();
+      if (subjects.isEmpty()) {
+        throw new IOException("the registry has no subjects");
+      }
+      String topic = KafkaSettings.getTopic(source);
+      boolean isConfirmed =
+          lastLoaded == null
+              ? subjects
+                  .valueStream()
+                  .anyMatch(subject -> subject.asString("").startsWith(topic + "-"))
+              : sendRequest(lastLoaded.path())
+                  .body()
+                  .path("schema")
+                  .equals(lastLoaded.body().path("schema"));
+      if (!isConfirmed
+          && !SourceEncoding.parseOptions(source.options()).skipsUnsupportedChanges()) {
+        throw new IOException(
+            "the registry lacks it and the other schemas of topic \"%s\". If it is the right registry, set %s = 'skip' on the source to omit the record"
+                .formatted(topic, SourceEncoding.ON_UNSUPPORTED_CHANGE));
+      }
+    } catch (IOException | RuntimeException e) {
+      throw createLoadFailure(missingId, e);
+    }
+  }
+
+  private QueryException createLoadFailure(int schemaId, Exception cause) {
+    return new QueryException(
+        SqlState.SYSTEM_ERROR,
+        "cannot load schema %d of source \"%s\" from the schema registry %s: %s"
+            .formatted(schemaId, source.name(), url, cause.getMessage()),
+        cause);
   }
 
   /**
    * Returns the {@linkplain MessageJson message value}. Requires a call of {@link #loadSchemas}
    * with the message's id.
    */
-  public @Nullable Object decodeMessage(byte[] message) {
+  public @Nullable Object decodeMessage(byte[] message, FieldSelection selection) {
     int schemaId = findSchemaId(ByteBuffer.wrap(message));
     MessageSchema schema = schemasById.get(schemaId);
     if (schema == null) {
@@ -132,7 +166,7 @@ public final class SchemaRegistry {
               : "the message does not start with a zero byte and a schema id");
     }
     try {
-      return schema.decodeMessage(message, PREFIX_BYTES);
+      return schema.decodeMessage(message, PREFIX_BYTES, selection);
     } catch (IOException e) {
       throw new QueryException(
           SqlState.INVALID_TEXT_REPRESENTATION,
@@ -143,7 +177,15 @@ public final class SchemaRegistry {
   }
 
   /** Returns false if the registry has no such schema. */
-  private boolean tryLoadSchema(int schemaId)
+  private boolean tryLoadSchema(int schemaId) throws InterruptedException {
+    try {
+      return tryRequestSchema(schemaId);
+    } catch (IOException | DescriptorValidationException | RuntimeException e) {
+      throw createLoadFailure(schemaId, e);
+    }
+  }
+
+  private boolean tryRequestSchema(int schemaId)
       throws IOException, InterruptedException, DescriptorValidationException {
     Response response = sendRequest("/schemas/ids/" + schemaId);
     if (response.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
@@ -161,9 +203,11 @@ public final class SchemaRegistry {
         switch (type) {
           case "AVRO" -> new AvroSchema(List.copyOf(textsByName.values()));
           case "PROTOBUF" -> new ProtobufSchema(textsByName);
-          case "JSON" -> (message, start) -> MessageJson.parseJson(message, start, message.length);
+          case "JSON" ->
+              (message, start, _) -> MessageJson.parseJson(message, start, message.length);
           default -> throw new IOException("its type %s is not supported".formatted(type));
         });
+    lastLoaded = response;
     return true;
   }
 

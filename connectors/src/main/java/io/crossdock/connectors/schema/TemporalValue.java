@@ -4,6 +4,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.ValueText;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -27,6 +28,8 @@ record TemporalValue(Kind kind, long count, ChronoUnit unit) {
     DATE,
     TIME,
     TIMESTAMP,
+    /** A date and time without a zone, counted as if it were in UTC. */
+    LOCAL_TIMESTAMP,
     DURATION
   }
 
@@ -43,31 +46,36 @@ record TemporalValue(Kind kind, long count, ChronoUnit unit) {
       case "time-micros", "io.debezium.time.MicroTime" ->
           new TemporalValue(Kind.TIME, count, ChronoUnit.MICROS);
       case "io.debezium.time.NanoTime" -> new TemporalValue(Kind.TIME, count, ChronoUnit.NANOS);
-      case "timestamp-millis",
-          "local-timestamp-millis",
-          "org.apache.kafka.connect.data.Timestamp",
-          "io.debezium.time.Timestamp" ->
+      case "timestamp-millis", "org.apache.kafka.connect.data.Timestamp" ->
           new TemporalValue(Kind.TIMESTAMP, count, ChronoUnit.MILLIS);
-      case "timestamp-micros", "local-timestamp-micros", "io.debezium.time.MicroTimestamp" ->
-          new TemporalValue(Kind.TIMESTAMP, count, ChronoUnit.MICROS);
-      case "timestamp-nanos", "local-timestamp-nanos", "io.debezium.time.NanoTimestamp" ->
-          new TemporalValue(Kind.TIMESTAMP, count, ChronoUnit.NANOS);
+      case "local-timestamp-millis", "io.debezium.time.Timestamp" ->
+          new TemporalValue(Kind.LOCAL_TIMESTAMP, count, ChronoUnit.MILLIS);
+      case "timestamp-micros" -> new TemporalValue(Kind.TIMESTAMP, count, ChronoUnit.MICROS);
+      case "local-timestamp-micros", "io.debezium.time.MicroTimestamp" ->
+          new TemporalValue(Kind.LOCAL_TIMESTAMP, count, ChronoUnit.MICROS);
+      case "timestamp-nanos" -> new TemporalValue(Kind.TIMESTAMP, count, ChronoUnit.NANOS);
+      case "local-timestamp-nanos", "io.debezium.time.NanoTimestamp" ->
+          new TemporalValue(Kind.LOCAL_TIMESTAMP, count, ChronoUnit.NANOS);
       case "io.debezium.time.MicroDuration" ->
           new TemporalValue(Kind.DURATION, count, ChronoUnit.MICROS);
       default -> null;
     };
   }
 
-  String formatLiteral() {
+  /** Returns the text that a column of {@code type} reads. */
+  String formatLiteral(DataType type) {
     try {
       return switch (kind) {
         case DATE -> LocalDate.ofEpochDay(count).toString();
-        case TIMESTAMP ->
-            count >= MIN_INFINITE_COUNT
-                ? "infinity"
-                : count <= -MIN_INFINITE_COUNT
-                    ? "-infinity"
-                    : Instant.EPOCH.plus(count, unit).toString();
+        case TIMESTAMP, LOCAL_TIMESTAMP -> {
+          if (count >= MIN_INFINITE_COUNT || count <= -MIN_INFINITE_COUNT) {
+            yield count > 0 ? "infinity" : "-infinity";
+          }
+          String text = Instant.EPOCH.plus(count, unit).toString();
+          yield kind == Kind.LOCAL_TIMESTAMP && type.kind() == TypeKind.TIMESTAMPTZ
+              ? text.replace("Z", "")
+              : text;
+        }
         case TIME, DURATION ->
             ValueText.format(
                 DataType.INTERVAL,

@@ -147,7 +147,10 @@ final class KeyedUpsert extends BufferedOperator {
       int index = findPartitionIndex(store.getPartitionId(rows, row));
       if (index == newLastRows.getSize()) {
         newLastRows.appendInt(row);
-      } else if (offsets[row] >= offsets[newLastRows.getInt(index)]) {
+      } else if (newLastRows.getInt(index) < firstChange
+          || offsets[row] >= offsets[newLastRows.getInt(index)]) {
+        // A stored change arrived earlier. Its offset can be higher, if it is of a log that was
+        // truncated or of a topic that was created again.
         newLastRows.getValues()[index] = row;
       }
     }

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -176,6 +178,111 @@ class ChangeSourceTest {
     source.assertRows(
         "*",
         "1|-12.50|1.250|1969-12-31 23:59:59.999999|1970-01-01 00:00:01.5|01:00:00.5|-00:01:00|[1]|\\x00ff");
+  }
+
+  @Test
+  void rowOutlastsTheDeletionUnderItsEarlierRecordKey() throws Exception {
+    MirroredSource source =
+        new MirroredSource(fixture, "moves", "id INTEGER PRIMARY KEY, hub INTEGER", DEBEZIUM);
+    long millis = System.currentTimeMillis();
+    String row = "{'op': 'c', 'after': {'id': %d, 'hub': %d}}";
+    String deletion = "{'op': 'd', 'before': {'id': %d}}";
+    for (int from = 0; from < 2; from++) {
+      int to = 1 - from;
+      source.sendChange(from, millis, "{'hub': %d}".formatted(from), row.formatted(from, from));
+      source.sendChange(from, millis, "{'hub': %d}".formatted(from), deletion.formatted(from));
+      source.sendChange(to, millis, "{'hub': %d}".formatted(to), row.formatted(from, to));
+      // Without record keys, a deletion is not part of an update.
+      source.sendChange(from, millis, null, row.formatted(10 + from, from));
+      source.sendChange(to, millis, null, deletion.formatted(10 + from));
+    }
+    source.assertRows("*", "0|1", "1|0");
+  }
+
+  @Test
+  void keyThatCanBeBinaryDeletesNoRow() throws Exception {
+    MirroredSource source =
+        new MirroredSource(fixture, "binary_keys", "id BIGINT PRIMARY KEY", UPSERT);
+    for (int id : new int[] {1, 2, 25, 77, 123}) {
+      source.sendChange(null, "{'id': %d}".formatted(id));
+    }
+    // The Avro long 25, and the longs that end with the texts 123 and "1".
+    for (String key : List.of("000000000732", "0000000001313233", "0000000001223122")) {
+      source.sendBytes(HexFormat.of().parseHex(key), null);
+    }
+    source.sendBytes(MockSchemaRegistry.addPrefix(7, "77".getBytes(UTF_8)), null);
+    source.sendBytes(MockSchemaRegistry.addPrefix(7, "{\"id\": 25}".getBytes(UTF_8)), null);
+    source.assertRows("*", "1", "2", "123");
+    source.assertErrors("can be binary", "can be binary", "can be binary");
+  }
+
+  @Test
+  void timeWithoutOffsetIsInTheZoneOfTheCreatingSession() throws Exception {
+    fixture.createTopic("zoned", 1);
+    fixture.executeSql(
+        "SET TimeZone = 'Europe/Berlin'; %s; RESET TimeZone"
+            .formatted(
+                fixture.formatCreateSource(
+                    "zoned", "zoned", "id INTEGER PRIMARY KEY, at TIMESTAMPTZ", DEBEZIUM)),
+        "CREATE MATERIALIZED VIEW zoned_view AS TABLE zoned");
+    String change = "{'op': 'c', 'after': {'at': '%s'}}";
+    fixture.sendChange("zoned", 0, "1", change.formatted("1970-01-01T02:00:00"));
+    fixture.sendChange("zoned", 0, "2", change.formatted("1970-01-01T02:00:00Z"));
+    fixture.sendChange(
+        "zoned",
+        0,
+        "3",
+        """
+        {'schema': {'type': 'struct', 'optional': false, 'fields': [{'field': 'after', 'type': 'struct', 'fields': [
+          {'field': 'at', 'type': 'int64', 'name': 'io.debezium.time.Timestamp'}]}]},
+         'payload': {'op': 'c', 'after': {'at': 7200000}}}
+        """);
+    fixture.waitUntilCommitted("zoned_view");
+    for (String relation : List.of("zoned", "zoned_view")) {
+      fixture.assertRows(
+          "SELECT id, extract(epoch FROM at)::integer FROM " + relation,
+          "1|3600",
+          "2|7200",
+          "3|3600");
+    }
+  }
+
+  @Test
+  void jsonNullIsNotSqlNull() throws Exception {
+    MirroredSource source =
+        new MirroredSource(
+            fixture,
+            "nulls",
+            "id INTEGER PRIMARY KEY, b JSONB NOT NULL, j JSON, a JSONB[]",
+            DEBEZIUM);
+    source.sendChange("1", "{'op': 'c', 'after': {'b': 'null', 'j': 'null', 'a': ['null', null]}}");
+    source.assertRows("jsonb_typeof(b), j IS NULL, a[1] IS NULL, a[2] IS NULL", "null|f|f|t");
+  }
+
+  @Test
+  void hexadecimalBytesNeedTheirOption() throws Exception {
+    MirroredSource source =
+        new MirroredSource(fixture, "digests", "id INTEGER PRIMARY KEY, data BYTEA", DEBEZIUM);
+    source.sendChange("1", "{'op': 'c', 'after': {'data': 'deadbeef'}}");
+    source.assertFailureAndResume("hexadecimal or Base64", "binary_handling_mode = 'hex'");
+    source.assertRows("*", "1|\\xdeadbeef");
+  }
+
+  @Test
+  void unitsConvertTimesAndIntervals() throws Exception {
+    MirroredSource source =
+        new MirroredSource(
+            fixture,
+            "cutoffs",
+            "id INTEGER PRIMARY KEY, t TIME, coarse TIME, gap INTERVAL",
+            DEBEZIUM,
+            "timestamp_unit = 'microseconds'",
+            "\"timestamp_unit.coarse\" = 'milliseconds'");
+    source.sendChange(
+        "1", "{'op': 'c', 'after': {'t': 37800000000, 'coarse': 1500, 'gap': -60000000}}");
+    source.sendChange("2", "{'op': 'c', 'after': {'t': 37800000}}");
+    source.assertRows("*", "1|10:30:00|00:00:01.5|-00:01:00");
+    source.assertErrors("timestamp_unit.t");
   }
 
   @Test

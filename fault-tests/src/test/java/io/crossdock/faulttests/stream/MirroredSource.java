@@ -26,6 +26,18 @@ final class MirroredSource {
     fixture.sendChange(name, 0, key, value);
   }
 
+  /** {@code key} and {@code value} have single quotes. */
+  void sendChange(int partition, long timestampMillis, @Nullable String key, String value)
+      throws Exception {
+    fixture.sendRecord(
+        new ProducerRecord<>(
+            name,
+            partition,
+            timestampMillis,
+            StreamFixture.encodeJson(key),
+            StreamFixture.encodeJson(value)));
+  }
+
   void sendBytes(byte @Nullable [] key, byte @Nullable [] value) throws Exception {
     fixture.sendRecord(new ProducerRecord<>(name, 0, key, value));
   }

@@ -1,6 +1,7 @@
 package io.crossdock.faulttests.stream;
 
 import static io.crossdock.faulttests.stream.MockSchemaRegistry.addPrefix;
+import static java.util.stream.Collectors.joining;
 
 import io.crossdock.faulttests.stream.MockSchemaRegistry.Fault;
 import io.crossdock.testing.StreamFixture;
@@ -11,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -147,6 +149,112 @@ class SchemaRegistryTest {
         "-1|null|null|null|null|null|null|null|null");
     source.assertErrors("no message type has the index 4");
     assertDamageStopsNothing("messages", message);
+  }
+
+  @Test
+  void protobufHasMapsOfDescriptorsAndBuiltInImports() throws Exception {
+    MirroredSource source =
+        createSource(
+            "printed",
+            "labels MAP(TEXT, INTEGER), doc JSONB, day TEXT, price NUMERIC(9, 2), note TEXT, data BYTEA, part JSONB, other TEXT",
+            "format = 'protobuf'");
+    int schemaId =
+        registry.registerSchema(
+            "printed-value",
+            "PROTOBUF",
+            """
+            syntax = 'proto2'; package shop; import 'google/type/dayofweek.proto'; import 'google/type/decimal.proto'; import 'missing.proto';
+            message Scan {
+              repeated .shop.Scan.Entry labels = 1; repeated .shop.Scan.Entry doc = 2;
+              optional google.type.DayOfWeek day = 3; optional google.type.Decimal price = 4;
+              optional string note = 5 [default = '\\303\\251é']; optional bytes data = 6 [default = '\\377'];
+              optional Part part = 7; repeated missing.Kind undeclared = 8; oneof choice { missing.Kind other = 9; }
+              message Entry { option map_entry = true; optional int32 value = 2; optional string key = 1; }
+              message Part { optional int32 a = 1; repeated int32 b = 2; oneof choice { int32 c = 3; int32 d = 4; } }
+            }
+            """);
+    // The two occurrences of the part are merged.
+    source.sendBytes(
+        null,
+        encodeHex(
+            schemaId,
+            "00 0a050a01781007 12030a0179 1802 22050a03312e35 3a06080110021803 3a051201032004 42020102"));
+    source.sendBytes(null, encodeHex(schemaId, "00 4801"));
+    source.assertRows(
+        "labels['x'], doc, day, price, note, data, part",
+        "7|{\"y\": 0}|TUESDAY|1.50|éé|\\xff|{\"a\": 1, \"b\": [2, 3], \"c\": null, \"d\": 4}");
+    source.assertErrors("no reference that defines the type");
+  }
+
+  @Test
+  void absentFieldsCannotExhaustTheHeap() throws Exception {
+    MirroredSource source = createSource("wide", "id INTEGER, doc JSONB", "format = 'protobuf'");
+    String fields =
+        IntStream.rangeClosed(1, 120).mapToObj("int32 f%1$d = %1$d;"::formatted).collect(joining());
+    int protobufId =
+        registry.registerSchema(
+            "wide-value",
+            "PROTOBUF",
+            "syntax = 'proto3'; message Trip { int32 id = 1; repeated Part undeclared = 2; repeated Part doc = 3; } message Part { %s }"
+                .formatted(fields));
+    source.sendBytes(null, encodeHex(protobufId, "00 0801" + "1200".repeat(400_000)));
+    source.sendBytes(null, encodeHex(protobufId, "00 0802" + "1a00".repeat(400_000)));
+
+    for (String name : List.of("undeclared", "doc")) {
+      String schema =
+          """
+          {'type': 'record', 'name': 'Trip', 'fields': [{'name': 'id', 'type': 'int'}, {'name': 'padding', 'type': 'bytes'},
+            {'name': '%s', 'type': {'type': 'array', 'items': {'type': 'record', 'name': 'Empty', 'fields': []}}}]}
+          """
+              .formatted(name);
+      // 524,288 bytes of padding, and 33,554,432 records.
+      source.sendBytes(
+          null,
+          encodeHex(
+              registry.registerSchema("wide-value", "AVRO", schema),
+              "06 808040" + "00".repeat(1 << 19) + "80808020 00"));
+    }
+    source.assertRows("id", "1", "3");
+    source.assertErrors("too large", "too large");
+  }
+
+  @Test
+  void avroValuesArriveExactly() throws Exception {
+    MirroredSource source =
+        createSource(
+            "exact",
+            "f DOUBLE PRECISION, i BIGINT, d BIGINT, doc JSONB, text TEXT, gap INTERVAL, price NUMERIC, counts MAP(INTEGER, TEXT)",
+            "format = 'avro'");
+    String schema =
+        """
+        {'type': 'record', 'name': 'E', 'fields': [{'name': 'f', 'type': 'float'}, {'name': 'i', 'type': 'float'}, {'name': 'd', 'type': 'double'},
+          {'name': 'doc', 'type': {'type': 'record', 'name': 'D', 'fields': [{'name': 'new', 'aliases': ['old'], 'type': 'int'}]}},
+          {'name': 'text', 'type': 'bytes'}, {'name': 'gap', 'type': {'type': 'fixed', 'name': 'G', 'size': 12, 'logicalType': 'duration'}},
+          {'name': 'price', 'type': {'type': 'bytes', 'logicalType': 'big-decimal'}},
+          {'name': 'counts', 'type': {'type': 'array', 'items': {'type': 'record', 'name': 'Entry',
+            'fields': [{'name': 'key', 'type': 'int'}, {'name': 'value', 'type': 'string'}]}}}]}
+        """;
+    source.sendBytes(
+        null,
+        encodeHex(
+            registry.registerSchema("exact-value", "AVRO", schema),
+            "a379eb4c a379eb4c 000000000000b043 02 046869 0100000002000000b90b0000 080404d204 020e026100"));
+    source.assertRows(
+        "f::bigint, i, d, doc, text, gap, price, counts[7]",
+        "123456792|123456792|1152921504606846976|{\"new\": 1}|hi|1 mon 2 days 00:00:03.001|12.34|a");
+  }
+
+  @Test
+  void registryWithoutSchemasOfTheTopicInvalidatesNoRecord() throws Exception {
+    MirroredSource source = createSource("foreign_ids", "id BIGINT", "format = 'avro'");
+    source.sendBytes(null, encodeAvro(999, ID_RECORD, "{'id': 1}"));
+    fixture.assertRefused("TABLE foreign_ids", "58000");
+    fixture.waitForRows(
+        "SELECT error LIKE '%lacks it and the other schemas%' FROM system.jobs WHERE name = 'foreign_ids_view'",
+        "t");
+    fixture.executeSql("ALTER SOURCE foreign_ids SET (on_unsupported_change = 'skip')");
+    source.assertRows("*");
+    source.assertErrors("has no schema 999");
   }
 
   @Test

@@ -114,6 +114,7 @@ public final class StreamOptions {
                 PARALLELISM,
                 CHECKPOINT_INTERVAL,
                 SourceEncoding.DECIMAL_HANDLING_MODE,
+                SourceEncoding.BINARY_HANDLING_MODE,
                 SourceEncoding.ON_UNSUPPORTED_CHANGE)));
     Map<String, String> options = new TreeMap<>(source.options());
     options.putAll(EventFormat.addUnitCheck(changes));

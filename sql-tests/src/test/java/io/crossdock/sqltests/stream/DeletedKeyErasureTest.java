@@ -107,6 +107,18 @@ class DeletedKeyErasureTest {
     }
   }
 
+  /** A topic that is created again, or a truncated log, repeats offsets. */
+  @Test
+  void laterChangeWinsWithALowerOffset(@TempDir Path directory) throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 3, 0, 30, false);
+      commitChanges(job, 0, 1, 0, 20, false);
+      commitChanges(job, 1, 2, 0, 20, true);
+      assertThat(view.readRows()).hasToString("[[2, 50]]");
+    }
+  }
+
   private static void commitChanges(
       SimulatedJob job,
       long firstKey,

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamOptions;
+import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.stream.KafkaSettings;
@@ -18,6 +19,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.text.ValueText;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
@@ -145,16 +147,17 @@ public final class StartupOffsets {
   private static Map<Integer, SourceOffsets.Position> readTimestampPositions(
       SourceDefinition source, TopicInspector.TopicState topic, TopicInspector topics) {
     String text = requireNonNull(source.options().get(StartupOptions.TIMESTAMP));
+    ZoneId zone = EventFormat.parseOptions(source.options()).zone();
     long millis =
         Math.ceilDiv(
-            ((ScalarValue.LongValue) ValueText.parse(DataType.TIMESTAMPTZ, text, ZoneOffset.UTC))
-                .value(),
+            ((ScalarValue.LongValue) ValueText.parse(DataType.TIMESTAMPTZ, text, zone)).value(),
             1000);
     if (millis > System.currentTimeMillis() + MAX_CLOCK_SKEW.toMillis()) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "%s '%s' is in the future, so it has no offsets yet; a time without a zone is in UTC"
-              .formatted(StartupOptions.TIMESTAMP, text));
+          "%s '%s' is in the future, so it has no offsets yet; a time without a zone is in %s"
+              .formatted(
+                  StartupOptions.TIMESTAMP, text, zone.equals(ZoneOffset.UTC) ? "UTC" : zone));
     }
     // Until then, the end of a partition precedes events that the source must not read.
     while (System.currentTimeMillis() < millis) {

@@ -1,16 +1,19 @@
 package io.crossdock.master.statement.stream;
 
 import io.crossdock.master.statement.query.StatementContext;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.RecordField;
 import io.crossdock.plan.SourceDefinition;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.TimeZones;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +66,14 @@ final class SourceDeclarations {
       source = addColumn(source, column);
     }
     StreamOptions.checkSourceOptions(source);
-    return source.withOptions(EventFormat.addUnitCheck(source.options()));
+    Map<String, String> options = EventFormat.addUnitCheck(source.options());
+    // A worker of an earlier version would ignore the zone, and return other rows than the rest.
+    if (ClusterVersion.getVersion(context.getTransaction()) >= VersionRange.VERSION_5) {
+      options =
+          EventFormat.addTimeZone(
+              options, TimeZones.parseZone(context.getEvaluationContext().timeZone()));
+    }
+    return source.withOptions(options);
   }
 
   static SourceDefinition addColumn(SourceDefinition source, Statement.ColumnDefinition column) {
