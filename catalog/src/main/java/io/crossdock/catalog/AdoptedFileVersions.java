@@ -84,9 +84,8 @@ final class AdoptedFileVersions {
    * Returns the version of each of {@code files}. Throws 58030 if one has changed since its import.
    */
   long[] findVersions(IcebergTable table, List<DataFile> files) {
-    // Iceberg's writers never reuse the name of a file.
     Map<String, BlobInfo> blobs =
-        mayHaveAddedFiles(table.getMetadata())
+        mayHaveAddedFiles(table.getMetadata()) || isRegistered(table)
             ? verifyFiles(
                 table,
                 files.stream()
@@ -117,6 +116,12 @@ final class AdoptedFileVersions {
                   && findInfo(file.location()).isPresent());
       verifiedTableDirectories.add(table.getRootDirectory());
     }
+  }
+
+  /** The registration of an earlier release has set no property. */
+  private static boolean isRegistered(IcebergTable table) {
+    return table.getMetadata().properties().containsKey(PARTITIONS_VERIFIED_PROPERTY)
+        || hasForeignManifest(table);
   }
 
   private static boolean hasForeignManifest(IcebergTable table) {

@@ -1,6 +1,7 @@
 package io.crossdock.catalog;
 
 import io.crossdock.parquet.write.ParquetEncoder;
+import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.RowBatch;
@@ -11,23 +12,29 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Writes rows as one Parquet file, with the types that a table would store. */
+/** Writes rows as one Parquet file, with the types that a table would store but no extra column. */
 public final class ParquetExport {
   private final ParquetEncoder encoder;
   private final OutputStream output;
 
   public ParquetExport(List<TableColumn> columns, OutputStream output) {
     Map<String, String> properties = new HashMap<>();
+    List<TableColumn> storedColumns =
+        columns.stream()
+            .map(column ->
+                TableColumn.of(column.name(), StoredNumerics.getStoredType(column.type())))
+            .toList();
     encoder =
         new ParquetEncoder(
             IcebergTypes.toColumns(
-                IcebergTypes.createSchema(columns, properties).columns(), properties),
+                IcebergTypes.createSchema(storedColumns, properties).columns(), properties),
             WriteTarget.Compression.ZSTD);
+    encoder.recordSqlTypes();
     this.output = output;
   }
 
   public void writeBatch(RowBatch batch) throws IOException {
-    encoder.appendBatch(batch);
+    encoder.appendBatch(StoredNumerics.convertWithoutRounding(batch));
     flushOutput();
   }
 

@@ -2,6 +2,7 @@ package io.crossdock.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.crossdock.plan.TextEncodings;
 import io.crossdock.storage.BlobChangedException;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobReader;
@@ -99,7 +100,15 @@ public final class TextInput extends Reader {
     return charset.equals(UTF_8)
         ? bytes
         : ReaderInputStream.builder()
-            .setReader(new InputStreamReader(bytes, createDecoder(charset)))
+            .setReader(
+                new InputStreamReader(bytes, createDecoder(charset)) {
+                  @Override
+                  public int read(char[] destination, int offset, int length) throws IOException {
+                    int count = super.read(destination, offset, length);
+                    TextEncodings.replaceCharacters(charset, destination, offset, count);
+                    return count;
+                  }
+                })
             .setCharset(UTF_8)
             .get();
   }

@@ -3,7 +3,6 @@ package io.crossdock.plan;
 import com.google.common.base.CharMatcher;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
-import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -168,13 +167,9 @@ public record TextFormat(
         .orElseThrow(() -> createInvalid(name, "one of " + choices));
   }
 
-  /** Accepts Java's names, and PostgreSQL's WIN1252 and UNICODE, which is UTF-8. */
   private static String parseEncoding(String name) {
     try {
-      return Charset.forName(
-              name.replaceFirst("(?i)^win(?=\\d)", "windows-")
-                  .replaceFirst("(?i)^unicode$", "UTF-8"))
-          .name();
+      return TextEncodings.findCharset(name).name();
     } catch (IllegalArgumentException _) {
       throw createInvalid("encoding", "a name such as UTF8, WIN1252 or UTF-16");
     }

@@ -206,8 +206,10 @@ class ImportedFileTest {
     return registerFile(file, List.of(), nameMapping);
   }
 
-  @Test
-  void refusesOverwrittenFileWithoutChecksumThatExceedsItsBounds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "[{'field-id': 1, 'names': ['net_price']}]"})
+  void refusesOverwrittenFileWithoutChecksumThatExceedsItsBounds(String nameMapping)
+      throws Exception {
     Path file = writeFile("a.parquet", "SELECT 1 AS net_price");
     long sizeBytes = Files.size(file);
     LongValue bound = new LongValue(1);
@@ -215,7 +217,7 @@ class ImportedFileTest {
         registerFile(
             file,
             List.of(new WrittenFile.ColumnMetrics(1, 4, 0, 0, bound, bound, new byte[0])),
-            "[{'field-id': 1, 'names': ['net_price']}]");
+            nameMapping);
     assertThat(readTable(location)).containsExactly(List.of(bound));
 
     assertThat(writeFile("a.parquet", "SELECT 2 AS net_price")).hasSize(sizeBytes);

@@ -9,12 +9,15 @@ import io.crossdock.master.session.Session;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A statement that reads files returns each of their values unchanged, or fails. */
 @Timeout(300)
@@ -80,6 +83,91 @@ final class FileLoadTest {
         .containsExactly("Ulm|5", "Ulm|5", "Ulm|5", "Ulm|5");
     assertThat(runSql(session, "SELECT count(*) FROM read_csv('%s')".formatted(file)))
         .containsExactly("1");
+  }
+
+  @Test
+  void parquetExportReadsBackWithItsColumnsAndValues() {
+    String query =
+        "SELECT INTERVAL '-1 month 2 days 0.000003 s' AS duration, avg(i) AS mean, '{\"a\": 1}'::jsonb AS b, '[1,  2]'::json AS j, 7::smallint AS s, ARRAY[INTERVAL '1 day'] AS waits, ARRAY[avg(i)] AS means FROM generate_series(1, 2) t(i)";
+    Path file = directory.resolve("report.parquet");
+    runSql(session, "COPY (%s) TO '%s' (FORMAT parquet)".formatted(query, file));
+    runSql(session, "CREATE TABLE report AS " + query);
+    runSql(session, "INSERT INTO report SELECT * FROM read_parquet('%s')".formatted(file));
+    assertThat(
+            runSql(
+                session,
+                "SELECT duration::text, mean::real, b ->> 'a', j::text, s, waits::text, means[1]::real FROM report"))
+        .hasSize(2)
+        .containsOnly("-1 mons +2 days 00:00:00.000003|1.5|1|[1,  2]|7|{\"1 day\"}|1.5");
+    assertThat(
+            runSql(
+                session,
+                "SELECT pg_typeof(b)::text, pg_typeof(s)::text FROM read_parquet('%s') WHERE duration = INTERVAL '-28 days 0.000003 s' AND duration < INTERVAL '0'"
+                    .formatted(file)))
+        .containsExactly("jsonb|smallint");
+    assertRefused(
+        "COPY (SELECT 1e-25::numeric * avg(1) AS n) TO '%s' (FORMAT parquet)".formatted(file),
+        "20 fraction digits");
+  }
+
+  @Test
+  void reorderedRowFieldsAreNotAssignedByPosition() {
+    Path file = directory.resolve("legs.parquet");
+    runSql(
+        session,
+        "COPY (SELECT ROW(1, 2)::row(b int, a int) AS leg) TO '%s' (FORMAT parquet)"
+            .formatted(file));
+    runSql(session, "CREATE TABLE legs (leg row(a int, b int), others row(a int, b int)[])");
+    String source = " FROM read_parquet('%s')".formatted(file);
+    assertRefused("INSERT INTO legs SELECT *" + source, "\"leg\"", "field \"b\"");
+    assertRefused("INSERT INTO legs (others) SELECT ARRAY[leg]" + source, "field \"b\"");
+    runSql(session, "INSERT INTO legs SELECT ROW((leg).a, (leg).b)" + source);
+    assertThat(runSql(session, "SELECT (leg).a, (leg).b FROM legs")).containsExactly("2|1");
+  }
+
+  /** The expected texts are those of PostgreSQL 15's function convert_from. */
+  @ParameterizedTest
+  @CsvSource({
+    "SJIS, 817c81608740, \uff0d\uff5e\u2460",
+    "EUC_JP, a1dda1c1ada1, \uff0d\uff5e\u2460",
+    "GBK, a892, \u2295",
+    "GB18030, a6d98135f437, \ue78d\u1e3f",
+    "UHC, 8141, \uac02",
+    "LATIN7, c0, \u0104",
+    "koi8r, c1, \u0430",
+    "WIN866, a0, \u0430",
+    "ISO_8859_5, d0, \u0430"
+  })
+  void encodingHasTheCharactersOfPostgres(String encoding, String hexBytes, String expected)
+      throws IOException {
+    Path file = Files.write(writeFile(""), HexFormat.of().parseHex(hexBytes));
+    assertThat(
+            runSql(
+                session,
+                "SELECT * FROM read_csv('%s', header => false, encoding => '%s')"
+                    .formatted(file, encoding)))
+        .containsExactly(expected);
+  }
+
+  @Test
+  void missingFileOfAnotherPartitionDoesNotFailPlanning() throws IOException {
+    Path lakeDirectory = directory.resolve("lake");
+    for (String day : List.of("day=1", "day=2")) {
+      runSql(
+          session,
+          "COPY (SELECT i * 7919 %% 400000 AS id, i AS charge FROM generate_series(1::bigint, 400000) t(i)) TO '%s' (FORMAT parquet)"
+              .formatted(Files.createDirectories(lakeDirectory.resolve(day)).resolve("a.parquet")));
+    }
+    runSql(
+        session,
+        "CREATE TABLE scans (id bigint, charge bigint, day int) WITH (partitioning = 'day')");
+    runSql(session, "CALL system.add_files('scans', '%s')".formatted(lakeDirectory));
+    Files.delete(lakeDirectory.resolve("day=1/a.parquet"));
+    assertThat(
+            runSql(
+                session,
+                "SELECT count(*) FROM (SELECT id FROM scans WHERE day = 2 GROUP BY id HAVING sum(charge) > 0) t"))
+        .containsExactly("400000");
   }
 
   @Test

@@ -37,18 +37,21 @@ public final class SchemaParser {
   }
 
   private final SparkMetadata spark;
+  private final RecordedTypes recordedTypes;
   private final boolean isFromDuckDb;
   private int leafCount;
 
-  private SchemaParser(SparkMetadata spark, boolean isFromDuckDb) {
-    this.isFromDuckDb = isFromDuckDb;
-    this.spark = spark;
+  private SchemaParser(List<KeyValue> metadata, String writerName) {
+    isFromDuckDb = writerName.startsWith("DuckDB");
+    spark = new SparkMetadata(metadata);
+    // Another program can keep the metadata when it rewrites a file with other columns.
+    recordedTypes = new RecordedTypes(writerName.startsWith("crossdock") ? metadata : List.of());
   }
 
   /** Returns the top-level fields. {@code metadata} is the footer's key-value metadata. */
   public static List<ParquetField> parseSchema(
       List<SchemaElement> elements, List<KeyValue> metadata, String writerName) {
-    return new SchemaParser(new SparkMetadata(metadata), writerName.startsWith("DuckDB"))
+    return new SchemaParser(metadata, writerName)
         .convertFields(readNode(elements.iterator(), 0).children(), 0, 0);
   }
 
@@ -98,12 +101,13 @@ public final class SchemaParser {
             "column %s has neither a type nor fields".formatted(element.name));
       }
       LeafType leafType = getLeafType(element);
+      DataType type = recordedTypes.getType(leafCount, leafType.type());
       LeafColumn leaf =
           new LeafColumn(
               leafCount++,
               element.type,
               getTypeLength(element),
-              leafType.type(),
+              type,
               isFromDuckDb && leafType.representation() == Representation.NANOSECONDS
                   ? Representation.DUCKDB_NANOSECONDS
                   : leafType.representation(),

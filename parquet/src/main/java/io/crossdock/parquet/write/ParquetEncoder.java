@@ -5,12 +5,14 @@ import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.MetadataChecksums;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
+import io.crossdock.parquet.format.RecordedTypes;
 import io.crossdock.parquet.format.SchemaParser;
 import io.crossdock.parquet.write.ChunkBuilder.EncodedChunk;
 import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget.Compression;
 import io.crossdock.plan.table.WrittenFile.ColumnMetrics;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.encoding.ByteSink;
 import java.io.IOException;
@@ -20,12 +22,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -50,6 +55,7 @@ public final class ParquetEncoder {
 
   private final List<SchemaElement> schema;
   private final List<ParquetField> fields;
+  private final List<DataType> leafTypes;
   private final int columnCount;
   private final PageBuffers buffers = new PageBuffers();
   private final List<LeafWriter> leafWriters = new ArrayList<>();
@@ -59,6 +65,7 @@ public final class ParquetEncoder {
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final List<ChunkIndexes> indexes = new ArrayList<>();
   private List<ByteSink> output = new ArrayList<>();
+  private @Nullable List<KeyValue> recordedTypes;
   private long outputBytes;
   private long rowCount;
   private int rowGroupRowCount;
@@ -67,6 +74,7 @@ public final class ParquetEncoder {
     SchemaBuilder builder = new SchemaBuilder(StoredNumerics.listFileColumns(columns));
     columnCount = columns.size();
     schema = builder.getElements();
+    leafTypes = builder.getLeaves().stream().map(SchemaBuilder.Leaf::type).toList();
     fields = SchemaParser.parseSchema(schema, List.of(), "");
     CompressionCodec codec =
         switch (compression) {
@@ -94,6 +102,15 @@ public final class ParquetEncoder {
       }
     }
     fieldWriters = fields.stream().map(field -> new FieldWriter(field, leafWriters)).toList();
+  }
+
+  /** Called for a file that no table's properties describe. See {@link RecordedTypes}. */
+  public void recordSqlTypes() {
+    recordedTypes =
+        IntStream.range(0, leafTypes.size())
+            .mapToObj(i -> RecordedTypes.createEntry(i, leafTypes.get(i)))
+            .flatMap(Optional::stream)
+            .toList();
   }
 
   /** Called before the first row of a file that no lookup by value reads. */
@@ -242,6 +259,7 @@ public final class ParquetEncoder {
       FileMetaData metadata =
           new FileMetaData(2, schema, rowCount, rowGroups)
               .setCreated_by(CREATED_BY)
+              .setKey_value_metadata(recordedTypes)
               .setColumn_orders(
                   Collections.nCopies(
                       leafWriters.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));

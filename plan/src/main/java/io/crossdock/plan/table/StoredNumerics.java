@@ -6,8 +6,11 @@ import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowVector;
+import io.crossdock.vector.SqlState;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -57,7 +60,7 @@ public final class StoredNumerics {
       ColumnVector column = batch.getColumn(i);
       if (needsExactCopy(column.getType())) {
         vectors.set(i, convertToDecimals(column, batch.rowCount()));
-        vectors.add(convertVector(column, batch.rowCount(), DataType.TEXT));
+        vectors.add(convertVector(column, batch.rowCount(), DataType.TEXT, false));
       }
     }
     return new RowBatch(vectors, batch.rowCount());
@@ -65,7 +68,19 @@ public final class StoredNumerics {
 
   /** Rounds to {@link #DECIMAL_TYPE}, or fails with 22003. */
   public static FlatVector convertToDecimals(ColumnVector input, int rowCount) {
-    return convertVector(input, rowCount, DECIMAL_TYPE);
+    return convertVector(input, rowCount, DECIMAL_TYPE, true);
+  }
+
+  /**
+   * Converts to the types of {@link #getStoredType}, or fails with 22003 if a value would change.
+   */
+  public static RowBatch convertWithoutRounding(RowBatch batch) {
+    List<ColumnVector> vectors = new ArrayList<>(batch.columns());
+    vectors.replaceAll(column ->
+        needsExactCopy(column.getType())
+            ? convertVector(column, batch.rowCount(), DECIMAL_TYPE, false)
+            : column);
+    return new RowBatch(vectors, batch.rowCount());
   }
 
   private static TableColumn convertColumn(TableColumn column, String name, DataType numberType) {
@@ -83,25 +98,31 @@ public final class StoredNumerics {
     return type.replaceType(DataType.NUMERIC, numberType);
   }
 
-  private static FlatVector convertVector(ColumnVector input, int rowCount, DataType numberType) {
+  private static FlatVector convertVector(
+      ColumnVector input, int rowCount, DataType numberType, boolean allowsRounding) {
     FlatVector output = FlatVector.create(convertType(input.getType(), numberType));
     for (int row = 0; row < rowCount; row++) {
-      appendValue(input.getBase(), input.getBaseIndex(row), output);
+      appendValue(input.getBase(), input.getBaseIndex(row), output, allowsRounding);
     }
     return output;
   }
 
-  private static void appendValue(FlatVector input, int row, FlatVector output) {
+  private static void appendValue(
+      FlatVector input, int row, FlatVector output, boolean allowsRounding) {
     if (input.isNull(row)) {
       output.appendNull();
     } else if (input instanceof ArrayVector source && output instanceof ArrayVector target) {
       target.appendView(target.getElements().getSize(), source.getLengths()[row]);
       for (int i = 0; i < source.getLengths()[row]; i++) {
-        appendValue(source.getElements(), source.getStarts()[row] + i, target.getElements());
+        appendValue(
+            source.getElements(),
+            source.getStarts()[row] + i,
+            target.getElements(),
+            allowsRounding);
       }
     } else if (input instanceof RowVector source && output instanceof RowVector target) {
       for (int i = 0; i < source.getFields().size(); i++) {
-        appendValue(source.getFields().get(i), row, target.getFields().get(i));
+        appendValue(source.getFields().get(i), row, target.getFields().get(i), allowsRounding);
       }
       target.resize(target.getSize() + 1);
     } else if (!input.getType().isUnconstrainedNumeric()) {
@@ -109,7 +130,14 @@ public final class StoredNumerics {
     } else if (output instanceof BytesVector text) {
       text.appendString(Decimals.toBigDecimal(input, row).toPlainString());
     } else {
-      Decimals.appendBigDecimal(output, Decimals.toBigDecimal(input, row));
+      BigDecimal value = Decimals.toBigDecimal(input, row);
+      if (!allowsRounding && value.stripTrailingZeros().scale() > DECIMAL_TYPE.scale()) {
+        throw new QueryException(
+            SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+            "a NUMERIC without a precision is written with %d fraction digits, but a value has more; round it, or cast it to NUMERIC(p, s)"
+                .formatted(DECIMAL_TYPE.scale()));
+      }
+      Decimals.appendBigDecimal(output, value);
     }
   }
 }

@@ -200,7 +200,8 @@ final class CopyBuilder implements AutoCloseable {
   private void recordDemand(CopyDemand demand) {
     PlanNode.TableScan scan = demand.scan();
     ScanSource.IcebergTable table = (ScanSource.IcebergTable) scan.source();
-    SnapshotFiles snapshot = catalog.getSnapshotFiles(table);
+    List<Split> splits = catalog.tables.planSplits(scan);
+    SnapshotFiles snapshot = catalog.getSnapshotFiles(table, splits);
     Copy copy =
         copies.computeIfAbsent(
             new CopyName(table.name(), demand.keys()),
@@ -211,7 +212,7 @@ final class CopyBuilder implements AutoCloseable {
     copy.lastDemand = demand;
     copy.policy.recordScan(
         demand.statementId(),
-        snapshot.listFiles(catalog.tables.planSplits(scan)),
+        snapshot.listFiles(splits),
         scan.columns().stream().map(PlanNode.ScanColumn::source).collect(Collectors.toSet()),
         listRunColumns(scan),
         nowMillis);
@@ -379,12 +380,11 @@ final class CopyBuilder implements AutoCloseable {
                 new BucketedCopy(part.bucketCount(), List.of(), build)),
             new Stage(1, new PlanNode.ExchangeRead(0, scan.outputs(), false), List.of(), 1, false),
             new Stage(2, new PlanNode.ExchangeRead(1, scan.outputs(), true), List.of(), 1, false));
-    SnapshotFiles snapshot = catalog.getSnapshotFiles(scan.source());
+    List<Split> tableSplits = catalog.tables.planSplits(scan);
+    SnapshotFiles snapshot = catalog.getSnapshotFiles(scan.source(), tableSplits);
     Set<FileId> files = new HashSet<>(part.files());
     List<Split> splits =
-        catalog.tables.planSplits(scan).stream()
-            .filter(split -> files.contains(snapshot.findFile(split)))
-            .toList();
+        tableSplits.stream().filter(split -> files.contains(snapshot.findFile(split))).toList();
     checkState(
         snapshot.listFiles(splits).equals(files), "the snapshot lacks files of part %s", part.id());
     return new JobPlan(

@@ -5,12 +5,15 @@ import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.derived.CopyDemand;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
 import io.crossdock.sql.optimizer.stage.CopyAdvisor;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,9 +21,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds and requests the bucketed copies of one statement. Not thread-safe. */
 public final class CopyRequests implements CopyAdvisor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CopyRequests.class);
+
   private final DerivedCatalog catalog;
   private final EvaluationContext context;
   private final int sizeFactor;
@@ -38,10 +46,22 @@ public final class CopyRequests implements CopyAdvisor {
   }
 
   @Override
-  public Coverage findCoverage(PlanNode.TableScan scan, List<Column> keys) {
+  public @Nullable Coverage findCoverage(PlanNode.TableScan scan, List<Column> keys) {
     int bucketCount = BucketPlacement.chooseBucketCount(parts.get(), workers.get());
-    SnapshotFiles snapshot = catalog.getSnapshotFiles(scan.source());
-    Set<FileId> scannedFiles = snapshot.listFiles(catalog.tables.planSplits(scan));
+    List<Split> splits = catalog.tables.planSplits(scan);
+    SnapshotFiles snapshot;
+    try {
+      snapshot = catalog.getSnapshotFiles(scan.source(), splits);
+    } catch (RuntimeException failure) {
+      if (failure instanceof QueryException error
+          && error.getSqlState() == SqlState.QUERY_CANCELED) {
+        throw failure;
+      }
+      // The failure concerns a file or manifest that the scan does not read.
+      LOGGER.info("Cannot list the files for a bucketed copy: {}", failure.toString());
+      return null;
+    }
+    Set<FileId> scannedFiles = snapshot.listFiles(splits);
     List<TableColumn> sourceKeys = getSourceColumns(scan, keys);
     List<TableColumn> columns = scan.columns().stream().map(PlanNode.ScanColumn::source).toList();
     List<HeldPart> selected =

@@ -6,6 +6,7 @@ import com.google.common.base.Ticker;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.Split;
 import io.crossdock.protocol.derived.CopyDemand;
 import io.crossdock.protocol.derived.CopyReport;
 import io.crossdock.protocol.derived.EntryReport;
@@ -63,10 +64,10 @@ public final class DerivedCatalog implements AutoCloseable {
     transport.registerHandler(CopyDemand.class, (demand, _) -> copyBuilder.addDemand(demand));
   }
 
-  /** Blocks. */
-  SnapshotFiles getSnapshotFiles(ScanSource source) {
+  /** Lists the files again if one of {@code scannedSplits} has a new content version. Blocks. */
+  SnapshotFiles getSnapshotFiles(ScanSource source, List<Split> scannedSplits) {
     SnapshotFiles files = snapshots.getIfPresent(source);
-    if (files == null) {
+    if (files == null || scannedSplits.stream().anyMatch(files::isOutdatedBy)) {
       files = new SnapshotFiles(tables.planSplits(PlanNode.TableScan.of(0, source, List.of())));
       snapshots.put(source, files);
     }

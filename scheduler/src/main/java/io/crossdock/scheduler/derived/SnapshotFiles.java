@@ -1,14 +1,12 @@
 package io.crossdock.scheduler.derived;
 
 import com.google.common.collect.Maps;
-import com.google.common.hash.Hashing;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileId;
-import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
-import io.crossdock.rpc.RecordCodec;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
+import io.crossdock.scheduler.stage.FileIds;
 import io.crossdock.storage.BlobLocations;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,40 +39,36 @@ final class SnapshotFiles {
   final long rowCount;
   private final Map<String, FileId> idsByPath = new HashMap<>();
 
+  /**
+   * The only part of an id that can change within a snapshot, if an adopted file is overwritten.
+   */
+  private final Map<String, Long> contentVersionsByPath = new HashMap<>();
+
   SnapshotFiles(List<Split> splits) {
     EntryRequests.listFiles(splits).stream()
         .sorted(
             Comparator.comparingLong(file -> Objects.requireNonNullElse(file.sequenceNumber(), 0L)))
         .forEachOrdered(file -> {
-          FileId id = new FileId(FileId.hashPath(file.path()), hashVersion(file));
+          FileId id = FileIds.computeId(file);
           idsByPath.put(file.path(), id);
+          contentVersionsByPath.put(file.path(), file.contentVersion());
           rowCountsByFile.put(id, file.rowCount());
         });
     rowCount = countRows(rowCountsByFile.keySet());
   }
 
-  /** The order of a map differs between processes, so the constants are sorted. */
-  private static long hashVersion(FileSplit file) {
-    FileProjection projection = file.projection();
-    FileSplit version =
-        new FileSplit(
-            file.path(),
-            file.fileSizeBytes(),
-            file.contentVersion(),
-            0,
-            0,
-            0,
-            file.deletionVector(),
-            projection == null
-                ? null
-                : new FileProjection(
-                    new TreeMap<>(projection.constants()), projection.nameMapping()));
-    return Hashing.sha256().hashBytes(RecordCodec.encode(version)).asLong();
+  /**
+   * Returns whether {@code split} has another content version than its file had in this listing.
+   */
+  boolean isOutdatedBy(Split split) {
+    FileSplit file = ((Split.File) split).file();
+    return contentVersionsByPath.getOrDefault(file.path(), file.contentVersion())
+        != file.contentVersion();
   }
 
-  /** Returns null for all files of a table that lists a file twice. */
+  /** Returns null for an overwritten file, and for all files of a table that lists a file twice. */
   @Nullable FileId findFile(Split split) {
-    return idsByPath.get(((Split.File) split).file().path());
+    return isOutdatedBy(split) ? null : idsByPath.get(((Split.File) split).file().path());
   }
 
   Set<FileId> listFiles(List<Split> splits) {

@@ -2,11 +2,13 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
 import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileId;
+import io.crossdock.plan.table.FileSplit;
 import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.scheduler.stage.CopyInventory.HeldPart;
 import java.util.ArrayList;
@@ -45,14 +47,29 @@ final class CopyOutput {
     splits = plan.getSplits(run.dividedScanIds.getFirst());
     BucketedCopy copy = requireNonNull(run.stage.copy());
     BucketedCopy.Build build = copy.build();
+    Map<Long, FileId> scannedIds = identifyFiles(splits);
     parts =
         build != null
             ? List.of(new Part(new HeldPart(build.part(), Map.of(), Map.of())))
             : copy.partIds().stream()
                 .map(inventory::findPart)
                 .filter(Objects::nonNull)
+                // An adopted file can be overwritten after the optimizer has selected its part.
+                .filter(held ->
+                    held.part().files().stream()
+                        .allMatch(id -> id.equals(scannedIds.getOrDefault(id.pathHash(), id))))
                 .map(Part::new)
                 .toList();
+  }
+
+  /** Returns the ids of the files of {@code splits} by the hashes of their paths. */
+  private static Map<Long, FileId> identifyFiles(List<Split> splits) {
+    Map<String, FileId> idsByPath = new HashMap<>();
+    for (Split split : splits) {
+      FileSplit file = ((Split.File) split).file();
+      idsByPath.computeIfAbsent(file.path(), _ -> FileIds.computeId(file));
+    }
+    return Maps.uniqueIndex(idsByPath.values(), FileId::pathHash);
   }
 
   /** Makes the tasks of {@code part} output {@code buckets} too, for which they run again. */

@@ -126,6 +126,15 @@ final class CopyPolicyTest {
   }
 
   @Test
+  void anOverwrittenFileDoesNotHaveTheIdOfItsListing() {
+    Split listed = new Split.File(new FileSplit("added", 1, -1, 0, 1, 1, null, null));
+    Split overwritten = new Split.File(new FileSplit("added", 1, -2, 0, 1, 1, null, null));
+    SnapshotFiles files = new SnapshotFiles(List.of(listed));
+    assertThat(files.findFile(listed)).isNotNull();
+    assertThat(files.findFile(overwritten)).isNull();
+  }
+
+  @Test
   void onlyABucketWithoutAHolderIsBuiltAgain() {
     int partCount = copyTable(4, 1).size();
     workers.subList(0, 2).clear();

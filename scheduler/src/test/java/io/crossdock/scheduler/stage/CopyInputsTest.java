@@ -15,7 +15,6 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.CopyPart;
-import io.crossdock.plan.table.FileId;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
@@ -87,6 +86,14 @@ final class CopyInputsTest {
     submitJob(3, BASE_FILE);
     takeTasks(1).forEach(task -> finishTask(task, null));
     assertThat(takeTasks(3)).hasSize(1);
+  }
+
+  @Test
+  void scansAFileWhoseContentVersionDiffersFromThatOfItsPart() {
+    Split overwrittenFile =
+        new Split.File(new FileSplit("base", 1000, -7, 0, 1000, 1000, null, null));
+    submitJob(overwrittenFile);
+    assertThat(takeOnlyTask(0).assignment().splits().get(0)).containsExactly(overwrittenFile);
   }
 
   @Test
@@ -235,7 +242,7 @@ final class CopyInputsTest {
         List.of(),
         null,
         PARTITION_COUNT,
-        List.of(new FileId(FileId.hashPath(path), 0)),
+        List.of(FileIds.computeId(((Split.File) createSplit(path)).file())),
         Set.of(),
         1000);
   }

@@ -4,6 +4,7 @@ import io.crossdock.plan.BucketedCopy;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The optimizer's view of the bucketed copies that workers hold. Calls can block on I/O. */
 public interface CopyAdvisor {
@@ -16,8 +17,11 @@ public interface CopyAdvisor {
    */
   record Coverage(BucketedCopy copy, double scannedShare, double coveredShare, double extraShare) {}
 
-  /** All results for one statement have the same bucket count. */
-  Coverage findCoverage(PlanNode.TableScan scan, List<Column> keys);
+  /**
+   * Returns null if the table's files cannot be listed. All results for one statement have the same
+   * bucket count.
+   */
+  @Nullable Coverage findCoverage(PlanNode.TableScan scan, List<Column> keys);
 
   /**
    * Records that the statement gains from a copy of {@code scan} that is bucketed by {@code keys}.

@@ -161,9 +161,12 @@ final class CopyPlanner {
         || !costModel.prefersCopy(0, shuffledRows)) {
       return null;
     }
+    CopyAdvisor.Coverage coverage = advisor.findCoverage(scan, keys);
+    if (coverage == null) {
+      return null;
+    }
     Candidate candidate =
-        new Candidate(
-            scan, keys, advisor.findCoverage(scan, keys), costModel.getShuffleCost(shuffledRows));
+        new Candidate(scan, keys, coverage, costModel.getShuffleCost(shuffledRows));
     return prefersCopy(candidate, shuffledRows) ? candidate : null;
   }
 
