@@ -121,6 +121,17 @@ class KafkaSinkLifecycleTest {
     assertThat(topic.readLatestValues()).hasSize(2);
   }
 
+  @Test
+  void sinkOfTablesNeedsANewTopicAfterItsDrop() throws Exception {
+    SinkTopic topic = new SinkTopic(fixture, "hubs_copy", 1);
+    String createSink =
+        topic.formatCreateSink("SELECT v FROM hubs", "envelope = 'upsert'", "key = 'v'");
+    fixture.executeSql("CREATE TABLE hubs AS SELECT 1 AS v", createSink);
+    TestCluster.waitUntil("the row is published", () -> !topic.readMessages().isEmpty());
+    fixture.executeSql("DROP SINK hubs_copy", "DELETE FROM hubs");
+    fixture.assertRefused(createSink, "55000");
+  }
+
   private static void recreateTopic(String topic) throws Exception {
     fixture.getAdmin().deleteTopics(List.of(topic)).all().get();
     TestCluster.waitUntil(

@@ -8,13 +8,13 @@ import io.crossdock.master.statement.query.CatalogResolver;
 import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.master.statement.stream.OutputReplanner;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
-import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.ViewBinding;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.settings.SessionSettings;
@@ -24,11 +24,9 @@ import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.streaming.migration.OutputUpgrade;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -168,25 +166,7 @@ public final class CatalogUpgrade {
     return resolver.getResolvedInputs();
   }
 
-  /** Returns a superuser's scope, because what a name refers to does not depend on privileges. */
   StatementScope createScope(MetadataTransaction transaction, List<String> searchPath) {
-    Role superuser =
-        transaction.list(Role.KEYSPACE).values().stream()
-            .filter(Role::isSuperuser)
-            .findFirst()
-            .orElseThrow();
-    String quotedPath =
-        searchPath.stream()
-            .map(name -> '"' + name.replace("\"", "\"\"") + '"')
-            .collect(Collectors.joining(", "));
-    Instant now = Instant.now();
-    return new StatementScope(
-        services,
-        transaction,
-        superuser.name(),
-        SessionSettings.DEFAULTS.withValue("search_path", quotedPath),
-        now,
-        now,
-        _ -> {});
+    return OutputReplanner.createScope(services, transaction, searchPath);
   }
 }

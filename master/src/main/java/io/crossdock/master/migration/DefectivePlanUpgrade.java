@@ -1,6 +1,7 @@
 package io.crossdock.master.migration;
 
 import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.master.statement.stream.OutputReplanner;
 import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;

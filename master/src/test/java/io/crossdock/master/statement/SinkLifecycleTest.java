@@ -292,6 +292,50 @@ class SinkLifecycleTest {
     runSql(session, sink.formatted("low", RESUME, "id < 1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT id FROM events",
+        "SELECT DISTINCT ON (id) id FROM events",
+        "SELECT DISTINCT id FROM received"
+      })
+  void sinkThatCannotBeResumedFollowsAWiderType(String query) {
+    runSql(session, "ALTER TABLE history SET (partitioning = 'id')");
+    runSql(session, "CREATE MATERIALIZED VIEW received AS TABLE events");
+    runSql(session, "CREATE SINK ingest INTO history AS " + query);
+    appendAndAssertHistory(1, "1");
+    runSql(session, "ALTER TABLE history ALTER id TYPE bigint");
+    broker.appendEvents(1);
+    appendAndAssertHistory(3_000_000_000L, "1", "3000000000");
+  }
+
+  @Test
+  void sinkWithPendingRowsFollowsTheChangesThatItsStateAllows() {
+    runSql(
+        session,
+        """
+        CREATE SOURCE other_events (id int, weight bigint, ts timestamp, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND)
+        WITH (%s, checkpoint_interval = '100 milliseconds');
+        CREATE TABLE firsts (id int, weight int NOT NULL, ts timestamp)\
+        """
+            .formatted(broker.formatSourceOptions()));
+    runSql(
+        session,
+        "CREATE SINK ingest INTO firsts WITH (allowed_lateness = '1 hour') AS SELECT DISTINCT ON (id) * FROM other_events ORDER BY id, ts");
+    String event = "{\"id\": %d, \"weight\": %s, \"ts\": \"2026-01-0%1$d\"}";
+    broker.appendEvent(event.formatted(1, "5"));
+    broker.appendEvent(event.formatted(2, "null"));
+    waitUntil(() -> !runSql(session, "TABLE firsts").isEmpty());
+
+    assertSqlState(session, "ALTER TABLE firsts ALTER weight TYPE bigint", "2BP01");
+    assertSqlState(session, "ALTER TABLE firsts DROP weight", "2BP01");
+    runSql(session, "ALTER TABLE firsts ALTER id TYPE bigint, ALTER weight DROP NOT NULL");
+    broker.appendEvent(event.formatted(3, "7"));
+    waitUntil(() -> runSql(session, "TABLE firsts").size() > 1);
+    assertThat(runSql(session, "SELECT id, weight FROM firsts"))
+        .containsExactlyInAnyOrder("1|5", "2|NULL");
+  }
+
   /** The event at offset 0 overflows the table's column. */
   private void createSinkWithErrorRow() {
     runSql(session, CREATE_SINK);

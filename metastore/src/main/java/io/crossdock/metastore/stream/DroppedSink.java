@@ -46,6 +46,7 @@ public record DroppedSink(
   /**
    * What the sink was.
    *
+   * @param sourceId empty if the sink read only tables
    * @param isResumable whether the target has the rows of all events before the offsets
    * @param condition see {@link SinkFilter}
    */
@@ -70,6 +71,10 @@ public record DroppedSink(
 
   public boolean isOfKafkaSink() {
     return tableId.equals(tableName);
+  }
+
+  public boolean lacksSource() {
+    return details != null && details.sourceId().isEmpty();
   }
 
   public boolean isResumable() {

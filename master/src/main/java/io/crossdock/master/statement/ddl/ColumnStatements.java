@@ -1,14 +1,18 @@
 package io.crossdock.master.statement.ddl;
 
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.master.statement.query.BoundView;
 import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.master.statement.stream.SinkColumnChange;
 import io.crossdock.metadata.MetadataTransaction.Binding;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.stream.ColumnUsers;
+import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.metastore.transaction.TableCommit;
+import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
@@ -16,6 +20,7 @@ import io.crossdock.vector.SqlState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -50,9 +55,7 @@ public final class ColumnStatements {
     }
     Map<BoundView, BoundView.Columns> validViews = new LinkedHashMap<>();
     if (column.isPresent() && !(edit instanceof TableEdit.AddColumn)) {
-      // A sink writes by field id, so only a new name leaves it right.
-      ColumnUsers.findStream(
-              scope.transaction(), table, column.get(), !(edit instanceof TableEdit.RenameColumn))
+      ColumnUsers.findReader(scope.transaction(), table, column.get())
           .ifPresent(stream -> {
             throw createDependencyError(edit, "stream " + stream);
           });
@@ -65,6 +68,12 @@ public final class ColumnStatements {
       }
     }
     commit.applyTo(scope.transaction(), table);
+    // A sink writes by field id, so a new name leaves it right.
+    if (column.isPresent()
+        && !(edit instanceof TableEdit.AddColumn || edit instanceof TableEdit.RenameColumn)) {
+      ColumnUsers.listWriters(scope.transaction(), table, column.get())
+          .forEach(sink -> adaptSink(sink, table, edit, scope));
+    }
     if (edit instanceof TableEdit.AddColumn) {
       // The data files of later statements have the new field id.
       bindColumn(
@@ -78,6 +87,45 @@ public final class ColumnStatements {
         throw createDependencyError(edit, "view " + view.relation().getQualifiedName());
       }
     });
+  }
+
+  /**
+   * Lets a sink that cannot be resumed follow {@code edit}, which the table already has, or throws
+   * 2BP01.
+   */
+  private static void adaptSink(
+      StreamOutput sink, Relation table, TableEdit.ColumnEdit edit, StatementScope scope) {
+    if (sink.spec().plan().readsOnlyEvents()) {
+      throw createSinkError(
+          edit,
+          sink,
+          "drop the sink, change the column, and create it with startup_mode = 'resume'");
+    }
+    Supplier<QueryException> refusal =
+        () ->
+            createSinkError(
+                edit,
+                sink,
+                "it has state or reads a view, so it cannot be resumed after a drop; create a second table and sink");
+    IcebergTable version =
+        scope.loadTable(
+            Relations.getRelation(scope.transaction(), table.schemaName(), table.name()));
+    SinkColumnChange change =
+        new SinkColumnChange(sink, version.findColumn(edit.columnName()).orElseThrow(refusal));
+    StreamPlan plan = change.adaptPlan(scope).orElseThrow(refusal);
+    LayoutStatements.updateSink(
+        scope.transaction(),
+        sink.withSpec(sink.spec().withPlan(plan)),
+        change.getNewColumns(),
+        version);
+  }
+
+  private static QueryException createSinkError(
+      TableEdit.ColumnEdit edit, StreamOutput sink, String advice) {
+    return new QueryException(
+        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+        "cannot change column \"%s\" because sink %s writes it; %s"
+            .formatted(edit.columnName(), sink.sinkName(), advice));
   }
 
   /** Resolves {@code columnName}, and binds the staged change to the column's field id. */

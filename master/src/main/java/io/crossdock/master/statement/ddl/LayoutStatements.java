@@ -3,16 +3,19 @@ package io.crossdock.master.statement.ddl;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataTransaction.Binding;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Stages ALTER TABLE SET. */
@@ -34,18 +37,28 @@ public final class LayoutStatements {
           new Binding("partitioning", table.getQualifiedName(), version.getPartitionSpecKey()));
       for (StreamOutput output : view.list(StreamCatalog.OUTPUTS).values()) {
         if (output.isTableSink() && output.tableId().equals(table.id())) {
-          view.put(
-              StreamCatalog.OUTPUTS,
-              output.getId(),
-              output.withSpec(output.spec().withTable(updateTarget(output, version))));
-          StreamJobs.advanceEpoch(view, output.spec().jobId());
+          updateSink(view, output, output.spec().table().columns(), version);
         }
       }
     });
   }
 
+  /** Restarts {@code sink}, which then writes {@code columns} in the layout of {@code version}. */
+  static void updateSink(
+      MetadataTransaction view,
+      StreamOutput sink,
+      List<TableColumn> columns,
+      IcebergTable version) {
+    view.put(
+        StreamCatalog.OUTPUTS,
+        sink.getId(),
+        sink.withSpec(sink.spec().withTable(updateTarget(sink, columns, version))));
+    StreamJobs.advanceEpoch(view, sink.spec().jobId());
+  }
+
   /** A sink writes the leading columns of its table: those that existed when it was created. */
-  private static WriteTarget updateTarget(StreamOutput sink, IcebergTable version) {
+  private static WriteTarget updateTarget(
+      StreamOutput sink, List<TableColumn> columns, IcebergTable version) {
     WriteTarget previous = sink.spec().table();
     WriteTarget next = version.createWriteTarget(sink.getId());
     if (IntStream.concat(
@@ -62,7 +75,7 @@ public final class LayoutStatements {
     }
     return new WriteTarget(
         previous.directory(),
-        previous.columns(),
+        columns,
         next.partitionFields(),
         next.sortFields(),
         next.compression(),

@@ -28,6 +28,9 @@ import java.util.stream.Stream;
 
 /** Stores the ranges of events that a sink leaves in its target. */
 final class DroppedSinkRecorder {
+  private record InputRange(
+      String sourceId, String sourceName, SourceOffsets start, SourceOffsets end) {}
+
   private final MetadataTransaction transaction;
 
   /** Whether the cluster version has the details of a range, and the ranges of Kafka sinks. */
@@ -87,14 +90,20 @@ final class DroppedSinkRecorder {
     SinkFilter filter = SinkFilter.ofPlan(sink.spec().plan());
     String key =
         sink.getId() + "/" + sink.tableId() + (isReplaced ? "/" + filter.fingerprint() : "");
+    List<SourceInput> inputs = StreamCatalog.listAllInputs(transaction, sink);
+    // A sink that reads only tables has one range without offsets.
+    List<InputRange> inputRanges =
+        inputs.isEmpty()
+            ? List.of(new InputRange("", "", SourceOffsets.UNRESOLVED, SourceOffsets.UNRESOLVED))
+            : inputs.stream().map(input -> readInputRange(sink, input)).toList();
     Map<String, DroppedSink> ranges = new LinkedHashMap<>();
-    for (SourceInput input : StreamCatalog.listAllInputs(transaction, sink)) {
+    for (InputRange input : inputRanges) {
       DroppedSink.Details details =
           new DroppedSink.Details(
               sink.getId(),
               sink.errorTableId(),
               input.sourceId(),
-              transaction.get(StreamCatalog.SOURCES, input.sourceId()).orElseThrow().name(),
+              input.sourceName(),
               isResumable,
               requireNonNull(filter.condition()));
       ranges.put(
@@ -103,8 +112,8 @@ final class DroppedSinkRecorder {
               requireNonNull(sink.sinkName()).name(),
               sink.isTableSink() ? sink.tableId() : names.getFirst(),
               names.getFirst(),
-              getReadOffsets(transaction, sink, input),
-              StreamCatalog.getStartOffsets(transaction, input),
+              input.end(),
+              input.start(),
               filter.fingerprint(),
               allowsDuplicates(sink),
               isReplaced,
@@ -117,6 +126,14 @@ final class DroppedSinkRecorder {
     ranges.values().forEach(this::retirePredecessors);
     ranges.forEach(
         (rangeKey, range) -> transaction.put(StreamCatalog.DROPPED_SINKS, rangeKey, range));
+  }
+
+  private InputRange readInputRange(StreamOutput sink, SourceInput input) {
+    return new InputRange(
+        input.sourceId(),
+        transaction.get(StreamCatalog.SOURCES, input.sourceId()).orElseThrow().name(),
+        StreamCatalog.getStartOffsets(transaction, input),
+        getReadOffsets(transaction, sink, input));
   }
 
   /** Returns the committed name first, and none if the target cannot have a record. */

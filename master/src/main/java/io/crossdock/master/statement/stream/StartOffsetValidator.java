@@ -132,7 +132,13 @@ final class StartOffsetValidator {
           plan.listViewIds().stream()
               .map(viewId -> transaction.get(StreamCatalog.OUTPUTS, viewId).orElseThrow())
               .flatMap(view -> StreamCatalog.listAllInputs(transaction, view).stream());
-      for (SourceInput input : Stream.concat(inputs.stream(), viewInputs).toList()) {
+      List<SourceInput> allInputs = Stream.concat(inputs.stream(), viewInputs).toList();
+      for (DroppedSink dropped : listDroppedSinks(writer)) {
+        if (allInputs.isEmpty() && dropped.lacksSource()) {
+          throw createDuplicateError(target, dropped.sinkName(), target.describeReset());
+        }
+      }
+      for (SourceInput input : allInputs) {
         SourceOffsets start = StreamCatalog.getStartOffsets(transaction, input);
         checkDroppedSinks(listDroppedSinks(writer).stream(), start, writer);
         // Several sinks can publish different messages about one event to a topic.

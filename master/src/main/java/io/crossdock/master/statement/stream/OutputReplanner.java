@@ -1,11 +1,14 @@
-package io.crossdock.master.migration;
+package io.crossdock.master.statement.stream;
 
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.ReadListener;
 import io.crossdock.master.statement.query.StatementScope;
-import io.crossdock.master.statement.stream.OutputPlanner;
+import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Role;
+import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.stream.Dependency;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
@@ -21,12 +24,14 @@ import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.stream.StreamTarget;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Plans the stored statement of a view or sink again, for the columns of its existing table. */
-final class OutputReplanner {
+public final class OutputReplanner {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutputReplanner.class);
 
   private record Input(String relationId, @Nullable String viewSql) {
@@ -42,6 +47,8 @@ final class OutputReplanner {
       this(dependency.relationId(), dependency.viewSql());
     }
   }
+
+  record Plans(LogicalPlan logical, StreamPlan stream) {}
 
   private record OutputQuery(
       ParsedQuery query, StreamTarget.Kind kind, Map<String, String> options) {}
@@ -51,7 +58,7 @@ final class OutputReplanner {
   /**
    * Returns empty unless the names resolve in {@code scope} to the output's recorded dependencies.
    */
-  static Optional<StreamPlan> planOutput(StreamOutput output, StatementScope scope) {
+  public static Optional<StreamPlan> planOutput(StreamOutput output, StatementScope scope) {
     EvaluationContext context = output.spec().plan().context();
     IdAllocator ids = new IdAllocator();
     Set<Input> inputs = new HashSet<>();
@@ -91,18 +98,61 @@ final class OutputReplanner {
    * Plans the output's query alone, without the conversion to its table or topic. Returns empty
    * unless the query reads relations with the recorded names in {@code scope}.
    */
-  static Optional<StreamPlan> planQuery(StreamOutput output, StatementScope scope) {
+  public static Optional<StreamPlan> planQuery(StreamOutput output, StatementScope scope) {
+    return planStages(output, scope, (planner, query) -> planner.planQuery(query, List.of()))
+        .map(Plans::stream);
+  }
+
+  /** Like {@link #planQuery}, with the conversion to the {@code columns} of a table sink. */
+  static Optional<Plans> planSink(
+      StreamOutput sink, List<TableColumn> columns, StatementScope scope) {
+    Statement.CreateSink statement =
+        (Statement.CreateSink) SqlParser.parseStatements(sink.sql()).getFirst().statement();
+    return planStages(
+        sink,
+        scope,
+        (planner, query) -> planner.planInsert(query, columns, statement.columnNames(), List.of()));
+  }
+
+  /** Returns a superuser's scope, because what a name refers to does not depend on privileges. */
+  public static StatementScope createScope(
+      StatementServices services, MetadataTransaction transaction, List<String> searchPath) {
+    Role superuser =
+        transaction.list(Role.KEYSPACE).values().stream()
+            .filter(Role::isSuperuser)
+            .findFirst()
+            .orElseThrow();
+    String quotedPath =
+        searchPath.stream()
+            .map(name -> '"' + name.replace("\"", "\"\"") + '"')
+            .collect(Collectors.joining(", "));
+    Instant now = Instant.now();
+    return new StatementScope(
+        services,
+        transaction,
+        superuser.name(),
+        SessionSettings.DEFAULTS.withValue("search_path", quotedPath),
+        now,
+        now,
+        _ -> {});
+  }
+
+  private static Optional<Plans> planStages(
+      StreamOutput output,
+      StatementScope scope,
+      BiFunction<SqlPlanner, ParsedQuery, LogicalPlan> conversion) {
     IdAllocator ids = new IdAllocator();
     Map<String, Relation> relations = new HashMap<>();
     try {
       OutputQuery query = parseQuery(output);
       LogicalPlan logical =
-          createPlanner(
+          conversion.apply(
+              createPlanner(
                   output,
                   scope,
                   ids,
-                  relation -> relations.put(relation.getQualifiedName(), relation))
-              .planQuery(query.query(), List.of());
+                  relation -> relations.put(relation.getQualifiedName(), relation)),
+              query.query());
       Set<String> expectedNames =
           output.dependencies().stream()
               .filter(dependency -> dependency.privilege() == Privilege.SELECT)
@@ -111,7 +161,7 @@ final class OutputReplanner {
       if (!relations.keySet().equals(expectedNames)) {
         return Optional.empty();
       }
-      return Optional.of(
+      StreamPlan plan =
           new OutputPlanner(scope.getScanPlanner(), output.spec().plan().context(), ids)
               .planStream(
                   logical.root(),
@@ -123,7 +173,8 @@ final class OutputReplanner {
                                   requireNonNull(relations.get(table.name())).id())
                               .map(OutputPlanner::createViewInput)
                               .orElse(null)
-                          : null));
+                          : null);
+      return Optional.of(new Plans(logical, plan));
     } catch (RuntimeException | StackOverflowError e) {
       LOGGER.debug("The query of output {} is invalid with this search path", output.getId(), e);
       return Optional.empty();

@@ -1,0 +1,163 @@
+package io.crossdock.master.statement.stream;
+
+import com.google.common.collect.Iterables;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.stream.AggregationPlan;
+import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.StreamStage;
+import io.crossdock.plan.table.StoredNumerics;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.LogicalPlan;
+import io.crossdock.streaming.migration.OutputUpgrade;
+import io.crossdock.vector.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Adapts a table sink to a wider type or a removed NOT NULL of a column that it writes, without
+ * changing its state.
+ */
+public final class SinkColumnChange {
+  /** The weight and the clock of a plan have ids above this one. */
+  private static final int MAX_PLANNED_COLUMN_ID = Integer.MAX_VALUE / 2;
+
+  private final StreamOutput sink;
+  private final List<TableColumn> oldColumns;
+  private final List<TableColumn> newColumns;
+  private final int columnIndex;
+
+  /**
+   * {@code column} is the changed column, which can have been renamed since the sink's creation.
+   */
+  public SinkColumnChange(StreamOutput sink, TableColumn column) {
+    this.sink = sink;
+    oldColumns = sink.spec().table().columns();
+    columnIndex = Iterables.indexOf(oldColumns, written -> written.fieldId() == column.fieldId());
+    newColumns = new ArrayList<>(oldColumns);
+    newColumns.set(
+        columnIndex,
+        new TableColumn(
+            column.fieldId(),
+            oldColumns.get(columnIndex).name(),
+            column.type(),
+            column.nullable(),
+            column.children(),
+            column.modifier()));
+  }
+
+  public List<TableColumn> getNewColumns() {
+    return newColumns;
+  }
+
+  /**
+   * Returns the plan that gives the rows of the sink's query in the new columns. Returns empty if
+   * the state has values that were converted to the old type, or if the statement no longer gives
+   * the stored plan.
+   */
+  public Optional<StreamPlan> adaptPlan(StatementScope scope) {
+    TableColumn oldColumn = oldColumns.get(columnIndex);
+    TableColumn newColumn = newColumns.get(columnIndex);
+    if (oldColumn.type().equals(newColumn.type())
+        && Objects.equals(oldColumn.modifier(), newColumn.modifier())) {
+      return Optional.of(sink.spec().plan());
+    }
+    // The reads of the planner must not conflict with checkpoints.
+    MetadataTransaction view = new MetadataTransaction(scope.transaction().getSnapshot());
+    return OutputUpgrade.listSearchPaths(view, sink).stream()
+        .map(searchPath -> OutputReplanner.createScope(scope.services(), view, searchPath))
+        .flatMap(planningScope -> replanSink(planningScope).stream())
+        .findFirst();
+  }
+
+  private Optional<StreamPlan> replanSink(StatementScope scope) {
+    return OutputReplanner.planSink(sink, oldColumns, scope)
+        .flatMap(before ->
+            OutputReplanner.planSink(sink, newColumns, scope)
+                .flatMap(after -> replaceFinalStages(before.stream(), after.stream()))
+                .or(() -> castResult(before.logical())));
+  }
+
+  /** Requires that the new type changes nothing but what follows the state of the final stages. */
+  private Optional<StreamPlan> replaceFinalStages(StreamPlan before, StreamPlan after) {
+    StreamPlan stored = sink.spec().plan();
+    if (!before.listFinalStages().equals(stored.listFinalStages())
+        || !describeState(before).equals(describeState(after))) {
+      return Optional.empty();
+    }
+    return Optional.of(mapFinalStages(stage -> after.getStage(stage.id())));
+  }
+
+  private static List<List<Object>> describeState(StreamPlan plan) {
+    return plan.stages().stream()
+        .map(stage -> {
+          AggregationPlan aggregation = stage.findAggregation();
+          if (!plan.isFinal(stage)) {
+            return List.<Object>of(stage);
+          }
+          return aggregation == null
+              ? List.<Object>of(stage.id(), stage.head())
+              : List.<Object>of(
+                  stage.id(),
+                  stage.getInputs(),
+                  Optional.ofNullable(aggregation.window()),
+                  aggregation.groupKeys(),
+                  aggregation.calls());
+        })
+        .toList();
+  }
+
+  /** A cast of the result is exact if the query itself has the old type. */
+  private Optional<StreamPlan> castResult(LogicalPlan before) {
+    DataType type = newColumns.get(columnIndex).type();
+    boolean hasOldType =
+        before.root() instanceof PlanNode.Project(PlanNode.Project conversion, _)
+            && conversion.assignments().size() == oldColumns.size()
+            && conversion.assignments().get(columnIndex).expression() instanceof Column;
+    if (!hasOldType || StoredNumerics.needsExactCopy(type)) {
+      return Optional.empty();
+    }
+    int unusedId =
+        1
+            + sink.spec().plan().stages().stream()
+                .flatMap(stage -> stage.transform().findNodes(PlanNode.class).stream())
+                .flatMap(node -> node.getOutputColumns().stream())
+                .mapToInt(Column::id)
+                .filter(id -> id < MAX_PLANNED_COLUMN_ID)
+                .max()
+                .orElseThrow();
+    Column result = new Column(unusedId, newColumns.get(columnIndex).name(), type);
+    return Optional.of(
+        mapFinalStages(stage -> stage.withTransform(castColumn(stage.transform(), result))));
+  }
+
+  private PlanNode castColumn(PlanNode rows, Column result) {
+    List<Column> columns = rows.getOutputColumns();
+    return new PlanNode.Project(
+        rows,
+        IntStream.range(0, columns.size())
+            .mapToObj(index ->
+                index == columnIndex
+                    ? new PlanNode.Assignment(
+                        result, new Expression.Cast(columns.get(index), result.type()))
+                    : new PlanNode.Assignment(columns.get(index), columns.get(index)))
+            .toList());
+  }
+
+  private StreamPlan mapFinalStages(UnaryOperator<StreamStage> mapper) {
+    StreamPlan stored = sink.spec().plan();
+    return new StreamPlan(
+        stored.stages().stream()
+            .map(stage -> stored.isFinal(stage) ? mapper.apply(stage) : stage)
+            .toList(),
+        stored.context());
+  }
+}
