@@ -83,9 +83,7 @@ final class MetadataStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    MetadataCommand command =
-        RecordCodec.decode(
-            entry.getStateMachineLogEntry().getLogData().toByteArray(), MetadataCommand.class);
+    MetadataCommand command = decodeCommand(entry);
     MetadataCommand.Outcome outcome;
     try {
       outcome = store.applyCommand(entry.getIndex(), command);
@@ -139,6 +137,21 @@ final class MetadataStateMachine extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(reply)));
   }
 
+  static MetadataCommand decodeCommand(LogEntryProto entry) {
+    return RecordCodec.decode(
+        entry.getStateMachineLogEntry().getLogData().toByteArray(), MetadataCommand.class);
+  }
+
+  static MetadataStore.Image readImage(Path snapshot) throws IOException {
+    MD5Hash digest = StorageVerifier.readDigest(snapshot);
+    if (digest != null && !digest.equals(MD5FileUtil.computeMd5ForFile(snapshot.toFile()))) {
+      throw new CorruptedFileException(snapshot.toFile(), "its MD5 digest does not match");
+    }
+    try (InputStream input = Files.newInputStream(snapshot)) {
+      return RecordCodec.decodeFrom(input, MetadataStore.Image.class);
+    }
+  }
+
   private void loadSnapshot() throws IOException {
     getLifeCycle()
         .startAndTransition(
@@ -147,17 +160,7 @@ final class MetadataStateMachine extends BaseStateMachine {
               if (snapshot == null) {
                 return;
               }
-              Path file = snapshot.getFile().getPath();
-              if (snapshot.hasMd5()
-                  && !snapshot
-                      .getFile()
-                      .getFileDigest()
-                      .equals(MD5FileUtil.computeMd5ForFile(file.toFile()))) {
-                throw new CorruptedFileException(file.toFile(), "its MD5 digest does not match");
-              }
-              try (InputStream input = Files.newInputStream(file)) {
-                store.importImage(RecordCodec.decodeFrom(input, MetadataStore.Image.class));
-              }
+              store.importImage(readImage(snapshot.getFile().getPath()));
               setLastAppliedTermIndex(snapshot.getTermIndex());
             },
             IOException.class);

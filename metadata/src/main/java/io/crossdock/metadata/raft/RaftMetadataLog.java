@@ -87,7 +87,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final int MAX_COMMAND_BYTES = 8 << 20;
-  private static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf(MAX_COMMAND_BYTES + 65_536);
+  static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf(MAX_COMMAND_BYTES + 65_536);
 
   /** Every master holds several copies of a change while it applies it. */
   private static final long MAX_CHANGE_BYTES =
@@ -132,7 +132,7 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     replicas = new ReplicaGroup(config, transport, store, guard, witness);
     Path directory = config.dataDirectory().resolve("raft");
     storage = new StorageSynchronizer(directory);
-    repair = new StorageRepair(directory);
+    repair = new StorageRepair(new StorageFiles(directory));
     serverRpc = new TransportServerRpc(transport, replicas, witness, guard, storage, diskProbe);
     if (config.masters().size() == 1
         && config.startupMode() == StartupMode.JOIN
@@ -168,7 +168,15 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
   private RaftServer startOrDiscardLog(RaftServer.Builder builder, Path directory)
       throws IOException {
     try {
-      repair.repairFiles(MAX_ENTRY_SIZE);
+      repair.repairFiles();
+      if (new SingleVoterCheck(config, transport, new StorageFiles(directory)).isLogOutdated()) {
+        Path outdatedDirectory =
+            directory.resolveSibling("raft-outdated-" + Instant.now().toEpochMilli());
+        LOGGER.warn(
+            "The metadata log precedes the addition of the other masters. Moving it to {} and copying theirs",
+            outdatedDirectory);
+        Files.move(directory, outdatedDirectory);
+      }
       return startServer(builder);
     } catch (IOException | RuntimeException e) {
       boolean isCorrupt =

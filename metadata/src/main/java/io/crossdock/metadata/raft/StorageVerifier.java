@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects the damage with which Ratis starts a replica that votes and leads, but cannot apply its
@@ -27,12 +29,17 @@ final class StorageVerifier {
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(storage.getStorageDir().getStateMachineDir().toPath())) {
       for (Path file : files) {
-        try {
-          MD5FileUtil.readStoredMd5ForFile(file.toFile());
-        } catch (IOException e) {
-          throw new CorruptedFileException(file.toFile(), e.toString());
-        }
+        readDigest(file);
       }
+    }
+  }
+
+  /** Returns null if {@code file} has no digest file. */
+  static @Nullable MD5Hash readDigest(Path file) throws CorruptedFileException {
+    try {
+      return MD5FileUtil.readStoredMd5ForFile(file.toFile());
+    } catch (IOException e) {
+      throw new CorruptedFileException(file.toFile(), e.toString());
     }
   }
 

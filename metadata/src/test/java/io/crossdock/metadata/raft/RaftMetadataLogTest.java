@@ -229,17 +229,15 @@ class RaftMetadataLogTest {
 
   @Test
   void singleMasterWithoutItsTermContinuesAfterTheTermOfItsLog() throws IOException {
-    stopCluster();
-    addresses.clear();
-    addresses.putAll(TestConfigs.allocateAddresses(List.of("single")));
+    startSingleMaster("single");
     for (int startCount = 1; startCount <= 3; startCount++) {
-      startMaster("single", startCount == 1 ? StartupMode.CREATE_CLUSTER : StartupMode.JOIN);
       incrementCounter("single", 1);
       assertThat(readCounter("single")).isEqualTo(startCount);
       assertThat(logs.get("single").getReplicas().getLocalStatus().position().lastEntryTerm())
           .isGreaterThanOrEqualTo(startCount);
       stopMaster("single");
       truncateFiles("single", "raft-meta");
+      startMaster("single", StartupMode.JOIN);
     }
   }
 
@@ -299,6 +297,50 @@ class RaftMetadataLogTest {
       startMaster(name, StartupMode.JOIN);
     }
     checkExcluded("a");
+  }
+
+  @Test
+  void diskOfASingleMasterFromBeforeTheAdditionsCatchesUp() throws Exception {
+    startSingleMaster("x");
+    incrementCounter("x", 1);
+    stopMaster("x");
+    copyDirectory(directory.resolve("x"), directory.resolve("old"));
+    startMaster("x", StartupMode.JOIN);
+    for (String name : List.of("y", "z")) {
+      addresses.putAll(TestConfigs.allocateAddresses(List.of(name)));
+      startMaster(name, StartupMode.JOIN);
+      logs.get("x").update(new MasterSet(addresses, Set.of())::writeTo);
+      waitForVoters(addresses.keySet());
+    }
+    incrementCounter("x", 1);
+    List.of("y", "z").forEach(this::readCounter);
+    stopMaster("x");
+    MoreFiles.deleteRecursively(directory.resolve("x"), RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.move(directory.resolve("old"), directory.resolve("x"));
+
+    startMaster("x", StartupMode.JOIN);
+    assertThat(directory.resolve("x").toFile().list())
+        .anyMatch(name -> name.startsWith("raft-outdated-"));
+    assertThat(readCounter("x")).isEqualTo(2);
+  }
+
+  @Test
+  void singleMasterWaitsForNoDroppedMasterAndKeepsItsLogBesideAnEmptyOne() throws IOException {
+    startSingleMaster("x");
+    incrementCounter("x", 1);
+    logs.get("x").update(new MasterSet(addresses, Set.of("dropped"))::writeTo);
+    stopMaster("x");
+    addresses.putAll(TestConfigs.allocateAddresses(List.of("dropped", "empty")));
+    startMaster("empty", StartupMode.JOIN);
+    startMaster("x", StartupMode.JOIN);
+    assertThat(readCounter("x")).isEqualTo(1);
+  }
+
+  private void startSingleMaster(String name) throws IOException {
+    stopCluster();
+    addresses.clear();
+    addresses.putAll(TestConfigs.allocateAddresses(List.of(name)));
+    startMaster(name, StartupMode.CREATE_CLUSTER);
   }
 
   private void truncateFiles(String masterName, String namePattern) {
