@@ -6,6 +6,7 @@
 
 **Cause.** `KeyedUpsert` kept a stored change unless the new one had at least its offset. A new topic, or a truncated log, repeats offsets.
 
-**Fix.** A partition's changes arrive in order, so a new one always replaces the stored one. Offsets order only those of one buffer.
+**Fix.** A change replaces one that an earlier checkpoint has stored. Offsets order only those of one checkpoint.
+A first fix let every new change win, which failed `IncrementalViewTest`: it shuffles a checkpoint's batches and spills between them.
 
 **Test.** `DeletedKeyErasureTest.laterChangeWinsWithALowerOffset`.

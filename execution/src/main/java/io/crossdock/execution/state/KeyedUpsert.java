@@ -14,7 +14,9 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Maintains the last change of each primary key of a source. Its result is the rows of rank 1 of
@@ -29,6 +31,9 @@ final class KeyedUpsert extends BufferedOperator {
   private final int offsetIndex;
   private final ErasedChanges erasedChanges;
   private final LastChangeStore store;
+
+  /** The highest offset that this step has stored so far, by partition. */
+  private final Map<Integer, Long> appliedOffsets = new HashMap<>();
 
   /** The stored rows of an interval of keys, followed by their changes. */
   private WeightedRows rows;
@@ -86,9 +91,22 @@ final class KeyedUpsert extends BufferedOperator {
         });
     store.addFinishRunStep();
     steps.addAction(() -> {
+      if (!endsStep) {
+        for (int row : changedRows) {
+          appliedOffsets.merge(
+              store.getPartitionId(changes, row),
+              changes.getColumn(offsetIndex).getLong(row),
+              Math::max);
+        }
+      }
       changes.clear();
       rows = new WeightedRows(store.layout);
     });
+  }
+
+  @Override
+  void addTimeSteps(long nowMicros, long watermarkMicros) {
+    appliedOffsets.clear();
   }
 
   @Override
@@ -147,14 +165,22 @@ final class KeyedUpsert extends BufferedOperator {
       int index = findPartitionIndex(store.getPartitionId(rows, row));
       if (index == newLastRows.getSize()) {
         newLastRows.appendInt(row);
-      } else if (newLastRows.getInt(index) < firstChange
-          || offsets[row] >= offsets[newLastRows.getInt(index)]) {
-        // A stored change arrived earlier. Its offset can be higher, if it is of a log that was
-        // truncated or of a topic that was created again.
+      } else if (offsets[row] >= offsets[newLastRows.getInt(index)]
+          || isOfEarlierLog(newLastRows.getInt(index), firstChange)) {
         newLastRows.getValues()[index] = row;
       }
     }
     return remainingCount;
+  }
+
+  /**
+   * Returns true if {@code row}, whose offset exceeds that of a new change, was stored by an
+   * earlier step. Its log was then truncated, or its topic was created again.
+   */
+  private boolean isOfEarlierLog(int row, int firstChange) {
+    return row < firstChange
+        && rows.getColumn(offsetIndex).getLong(row)
+            > appliedOffsets.getOrDefault(store.getPartitionId(rows, row), -1L);
   }
 
   private int findPartitionIndex(int partitionId) {
