@@ -2,6 +2,7 @@ package io.crossdock.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.plan.PlanNode;
@@ -20,6 +21,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableStore implements ScanPlanner {
   private static final int MAX_CACHED_TABLE_COUNT = 1024;
   private static final Duration CACHE_IDLE_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
 
   /** Decoded manifests take at most this fraction of the heap. */
   private static final int MANIFEST_CACHE_HEAP_DIVISOR = 8;
@@ -68,26 +71,38 @@ public final class TableStore implements ScanPlanner {
   private final AdoptedFileVersions adoptedFileVersions;
   private final Cache<String, IcebergTable> tables;
   private final UnaryOperator<String> directoryResolver;
+  private final InstantSource confirmedClock;
 
   public TableStore(BlobStore blobStore) {
-    this(blobStore, _ -> {});
+    this(blobStore, _ -> {}, InstantSource.system());
   }
 
   /**
    * {@code writeListener} receives the metadata files of each version, by location, before they are
-   * durable.
+   * durable. {@code confirmedClock} ignores short steps of the wall clock.
    */
-  public TableStore(BlobStore blobStore, Consumer<Map<String, byte[]>> writeListener) {
-    this(blobStore, Runtime.getRuntime().maxMemory() / MANIFEST_CACHE_HEAP_DIVISOR, writeListener);
+  public TableStore(
+      BlobStore blobStore,
+      Consumer<Map<String, byte[]>> writeListener,
+      InstantSource confirmedClock) {
+    this(
+        blobStore,
+        Runtime.getRuntime().maxMemory() / MANIFEST_CACHE_HEAP_DIVISOR,
+        writeListener,
+        confirmedClock);
   }
 
   TableStore(BlobStore blobStore, long manifestCacheBytes) {
-    this(blobStore, manifestCacheBytes, _ -> {});
+    this(blobStore, manifestCacheBytes, _ -> {}, InstantSource.system());
   }
 
   private TableStore(
-      BlobStore blobStore, long manifestCacheBytes, Consumer<Map<String, byte[]>> writeListener) {
+      BlobStore blobStore,
+      long manifestCacheBytes,
+      Consumer<Map<String, byte[]>> writeListener,
+      InstantSource confirmedClock) {
     this.blobStore = blobStore;
+    this.confirmedClock = confirmedClock;
     this.metadataFiles =
         new MetadataFiles(blobStore, new ManifestCache(manifestCacheBytes), writeListener);
     metadataListings = new MetadataListings(metadataFiles);
@@ -114,6 +129,15 @@ public final class TableStore implements ScanPlanner {
     this.tables = shared.tables;
     this.directoryResolver = directoryResolver;
     metadataListings = shared.metadataListings;
+    confirmedClock = shared.confirmedClock;
+  }
+
+  /**
+   * Returns the time from which a retention counts back. That is {@code now}, unless the wall clock
+   * has stepped forward: an expiry cannot be undone when it steps back.
+   */
+  public Instant getRetentionTime(Instant now) {
+    return Comparators.min(now, confirmedClock.instant().plus(CLOCK_TOLERANCE));
   }
 
   /**

@@ -163,7 +163,8 @@ final class VersionWriter {
     recordCurrentVersion(edit, now);
     // A table that stays replaced has the retention of its successor.
     if (operation != null || replacedAt == null) {
-      expirePoints(now.minus(new TableHistory(staged.current()).getRetention()));
+      expirePoints(
+          store.getRetentionTime(now).minus(new TableHistory(staged.current()).getRetention()));
     }
     staged.setProperties(base.getHistory().formatReplacedVersions(restorePoints));
     // Other edits list nothing, which keeps the interval short in which a commit can conflict.
@@ -304,7 +305,7 @@ final class VersionWriter {
         .limit(retainedSnapshotCount)
         .forEach(retainedIds::add);
     new TableHistory(staged.current())
-        .streamRecentAncestors(Instant.now())
+        .streamRecentAncestors(store.getRetentionTime(Instant.now()))
         .takeWhile(ancestorFilter)
         .forEach(snapshot -> retainedIds.add(snapshot.snapshotId()));
     restorePoints.forEach(point -> retainedIds.add(point.storedSnapshotId()));

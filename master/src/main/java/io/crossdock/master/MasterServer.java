@@ -166,8 +166,11 @@ public final class MasterServer implements AutoCloseable {
     admission.setMetadata(log::getLocalSnapshot);
     masters.setLocalGroupLoads(admission::getGroupLoads);
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
+    ScheduleClock confirmedClock =
+        new ScheduleClock(InstantSource.system(), Ticker.systemTicker(), workers::listWorkerClocks);
     TableStore tableStore =
-        TableMetadataBroadcast.createTableStore(blobStore, transport, masters::getPeerConnections);
+        TableMetadataBroadcast.createTableStore(
+            blobStore, transport, masters::getPeerConnections, confirmedClock::getConfirmedTime);
     WarehouseOwnership warehouse = new WarehouseOwnership(config, log, blobStore, System::nanoTime);
     MasterContext context =
         new MasterContext(
@@ -231,10 +234,7 @@ public final class MasterServer implements AutoCloseable {
             streams,
             segments,
             derivedCatalog,
-            new ScheduleClock(
-                InstantSource.system(),
-                Ticker.systemTicker(),
-                context.membership()::listWorkerClocks));
+            confirmedClock);
     InterruptedJobs interruptedJobs = new InterruptedJobs(context, masters, services.jobs());
     TableCompactor compactor = new TableCompactor(services);
     LoadSampler loadSampler = new LoadSampler(config.name(), workers);

@@ -31,6 +31,7 @@ import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -84,7 +85,8 @@ public final class ExternalCatalog implements AutoCloseable {
         StagingDirectory.listExpiredDirectories(
                 context.blobStore(),
                 context.config().warehouseLocation(),
-                LocalDate.now(ZoneOffset.UTC))
+                LocalDate.ofInstant(
+                    context.tableStore().getRetentionTime(Instant.now()), ZoneOffset.UTC))
             .forEach(
                 directory -> context.log().update(entry -> Garbage.addDirectory(entry, directory)));
       } catch (IOException failure) {

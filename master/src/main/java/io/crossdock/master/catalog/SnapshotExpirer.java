@@ -94,7 +94,10 @@ public final class SnapshotExpirer implements AutoCloseable {
   }
 
   private Instant getCutoff(Relation table) {
-    return Instant.now().minus(getSchedule(table).retention());
+    return context
+        .tableStore()
+        .getRetentionTime(Instant.now())
+        .minus(getSchedule(table).retention());
   }
 
   private Schedule getSchedule(Relation table) {

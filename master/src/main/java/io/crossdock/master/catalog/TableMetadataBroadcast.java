@@ -7,6 +7,7 @@ import io.crossdock.rpc.Transport;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import java.nio.ByteBuffer;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -27,8 +28,12 @@ public final class TableMetadataBroadcast {
 
   /** Returns a store that sends its files to {@code peers} and caches those that they send. */
   public static TableStore createTableStore(
-      BlobStore blobStore, Transport transport, Supplier<List<Connection>> peers) {
-    TableStore store = new TableStore(blobStore, files -> sendFiles(files, peers.get()));
+      BlobStore blobStore,
+      Transport transport,
+      Supplier<List<Connection>> peers,
+      InstantSource confirmedClock) {
+    TableStore store =
+        new TableStore(blobStore, files -> sendFiles(files, peers.get()), confirmedClock);
     transport.registerHandler(
         CacheMetadataFile.class,
         (message, context) -> store.cacheMetadataFile(message.location(), context.getPayload()));

@@ -87,8 +87,9 @@ public final class ClusterHistory implements AutoCloseable {
         EXPIRY_INTERVAL,
         () -> {
           try {
-            queries.deleteExpiredFiles();
-            auditEvents.deleteExpiredFiles();
+            Instant now = context.tableStore().getRetentionTime(Instant.now());
+            queries.deleteExpiredFiles(now);
+            auditEvents.deleteExpiredFiles(now);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,18 +127,19 @@ public final class EventLog<R extends Record> {
     }
   }
 
-  void deleteExpiredFiles() throws IOException {
+  void deleteExpiredFiles(Instant now) throws IOException {
     blobStore.deleteAll(
         blobStore.list(directory).stream()
             .map(BlobInfo::location)
-            .filter(this::isExpired)
+            .filter(location -> isExpired(location, now))
             .toList());
   }
 
-  private boolean isExpired(String location) {
+  private boolean isExpired(String location, Instant now) {
     Matcher name = FILE_NAME.matcher(location);
     return name.find()
-        && clock.millis() - Long.parseLong(name.group(1)) > retention.plus(MAX_FILE_AGE).toMillis();
+        && now.toEpochMilli() - Long.parseLong(name.group(1))
+            > retention.plus(MAX_FILE_AGE).toMillis();
   }
 
   /** Returns the rows of the newest files, up to {@link #MAX_READ_CHARACTERS}. */
@@ -145,7 +147,8 @@ public final class EventLog<R extends Record> {
     List<String> locations =
         blobStore.list(directory).stream()
             .map(BlobInfo::location)
-            .filter(location -> FILE_NAME.matcher(location).find() && !isExpired(location))
+            .filter(location ->
+                FILE_NAME.matcher(location).find() && !isExpired(location, clock.instant()))
             .toList();
     List<R> rows = new ArrayList<>();
     long characterCount = 0;

@@ -17,6 +17,7 @@ import io.crossdock.vector.DataType;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -39,12 +40,14 @@ class TableMetadataBroadcastTest {
     try (NettyTransport sender = bindTransport();
         NettyTransport receiver = bindTransport()) {
       TableStore reader =
-          TableMetadataBroadcast.createTableStore(writeOnlyStore, receiver, List::of);
+          TableMetadataBroadcast.createTableStore(
+              writeOnlyStore, receiver, List::of, InstantSource.system());
       receiver.registerHandler(Ping.class, (ping, context) -> context.reply(ping));
       receiver.startAccepting();
       Connection peer = sender.getConnection(receiver.getLocalAddress());
       TableStore writer =
-          TableMetadataBroadcast.createTableStore(writeOnlyStore, sender, () -> List.of(peer));
+          TableMetadataBroadcast.createTableStore(
+              writeOnlyStore, sender, () -> List.of(peer), InstantSource.system());
       WrittenFile file =
           new WrittenFile(
               "s3://bucket/t/data/a.parquet", 1000, 100, List.of(), List.of(4L), List.of());

@@ -182,7 +182,7 @@ class ClusterHistoryTest {
     log.flushRows();
     assertThat(log.readRows()).hasSize(1001);
     now.set(now.get().plus(Duration.ofHours(2)));
-    log.deleteExpiredFiles();
+    log.deleteExpiredFiles(now.get());
     assertThat(log.readRows()).containsExactly(notes.getFirst());
     assertThat(logDirectory.toFile().list()).hasSize(1);
   }

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * The time at which jobs are due. A due time runs only once, so a short step of the wall clock must
- * not reach it. Thread-safe.
+ * The time at which jobs are due and snapshots expire. Neither can be undone, so a short step of
+ * the wall clock must not reach it. Thread-safe.
  */
 public final class ScheduleClock {
   /** Stands for workers that do not report their clocks. */
