@@ -101,6 +101,18 @@ class SqlFileTest {
   }
 
   @Test
+  @ExpectedFailure("MSK")
+  void printsTheZoneAbbreviationOfAPastTime() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      Outcome.requireSuccess(connection, "SET TimeZone = 'Europe/Moscow'");
+      assertThat(
+              Outcome.executeSql(connection, "SELECT to_char(timestamptz '2005-07-01', 'TZ')")
+                  .getLines(false))
+          .containsExactly("MSD");
+    }
+  }
+
+  @Test
   void padsUnionOfDifferentCharLengths() throws SQLException {
     assertReturnsOne(
         "SELECT CASE WHEN min(octet_length(c)) = 4 THEN '1' ELSE 'unpadded' END"
