@@ -15,14 +15,7 @@
 
 **Fix.** `ErasedChanges` keeps those timestamps. A change that one of them can supersede goes to the error table, unless it is later than its key's stored row.
 
-**Still open.** A large erasure fills most buckets. In an independent model-run test with 5,000 erased keys in 2 partitions, 904 of 1,000 new keys with one-hour-old timestamps were rejected.
-No rule is exact for all topics: one that told a new key from an erased one would also confirm a guessed key. A rule for topics that use Kafka's default partitioner is possible; see below.
+**Backdated records.** A large erasure fills most buckets. In an independent model-run test with 5,000 erased keys in 2 partitions, 904 of 1,000 new keys with one-hour-old timestamps were rejected.
+No rule is exact for all topics: one that told a new key from an erased one would also confirm a guessed key. A rule for topics that use Kafka's default partitioner is possible; see [its entry](erasure-rejected-backdated-records-of-new-keys.md).
 
 **Test.** `DeletedKeyErasureTest`.
-
-**Built, but reverted.** More hash bits would accept more new keys, but would identify the erased ones. A hidden column could instead record that a change is in its key's default partition,
-and for which partition count. Two such changes of one key and count share a partition, so neither needs a rejection.
-
-That proposal is unsafe as it stands: `1` and `{"id":1}` are one primary key with two default partitions, so an erased key could return silently. The column must also identify the key's format.
-The commit "Accept backdated records of new keys after an erasure" does that for the partitioners of the Java client and librdkafka, and for text, JSON and Avro keys. It changes the stored plans and state of views
-over sources with a primary key, without a conversion. It passed `KeyPartitioningTest` and `DeletedKeyErasureTest`, and was reverted because its `ErasureTest` case, the other cluster tests and static analysis had not run.

@@ -34,6 +34,25 @@ public record SourceDefinition(
       new DataType.Field("$timestamp", DataType.TIMESTAMPTZ);
   public static final DataType.Field IS_DELETED = new DataType.Field("$deleted", DataType.BOOLEAN);
 
+  /**
+   * An internal option, with which the changes also have {@link #POSITION} and {@link
+   * #PARTITIONING}. A source of cluster version 4 lacks it, and so does the state of its views.
+   */
+  public static final String ORIGIN_COLUMNS = "origin_columns";
+
+  /** The position in the database's log of a Debezium change without a record key, or else 0. */
+  public static final DataType.Field POSITION = new DataType.Field("$position", DataType.BIGINT);
+
+  /**
+   * Identifies functions of the primary key that give the change's partition, or is 0 if none is
+   * known. It has a bit of {@link #PARTITIONER_MASK} for each matching partitioner. The other bits
+   * are a hash of the key's serialization format and the partition count.
+   */
+  public static final DataType.Field PARTITIONING =
+      new DataType.Field("$partitioning", DataType.BIGINT);
+
+  public static final long PARTITIONER_MASK = 3;
+
   public SourceDefinition {
     // A stored definition can lack these components.
     notNullColumns = requireNonNullElse(notNullColumns, List.of());
@@ -57,6 +76,15 @@ public record SourceDefinition(
         List.of(),
         Map.of(),
         List.of());
+  }
+
+  /**
+   * Returns true if two changes with these values of {@link #PARTITIONING} can have the same
+   * primary key only in the same partition.
+   */
+  public static boolean hasCommonPartitioner(long partitioning, long otherPartitioning) {
+    return ((partitioning ^ otherPartitioning) & ~PARTITIONER_MASK) == 0
+        && (partitioning & otherPartitioning & PARTITIONER_MASK) != 0;
   }
 
   public SourceDefinition withName(String newName) {
@@ -103,9 +131,18 @@ public record SourceDefinition(
   }
 
   public List<DataType.Field> listScanColumns() {
-    return primaryKey.isEmpty()
-        ? columns
-        : Stream.concat(columns.stream(), Stream.of(PARTITION, OFFSET, TIMESTAMP, IS_DELETED))
-            .toList();
+    if (primaryKey.isEmpty()) {
+      return columns;
+    }
+    return Stream.of(
+            columns,
+            List.of(PARTITION, OFFSET, TIMESTAMP, IS_DELETED),
+            hasOriginColumns() ? List.of(POSITION, PARTITIONING) : List.<DataType.Field>of())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  public boolean hasOriginColumns() {
+    return options.containsKey(ORIGIN_COLUMNS);
   }
 }

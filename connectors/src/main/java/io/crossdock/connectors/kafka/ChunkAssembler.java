@@ -22,11 +22,16 @@ final class ChunkAssembler implements AutoCloseable {
   }
 
   boolean hasUnfinishedRecords() {
-    return unfinishedRecords != null;
+    return unfinishedRecords != null || chunk.getRemainder() != null;
   }
 
   /** Returns the next chunk, valid until the next call, or null if the queue is empty. */
   @Nullable RecordChunk pollChunk() {
+    RecordChunk remainder = chunk.getRemainder();
+    if (remainder != null) {
+      chunk = remainder;
+      return chunk;
+    }
     if (chunk.isOversized()) {
       chunk = new RecordChunk();
     }

@@ -86,6 +86,7 @@ public final class KafkaScanOperator implements SourceOperator {
     if (compacted != null) {
       compacted.checkTombstones(KafkaSettings.getTopic(source), range.partitionId(), startMillis);
     }
+    RowBatch batch = decoder.decodeChunk(chunk).rows();
     // The end of a range is reached by position, because its last offsets may hold no record.
     long nextOffset = chunk.getNextPosition().nextOffset();
     if (nextOffset >= chunk.getStopOffset()) {
@@ -99,7 +100,6 @@ public final class KafkaScanOperator implements SourceOperator {
     } else {
       openRanges.put(range.partitionId(), range.withRange(nextOffset, range.endOffset()));
     }
-    RowBatch batch = decoder.decodeChunk(chunk).rows();
     decoder
         .findFatalError(chunk, range.startOffset())
         .ifPresent(error -> {

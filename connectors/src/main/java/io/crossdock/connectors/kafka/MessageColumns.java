@@ -58,6 +58,10 @@ final class MessageColumns {
     return rowType;
   }
 
+  long getMessageBytes() {
+    return messages.getDataSize();
+  }
+
   void clearMessages() {
     Arrays.fill(errors, null);
     messages.clear();

@@ -55,10 +55,14 @@ public final class RecordChunk {
   private Layout layout = new Layout(false, false, 0, SourceEncoding.parseOptions(Map.of()), null);
   private long metadataBytes;
   private int partitionId;
+  private int partitionCount;
   private LogPosition nextPosition = new LogPosition(0, -1);
   private long endOffset;
   private long stopOffset;
   private @Nullable CompactedRange compactedRange;
+
+  /** The records that {@link #deferRecords} has removed. */
+  private @Nullable RecordChunk remainder;
 
   RecordChunk() {
     payloads.allocateData(MAX_BYTES);
@@ -116,6 +120,15 @@ public final class RecordChunk {
     return timestamps[recordIndex];
   }
 
+  /** Returns the topic's partition count when the chunk was read, or 0 if it is unknown. */
+  int getPartitionCount() {
+    return partitionCount;
+  }
+
+  void setPartitionCount(int partitionCount) {
+    this.partitionCount = partitionCount;
+  }
+
   byte @Nullable [] getKey(int recordIndex) {
     return keys.get(recordIndex);
   }
@@ -158,14 +171,50 @@ public final class RecordChunk {
   boolean appendRecords(FetchedRecords records, RecordCursor cursor) {
     while (records.readRecord(cursor)) {
       if (!hasRoomFor(Math.max(0, cursor.getValueLength()))) {
-        int lastIndex = getRecordCount() - 1;
-        nextPosition = new LogPosition(offsets[lastIndex] + 1, leaderEpochs[lastIndex]);
+        endAtLastRecord();
         return true;
       }
       appendRecord(cursor);
     }
     nextPosition = records.nextPosition();
     return false;
+  }
+
+  /** Moves the records from {@code firstIndex}, which is not 0, to the reader's next chunk. */
+  void deferRecords(int firstIndex) {
+    RecordChunk next = new RecordChunk();
+    next.payloads.clear();
+    next.layout = layout;
+    next.partitionId = partitionId;
+    next.nextPosition = nextPosition;
+    next.endOffset = endOffset;
+    next.stopOffset = stopOffset;
+    next.compactedRange = compactedRange;
+    next.remainder = remainder;
+    for (int i = firstIndex; i < getRecordCount(); i++) {
+      next.offsets[i - firstIndex] = offsets[i];
+      next.leaderEpochs[i - firstIndex] = leaderEpochs[i];
+      next.timestamps[i - firstIndex] = timestamps[i];
+      next.payloads.appendRow(payloads, i);
+      if (layout.hasKeys()) {
+        next.keys.add(keys.get(i));
+      }
+      if (layout.hasHeaders()) {
+        next.headers.add(headers.get(i));
+      }
+    }
+    remainder = next;
+    payloads.resize(firstIndex);
+    endAtLastRecord();
+  }
+
+  @Nullable RecordChunk getRemainder() {
+    return remainder;
+  }
+
+  private void endAtLastRecord() {
+    int lastIndex = getRecordCount() - 1;
+    nextPosition = new LogPosition(offsets[lastIndex] + 1, leaderEpochs[lastIndex]);
   }
 
   private boolean hasRoomFor(int length) {

@@ -60,6 +60,11 @@ public final class RecordDecoder {
 
   private final List<ColumnWriter> writers = new ArrayList<>();
   private final List<FlatVector> outputs = new ArrayList<>();
+  private final KeyPartitioning partitioning;
+
+  /** The index of {@link SourceDefinition#PARTITIONING} in the outputs, or -1. */
+  private final int partitioningIndex;
+
   private final int[] recordIndexes = new int[RowBatch.MAX_ROW_COUNT];
   private int rowCount;
 
@@ -88,8 +93,12 @@ public final class RecordDecoder {
       writers.add(createWriter(column));
       outputs.add(FlatVector.create(column.type()));
     }
+    partitioning = new KeyPartitioning(source.primaryKey(), columnNames, outputs);
+    partitioningIndex =
+        source.hasOriginColumns() ? columnNames.indexOf(SourceDefinition.PARTITIONING.name()) : -1;
   }
 
+  /** If the rows are too large together, this shortens {@code chunk} to those that it returns. */
   public DecodedChunk decodeChunk(RecordChunk chunk) {
     if (plainDecoder != null) {
       RowBatch rows = plainDecoder.decodeRecords(chunk.getPayloads());
@@ -197,6 +206,15 @@ public final class RecordDecoder {
     for (int i = 0; i < writers.size(); i++) {
       writers.get(i).appendValue(chunk, recordIndex, isDeletion, outputs.get(i));
     }
+    if (partitioningIndex >= 0) {
+      ((LongVector) outputs.get(partitioningIndex))
+          .appendLong(
+              partitioning.computePartitioning(
+                  chunk.getKey(recordIndex),
+                  rowCount,
+                  chunk.getPartitionId(),
+                  chunk.getPartitionCount()));
+    }
     recordIndexes[rowCount++] = recordIndex;
   }
 
@@ -210,6 +228,14 @@ public final class RecordDecoder {
     }
     if (!isDeclared && column.equals(SourceDefinition.TIMESTAMP)) {
       return this::appendChangeTime;
+    }
+    if (!isDeclared && column.equals(SourceDefinition.POSITION)) {
+      return (_, recordIndex, _, output) ->
+          ((LongVector) output).appendLong(messages.getLogPosition(recordIndex));
+    }
+    if (!isDeclared && column.equals(SourceDefinition.PARTITIONING)) {
+      // It depends on the row's primary key, so appendRow computes it after the other columns.
+      return (_, _, _, _) -> {};
     }
     if (!isDeclared) {
       return (_, _, isDeletion, output) -> ((BooleanVector) output).appendBoolean(isDeletion);
@@ -236,7 +262,7 @@ public final class RecordDecoder {
   /**
    * A record's timestamp has milliseconds, and the microseconds order the changes within one. A row
    * that moves to another record key is deleted under the old one first. Without record keys, a
-   * deletion is no such move, and follows the row that it deletes.
+   * deletion is no such move, and follows the row that it deletes, unless log positions decide.
    */
   private void appendChangeTime(
       RecordChunk chunk, int recordIndex, boolean isDeletion, FlatVector output) {
@@ -244,7 +270,10 @@ public final class RecordDecoder {
       output.appendNull();
       return;
     }
-    int rank = !isDeletion ? 1 : chunk.getKey(recordIndex) == null ? 2 : 0;
+    int rank =
+        !isDeletion || messages.getLogPosition(recordIndex) != 0
+            ? 1
+            : chunk.getKey(recordIndex) == null ? 2 : 0;
     ((LongVector) output)
         .appendLong(TimeUnit.MILLISECONDS.toMicros(chunk.getTimestampMillis(recordIndex)) + rank);
   }

@@ -14,6 +14,7 @@ import io.crossdock.plan.SourceEncoding;
 import io.crossdock.plan.SourceEncoding.Envelope;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -33,7 +34,19 @@ final class RecordMessages {
    */
   private static final Pattern JSON_SCALAR = Pattern.compile("(?s)\".*\"|[-0-9][0-9]{1,19}");
 
+  /** The schema's names and defaults can make a converted message far larger than its record. */
+  private static final int MAX_CONVERTED_BYTES = 16 << 20;
+
+  /**
+   * The fields of Debezium's {@code source} that have the log position: PostgreSQL's and MySQL's.
+   */
+  private static final List<DataType.Field> POSITION_FIELDS =
+      List.of(
+          new DataType.Field("lsn", DataType.BIGINT), new DataType.Field("pos", DataType.BIGINT));
+
   private final Envelope envelope;
+  private final boolean hasOriginColumns;
+  private final long[] logPositions = new long[RowBatch.MAX_ROW_COUNT];
   private final boolean hasSingleKeyColumn;
   private final MessageColumns newRows;
   private final MessageColumns keys;
@@ -48,6 +61,7 @@ final class RecordMessages {
 
   RecordMessages(SourceDefinition source, List<String> columnNames) {
     envelope = SourceEncoding.parseOptions(source.options()).envelope();
+    hasOriginColumns = source.hasOriginColumns();
     hasSingleKeyColumn = source.primaryKey().size() == 1;
     List<DataType.Field> columns =
         source.columns().stream()
@@ -70,6 +84,7 @@ final class RecordMessages {
                 ? DataType.ofRow(
                     List.of(
                         new DataType.Field("op", DataType.TEXT),
+                        new DataType.Field("source", DataType.ofRow(POSITION_FIELDS)),
                         new DataType.Field("before", oldKeys.getRowType()),
                         new DataType.Field("after", newRows.getRowType())))
                 : newRows.getRowType());
@@ -88,6 +103,11 @@ final class RecordMessages {
   /** Returns the primary key as Debezium's old row has it. */
   MessageColumns getOldKeys() {
     return oldKeys;
+  }
+
+  /** See {@link SourceDefinition#POSITION}. */
+  long getLogPosition(int recordIndex) {
+    return logPositions[recordIndex];
   }
 
   /** Debezium's tombstone repeats the deletion that precedes it. */
@@ -109,6 +129,12 @@ final class RecordMessages {
       return;
     }
     for (int i = 0; i < chunk.getRecordCount(); i++) {
+      if (newRows.getMessageBytes() + keys.getMessageBytes() + oldKeys.getMessageBytes()
+          > MAX_CONVERTED_BYTES) {
+        chunk.deferRecords(i);
+        break;
+      }
+      logPositions[i] = 0;
       try {
         readValue(chunk, i);
       } catch (QueryException e) {
@@ -140,6 +166,7 @@ final class RecordMessages {
   }
 
   private void readValue(RecordChunk chunk, int recordIndex) {
+    boolean needsPosition = hasOriginColumns && chunk.getKey(recordIndex) == null;
     Object value = null;
     if (!chunk.getPayloads().isNull(recordIndex)) {
       byte[] message = chunk.getPayloads().getBytes(recordIndex);
@@ -149,7 +176,7 @@ final class RecordMessages {
         return;
       }
       PlainChanges.Change change =
-          registry == null && envelope == Envelope.DEBEZIUM
+          registry == null && envelope == Envelope.DEBEZIUM && !needsPosition
               ? plainChanges.findChange(message)
               : null;
       if (change != null) {
@@ -170,11 +197,22 @@ final class RecordMessages {
     } else if (envelope != Envelope.DEBEZIUM) {
       newRows.setValue(recordIndex, value, selectDialect(chunk, valueJson));
     } else if (value instanceof Map<?, ?> change && change.get("op") instanceof String operation) {
+      logPositions[recordIndex] = needsPosition ? findLogPosition(change) : 0;
       readChange(recordIndex, operation, change, selectDialect(chunk, valueJson));
     } else {
       throw MessageJson.createInvalid(
           "the value is not a Debezium envelope, because it has no field \"op\"");
     }
+  }
+
+  private static long findLogPosition(Map<?, ?> change) {
+    for (DataType.Field field : POSITION_FIELDS) {
+      if (change.get("source") instanceof Map<?, ?> origin
+          && origin.get(field.name()) instanceof Number position) {
+        return position instanceof Long || position instanceof Integer ? position.longValue() : 0;
+      }
+    }
+    return 0;
   }
 
   private void readChange(int recordIndex, String operation, Map<?, ?> change, Dialect dialect) {

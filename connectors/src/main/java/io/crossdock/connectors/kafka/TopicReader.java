@@ -83,7 +83,11 @@ public final class TopicReader implements AutoCloseable {
    */
   public @Nullable RecordChunk pollChunk() {
     try {
-      return chunks.pollChunk();
+      RecordChunk chunk = chunks.pollChunk();
+      if (chunk != null) {
+        chunk.setPartitionCount(getPartitionCount());
+      }
+      return chunk;
     } catch (RuntimeException | OutOfMemoryError | LinkageError e) {
       throw describeFailure(e);
     }

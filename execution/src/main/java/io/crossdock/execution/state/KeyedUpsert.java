@@ -58,7 +58,9 @@ final class KeyedUpsert extends BufferedOperator {
     columns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
     offsetIndex =
         columns.stream().map(Column::name).toList().indexOf(SourceDefinition.OFFSET.name());
-    erasedChanges = new ErasedChanges(shared, manifests);
+    boolean hasOriginColumns =
+        StreamPlan.getSource(LastChangeStore.getSender(context)).hasOriginColumns();
+    erasedChanges = new ErasedChanges(shared, manifests, hasOriginColumns);
     store =
         addStore(
             new LastChangeStore(
@@ -66,6 +68,7 @@ final class KeyedUpsert extends BufferedOperator {
                 createLayout(columns, -1),
                 manifests,
                 columns,
+                hasOriginColumns,
                 firstUnreadMicros,
                 erasedChanges));
     steps.addAction(erasedChanges::addSaveSteps);
@@ -200,7 +203,7 @@ final class KeyedUpsert extends BufferedOperator {
         (oldRow < 0 || store.compareChanges(rows, newRow, oldRow) < 0)
             && erasedChanges.maySupersedeChange(
                 rows.getHashes()[newRow],
-                store.getPartitionId(rows, newRow),
+                store.getOrigin(rows, newRow),
                 store.getTimestamp(rows, newRow));
     for (int i = 0; i < newLastRows.getSize(); i++) {
       int row = newLastRows.getInt(i);

@@ -27,6 +27,11 @@ final class LastChangeStore extends RowStore {
   private final int partitionIndex;
   private final int timestampIndex;
   private final int isDeletedIndex;
+
+  // These are -1 unless the source has origin columns.
+  private final int positionIndex;
+  private final int partitioningIndex;
+
   private final long firstUnreadMicros;
   private final ErasedChanges erasedChanges;
   private final int[] keyIndexes;
@@ -42,6 +47,7 @@ final class LastChangeStore extends RowStore {
       RowLayout layout,
       List<StateFileManifest> manifests,
       List<Column> columns,
+      boolean hasOriginColumns,
       long firstUnreadMicros,
       ErasedChanges erasedChanges) {
     super(shared, layout, manifests);
@@ -52,6 +58,8 @@ final class LastChangeStore extends RowStore {
     partitionIndex = names.indexOf(SourceDefinition.PARTITION.name());
     timestampIndex = names.indexOf(SourceDefinition.TIMESTAMP.name());
     isDeletedIndex = names.indexOf(SourceDefinition.IS_DELETED.name());
+    positionIndex = hasOriginColumns ? names.indexOf(SourceDefinition.POSITION.name()) : -1;
+    partitioningIndex = hasOriginColumns ? names.indexOf(SourceDefinition.PARTITIONING.name()) : -1;
     incompleteKey = new WeightedRows(layout);
 
     // Only the full merge of the restore has all rows of a key.
@@ -66,12 +74,19 @@ final class LastChangeStore extends RowStore {
   static boolean storesLastChanges(StateContext context, KeyedFunction.Recomputation function) {
     List<Column> columns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
     KeyedInput input = context.stage().getInputs().getFirst();
-    StreamStage sender = context.spec().plan().getStage(input.stageIds().getFirst());
+    StreamStage sender = getSender(context);
     return sender.head() instanceof StageHead.SourceEvents
         && !StreamPlan.getSource(sender).primaryKey().isEmpty()
         && input.keyIndexes().stream()
             .noneMatch(
                 index -> columns.get(index).name().equals(SourceDefinition.PARTITION.name()));
+  }
+
+  static StreamStage getSender(StateContext context) {
+    return context
+        .spec()
+        .plan()
+        .getStage(context.stage().getInputs().getFirst().stageIds().getFirst());
   }
 
   @Override
@@ -102,7 +117,7 @@ final class LastChangeStore extends RowStore {
           if (isRetained(chunk, row, keyRows)) {
             retainedRows.add(row);
           } else {
-            erasedChanges.addChange(keyHash, getPartitionId(chunk, row), getTimestamp(chunk, row));
+            erasedChanges.addChange(keyHash, getOrigin(chunk, row), getTimestamp(chunk, row));
           }
         }
       }
@@ -141,6 +156,10 @@ final class LastChangeStore extends RowStore {
   /** Orders the last changes of partitions. The greatest determines the key's row. */
   int compareChanges(WeightedRows chunk, int row, int otherRow) {
     int order = Long.compare(getTimestamp(chunk, row), getTimestamp(chunk, otherRow));
+    if (order == 0 && positionIndex >= 0) {
+      FlatVector positions = chunk.getColumn(positionIndex);
+      order = Long.compare(positions.getLong(row), positions.getLong(otherRow));
+    }
     return order != 0
         ? order
         : Integer.compare(getPartitionId(chunk, row), getPartitionId(chunk, otherRow));
@@ -148,6 +167,12 @@ final class LastChangeStore extends RowStore {
 
   int getPartitionId(WeightedRows chunk, int row) {
     return ((IntVector) chunk.getColumn(partitionIndex)).getValues()[row];
+  }
+
+  ErasedChanges.Origin getOrigin(WeightedRows chunk, int row) {
+    return new ErasedChanges.Origin(
+        getPartitionId(chunk, row),
+        partitioningIndex < 0 ? 0 : chunk.getColumn(partitioningIndex).getLong(row));
   }
 
   long getTimestamp(WeightedRows chunk, int row) {

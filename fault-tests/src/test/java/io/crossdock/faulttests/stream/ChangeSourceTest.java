@@ -2,6 +2,7 @@ package io.crossdock.faulttests.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
@@ -196,7 +197,24 @@ class ChangeSourceTest {
       source.sendChange(from, millis, null, row.formatted(10 + from, from));
       source.sendChange(to, millis, null, deletion.formatted(10 + from));
     }
-    source.assertRows("*", "0|1", "1|0");
+    String update = "{'op': 'u', 'after': {'id': 20, 'hub': %d}, 'source': {'lsn': %d}}";
+    source.sendChange(1, millis, null, update.formatted(1, 7));
+    source.sendChange(0, millis, null, update.formatted(0, 8));
+    source.assertRows("*", "0|1", "1|0", "20|0");
+  }
+
+  /** With LogAppendTime, the brokers of the two partitions set the timestamps. */
+  @Test
+  @ExpectedFailure("late_deletions, with the errors")
+  void rowOutlastsADeletionThatIsAppendedLater() throws Exception {
+    MirroredSource source =
+        new MirroredSource(fixture, "late_deletions", "id INTEGER PRIMARY KEY", DEBEZIUM);
+    long millis = System.currentTimeMillis();
+    source.sendChange(
+        0, millis + 1, "{'hub': 0}", "{'op': 'd', 'before': {'id': 1}, 'source': {'lsn': 7}}");
+    source.sendChange(
+        1, millis, "{'hub': 1}", "{'op': 'c', 'after': {'id': 1}, 'source': {'lsn': 7}}");
+    source.assertRows("*", "1");
   }
 
   @Test

@@ -2,8 +2,11 @@ package io.crossdock.faulttests.stream;
 
 import static io.crossdock.faulttests.stream.MockSchemaRegistry.addPrefix;
 import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crossdock.faulttests.stream.MockSchemaRegistry.Fault;
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -219,6 +222,33 @@ class SchemaRegistryTest {
   }
 
   @Test
+  void smallMessagesWithLargeRowsAreDecodedInParts() throws Exception {
+    MirroredSource source =
+        createSource("expanding", "id INTEGER, parts TEXT", "format = 'protobuf'");
+    int schemaId =
+        registry.registerSchema(
+            "expanding-value",
+            "PROTOBUF",
+            "syntax = 'proto2'; message Trip { optional int32 id = 1; repeated Part parts = 2; } message Part { optional string note = 1 [default = '%s']; }"
+                .formatted("x".repeat(10_000)));
+    // A view with other columns has its own decoder.
+    fixture.executeSql(
+        "DROP MATERIALIZED VIEW expanding_view",
+        "CREATE MATERIALIZED VIEW expanding_view AS SELECT id, length(parts) FROM expanding",
+        "ALTER SOURCE expanding ADD COLUMN other INTEGER",
+        "CREATE MATERIALIZED VIEW expanding_ids AS SELECT id FROM expanding");
+    try (KafkaProducer<byte[], byte[]> producer =
+        fixture.createProducer(Map.of("linger.ms", 60_000))) {
+      for (int id = 1; id <= 100; id++) {
+        byte[] message = encodeHex(schemaId, "00 08%02x".formatted(id) + "1200".repeat(50));
+        producer.send(new ProducerRecord<>("expanding", 0, null, message));
+      }
+    }
+    source.assertRows("count(*), sum(id)", "100|5050");
+    fixture.waitForRows("SELECT count(*), sum(id) FROM expanding_ids", "100|5050");
+  }
+
+  @Test
   void avroValuesArriveExactly() throws Exception {
     MirroredSource source =
         createSource(
@@ -255,6 +285,18 @@ class SchemaRegistryTest {
     fixture.executeSql("ALTER SOURCE foreign_ids SET (on_unsupported_change = 'skip')");
     source.assertRows("*");
     source.assertErrors("has no schema 999");
+  }
+
+  @Test
+  @ExpectedFailure("the error of a query through another registry")
+  void anotherRegistryWithTheSubjectOfTheTopicInvalidatesNoRecord() throws Exception {
+    createSource("events", "id BIGINT", "format = 'avro'");
+    long millis = System.currentTimeMillis() - 60_000;
+    fixture.sendRecord(
+        new ProducerRecord<>("events", 0, millis, null, encodeAvro(999, ID_RECORD, "{'id': 1}")));
+    assertThat(catchThrowable(() -> fixture.queryRows("TABLE events")))
+        .as("the error of a query through another registry")
+        .isNotNull();
   }
 
   @Test

@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -233,6 +235,44 @@ class ErasureTest {
     fixture.sendChange("wallets", 0, key, "{'v': 3}");
     fixture.waitUntilCommitted("balances");
     fixture.assertRows("SELECT sum(v) FROM balances", "5");
+  }
+
+  @Test
+  void acceptsBackdatedRecordsOfNewKeysAfterAnErasure() throws Exception {
+    String erasedKey = "Gm2#Tx6!Bq";
+    fixture.createTopic("cards", 2);
+    fixture.executeSql(
+        fixture.formatCreateSource(
+            "cards", "cards", "id TEXT PRIMARY KEY, v INTEGER", "envelope = 'upsert'"),
+        "CREATE MATERIALIZED VIEW card_values AS SELECT v FROM cards");
+    long nowMillis = System.currentTimeMillis();
+    sendCard(erasedKey, null, nowMillis - 60_000);
+    for (int id = 0; id < 200; id++) {
+      sendCard("old" + id, null, nowMillis - 60_000);
+    }
+    fixture.waitUntilCommitted("card_values");
+    sendCard("other", "{}", nowMillis);
+    fixture.waitUntilCommitted("card_values");
+    eraseValue("card_values", erasedKey);
+
+    for (int id = 0; id < 200; id++) {
+      sendCard("new" + id, "{}", nowMillis - 120_000);
+    }
+    fixture.waitUntilCommitted("card_values");
+    fixture.assertRows("SELECT count(*) FROM cards", "201");
+    fixture.assertRows("SELECT count(*) FROM card_values", "201");
+  }
+
+  /** The producer's default partitioner selects the partition. */
+  private static void sendCard(String key, @Nullable String value, long timestampMillis)
+      throws Exception {
+    fixture.sendRecord(
+        new ProducerRecord<>(
+            "cards",
+            null,
+            timestampMillis,
+            key.getBytes(ISO_8859_1),
+            value == null ? null : value.getBytes(ISO_8859_1)));
   }
 
   @Test

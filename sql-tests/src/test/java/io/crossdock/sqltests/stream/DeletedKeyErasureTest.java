@@ -6,10 +6,11 @@ import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
 import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeletedKeyErasureTest {
   private static final StepTime TIME = new StepTime(100, Long.MIN_VALUE);
   private static final String QUERY = "SELECT count(*), sum(v) FROM upserts";
+  private static final String ORIGIN_QUERY = "SELECT count(*), sum(v) FROM origin_upserts";
+
+  private record Origin(long position, long partitioning) {}
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
@@ -94,6 +98,41 @@ class DeletedKeyErasureTest {
   }
 
   @Test
+  void acceptsOlderChangesOfNewKeysWithTheSamePartitioning(@TempDir Path directory)
+      throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", ORIGIN_QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 3000, 0, 30, true, new Origin(0, 0b101));
+      for (int keyGroupCount : new int[] {1, 3}) {
+        view.restoreCheckpoint(keyGroupCount, false, true, TIME);
+        job.commitStep(Map.of(), TIME);
+      }
+      commitChanges(job, 3000, 4000, 1, 20, false, new Origin(0, 0b101));
+      commitChanges(job, 4000, 5000, 1, 20, false, new Origin(0, 0b111));
+      assertThat(view.readRows()).isEqualTo(job.runQuery(ORIGIN_QUERY));
+      assertThat(view.readErrors()).isEmpty();
+
+      // An erased key can move with another partitioner, another format, or an unknown one.
+      commitChanges(job, 0, 1000, 1, 20, false, new Origin(0, 0b110));
+      commitChanges(job, 1000, 2000, 1, 20, false, new Origin(0, 0b1001));
+      commitChanges(job, 2000, 3000, 1, 20, false, new Origin(0, 0));
+      assertThat(view.readRows()).isEqualTo(job.runQuery(ORIGIN_QUERY));
+      assertThat(view.readErrors()).hasSize(3000);
+    }
+  }
+
+  @Test
+  void logPositionOrdersTheChangesOfOneTimestamp(@TempDir Path directory) throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", ORIGIN_QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 3, 0, 30, false, new Origin(2, 0));
+      commitChanges(job, 0, 1, 1, 30, true, new Origin(3, 0));
+      commitChanges(job, 1, 3, 1, 30, true, new Origin(1, 0));
+      assertThat(view.readRows()).isEqualTo(job.runQuery(ORIGIN_QUERY)).hasToString("[[2, 60]]");
+    }
+  }
+
+  @Test
   @ExpectedFailure("the view after older changes of new keys")
   void acceptsOlderChangesOfNewKeys(@TempDir Path directory) throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
@@ -127,20 +166,29 @@ class DeletedKeyErasureTest {
       long timestamp,
       boolean isDeleted)
       throws IOException {
-    List<List<Object>> changes =
-        LongStream.range(firstKey, endKey)
-            .mapToObj(key ->
-                List.<Object>of(
-                    0L,
-                    key,
-                    "",
-                    timestamp,
-                    0.0,
-                    partitionId,
-                    timestamp * 10_000 + key,
-                    timestamp,
-                    isDeleted))
-            .toList();
-    job.commitStep(Map.of("upserts", changes), TIME);
+    commitChanges(job, firstKey, endKey, partitionId, timestamp, isDeleted, null);
+  }
+
+  /** Changes with an {@code origin} are of the source that has such columns. */
+  private static void commitChanges(
+      SimulatedJob job,
+      long firstKey,
+      long endKey,
+      long partitionId,
+      long timestamp,
+      boolean isDeleted,
+      @Nullable Origin origin)
+      throws IOException {
+    List<List<Object>> changes = new ArrayList<>();
+    for (long key = firstKey; key < endKey; key++) {
+      long offset = timestamp * 10_000 + key;
+      changes.add(
+          new ArrayList<>(
+              List.of(0L, key, "", timestamp, 0.0, partitionId, offset, timestamp, isDeleted)));
+      if (origin != null) {
+        changes.getLast().addAll(List.of(origin.position(), origin.partitioning()));
+      }
+    }
+    job.commitStep(Map.of(origin == null ? "upserts" : "origin_upserts", changes), TIME);
   }
 }

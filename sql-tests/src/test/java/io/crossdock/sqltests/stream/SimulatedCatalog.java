@@ -60,12 +60,12 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
   }
 
   /** Adds a source with the primary key {@code k}, whose rows also have the columns of a change. */
-  void addKeyedSource(String name, List<DataType.Field> fields) {
+  void addKeyedSource(String name, List<DataType.Field> fields, Map<String, String> options) {
     addRelation(
         name,
         new ScanSource.Kafka(
             new SourceDefinition(
-                name, fields, null, 0, Map.of(), List.of(), Map.of(), List.of("k"))),
+                name, fields, null, 0, options, List.of(), Map.of(), List.of("k"))),
         fields);
   }
 

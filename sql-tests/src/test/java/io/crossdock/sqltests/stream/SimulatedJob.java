@@ -3,6 +3,7 @@ package io.crossdock.sqltests.stream;
 import com.google.common.collect.Maps;
 import io.crossdock.exchange.SegmentStore;
 import io.crossdock.execution.operator.Resources;
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.NodeAddress;
@@ -28,9 +29,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * The outputs over the sources {@code x} and {@code y}, the source {@code upserts} with a primary
- * key, and the table {@code stored}, whose events are weighted changes, which have the columns of
- * {@link NestedQueryGenerator}.
+ * The outputs over the sources {@code x} and {@code y}, the sources {@code upserts} and {@code
+ * origin_upserts} with a primary key, and the table {@code stored}, whose events are weighted
+ * changes, which have the columns of {@link NestedQueryGenerator}.
  */
 final class SimulatedJob implements AutoCloseable {
   static final long START_MICROS =
@@ -52,7 +53,7 @@ final class SimulatedJob implements AutoCloseable {
   private final SegmentStore store;
   private final SimulatedCatalog catalog = new SimulatedCatalog();
   private final Map<String, List<List<Object>>> eventsBySource =
-      Maps.toMap(List.of("x", "y", "upserts", "stored"), _ -> new ArrayList<>());
+      Maps.toMap(List.of("x", "y", "upserts", "origin_upserts", "stored"), _ -> new ArrayList<>());
   private final Map<String, SimulatedOutput> outputs = new LinkedHashMap<>();
 
   /** The outputs that have not read the earlier rows of their inputs. */
@@ -75,7 +76,9 @@ final class SimulatedJob implements AutoCloseable {
             transport);
     catalog.addSource("x", FIELDS);
     catalog.addSource("y", FIELDS);
-    catalog.addKeyedSource("upserts", FIELDS);
+    catalog.addKeyedSource("upserts", FIELDS, Map.of());
+    catalog.addKeyedSource(
+        "origin_upserts", FIELDS, Map.of(SourceDefinition.ORIGIN_COLUMNS, "true"));
     catalog.addTable("stored", FIELDS);
   }
 

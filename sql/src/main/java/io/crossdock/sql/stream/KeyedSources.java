@@ -44,11 +44,20 @@ public final class KeyedSources {
             Plans.concatenate(keys, List.of(partition)),
             List.of(columnFinder.apply(SourceDefinition.OFFSET.name())),
             ids);
+    // The partition breaks all ties. The sort key after it only keeps its column in a view's state.
+    List<DataType.Field> orderFields =
+        source.hasOriginColumns()
+            ? List.of(
+                SourceDefinition.TIMESTAMP,
+                SourceDefinition.POSITION,
+                SourceDefinition.PARTITION,
+                SourceDefinition.PARTITIONING)
+            : List.of(SourceDefinition.TIMESTAMP, SourceDefinition.PARTITION);
     PlanNode last =
         selectLastRows(
             lastInPartition,
             keys,
-            List.of(columnFinder.apply(SourceDefinition.TIMESTAMP.name()), partition),
+            orderFields.stream().map(DataType.Field::name).map(columnFinder).toList(),
             ids);
 
     // The barrier keeps the query's expressions from failing on a deleted key.

@@ -211,7 +211,14 @@ final class SharedReader implements AutoCloseable {
     }
     memory.forceResize(
         reader.estimateFetchedBytes() + CHUNK_COPY_COUNT * chunk.getPayloads().getRetainedBytes());
-    return groups.stream().map(group -> decodeChunk(group, chunk)).toList();
+    // A group's decoder can shorten the chunk that the groups before it have decoded.
+    while (true) {
+      int recordCount = chunk.getRecordCount();
+      List<Events> events = groups.stream().map(group -> decodeChunk(group, chunk)).toList();
+      if (groups.size() == 1 || chunk.getRecordCount() == recordCount) {
+        return events;
+      }
+    }
   }
 
   /** Returns, by output id, the errors of the outputs that the latest {@code chunk} stops. */

@@ -52,28 +52,31 @@ final class SourceDeclarations {
       }
     }
 
+    Map<String, String> storedOptions = EventFormat.addUnitCheck(create.options());
+    // A worker of an earlier version would ignore the zone, and fail on the columns.
+    if (ClusterVersion.getVersion(context.getTransaction()) >= VersionRange.VERSION_5) {
+      storedOptions =
+          EventFormat.addTimeZone(
+              storedOptions, TimeZones.parseZone(context.getEvaluationContext().timeZone()));
+      if (!create.primaryKey().isEmpty()) {
+        storedOptions.put(SourceDefinition.ORIGIN_COLUMNS, "true");
+      }
+    }
     SourceDefinition source =
         new SourceDefinition(
             name.toString(),
             List.of(),
             watermark == null ? null : watermark.columnName(),
             watermark == null ? 0 : watermark.delayMicros(),
-            create.options(),
+            storedOptions,
             List.of(),
             Map.of(),
             create.primaryKey());
     for (Statement.ColumnDefinition column : create.columns()) {
       source = addColumn(source, column);
     }
-    StreamOptions.checkSourceOptions(source);
-    Map<String, String> options = EventFormat.addUnitCheck(source.options());
-    // A worker of an earlier version would ignore the zone, and return other rows than the rest.
-    if (ClusterVersion.getVersion(context.getTransaction()) >= VersionRange.VERSION_5) {
-      options =
-          EventFormat.addTimeZone(
-              options, TimeZones.parseZone(context.getEvaluationContext().timeZone()));
-    }
-    return source.withOptions(options);
+    StreamOptions.checkSourceOptions(source.withOptions(create.options()));
+    return source;
   }
 
   static SourceDefinition addColumn(SourceDefinition source, Statement.ColumnDefinition column) {
