@@ -64,6 +64,9 @@ class BoundedOutputTest {
             + NEAR
             + ") a LEFT JOIN y b ON"
             + NEAR,
+        "SELECT a.ts, c.v FROM x a JOIN y b ON"
+            + NEAR
+            + " JOIN y c ON c.k = b.k AND c.ts BETWEEN b.ts AND b.ts + INTERVAL '1' MINUTE",
         "SELECT DISTINCT ts, k FROM x",
         "SELECT DISTINCT ON (ts, k) ts, k FROM x",
         "SELECT DISTINCT ON (window_end, k) window_end, k, v FROM"
@@ -170,6 +173,11 @@ class BoundedOutputTest {
   }
 
   @Test
+  void appendsTheFinalRowsOfGroupingSetsThatAllHaveTheWindow() throws IOException {
+    runSink("SELECT window_start, k, count(*) FROM" + TUMBLE + "GROUP BY 1, ROLLUP (k)", 2);
+  }
+
+  @Test
   void retractsAnAggregateWithoutAnOrder() throws IOException {
     SimulatedOutput view =
         job.createOutput("lists", "SELECT k, array_agg(v) FROM x GROUP BY k", SimulatedJob.VIEW);
@@ -208,6 +216,11 @@ class BoundedOutputTest {
 
   /** Checks that the sink ends with the rows of its query, and then rejects a late event. */
   private SimulatedOutput runSink(String sql) throws IOException {
+    return runSink(sql, 1);
+  }
+
+  /** The simulation has an error for each of the {@code lateRowCount} rows of the late event. */
+  private SimulatedOutput runSink(String sql, int lateRowCount) throws IOException {
     SimulatedOutput sink =
         job.createOutput("bounded", sql, new StreamTarget(Kind.APPEND, 0, LATENESS_MICROS));
     commitEvents();
@@ -218,7 +231,7 @@ class BoundedOutputTest {
     assertThat(sink.readErrors()).isEmpty();
     commitLateEvent();
     assertSameRows(sink.readRows(), expectedRows, sql);
-    assertThat(sink.readErrors()).hasSize(1);
+    assertThat(sink.readErrors()).hasSize(lateRowCount);
     return sink;
   }
 

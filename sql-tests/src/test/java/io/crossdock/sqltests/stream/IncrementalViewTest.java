@@ -250,6 +250,10 @@ class IncrementalViewTest {
   @ValueSource(
       strings = {
         "SELECT (SELECT count(*) FROM stored), (SELECT count(*) FROM upserts)",
+        "SELECT (SELECT max(v) FROM stored), (SELECT count(DISTINCT v) FROM stored), (SELECT count(*) FROM upserts)",
+        "SELECT (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY v) FROM stored), (SELECT count(*) FROM upserts)",
+        "SELECT min(v), max(v), count(*) FROM stored UNION ALL SELECT 1, 2, 3",
+        "SELECT k, count(*), max(v) FROM stored GROUP BY ROLLUP (k)",
         "SELECT n, avg(n) OVER () FROM (SELECT coalesce(avg(v), 0) AS n FROM stored) a"
       })
   void erasureKeepsTheRowOfAnEmptyAggregation(String sql, @TempDir Path directory)

@@ -10,6 +10,8 @@ import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.sql.stream.StreamTarget;
 import io.crossdock.sql.stream.StreamTarget.Kind;
 import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
+import io.crossdock.testing.NestedQueryGenerator;
+import io.crossdock.vector.VectorHasher;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests which tables a query looks up and which revise it, while the table changes. */
@@ -106,7 +109,7 @@ class TableReadsTest {
         "SELECT ts, (SELECT count(*) FROM stored t WHERE t.k = x.k), (SELECT max(v) FROM stored t WHERE t.s = x.s) FROM x WHERE ts > now() - INTERVAL '1' DAY AND k IN (SELECT k FROM stored)"
       })
   void looksUpTheTableForEachEvent(String sql) throws IOException {
-    checkLookups(sql, SimulatedJob.VIEW);
+    assertThat(checkLookups(sql, SimulatedJob.VIEW)).isPositive();
   }
 
   @ParameterizedTest
@@ -116,7 +119,7 @@ class TableReadsTest {
         "SELECT ts, r.v FROM x, LATERAL (SELECT DISTINCT v FROM stored t WHERE t.k <= x.k) r"
       })
   void looksUpTheTableForEachEventOfASink(String sql) throws IOException {
-    checkLookups(sql, new StreamTarget(Kind.APPEND, 0, null));
+    assertThat(checkLookups(sql, new StreamTarget(Kind.APPEND, 0, null))).isPositive();
   }
 
   @ParameterizedTest
@@ -127,7 +130,26 @@ class TableReadsTest {
         "SELECT x.ts, t.v FROM x, unnest(ARRAY[k, 1]) e JOIN stored t ON t.k = e"
       })
   void retentionKeepsLookups(String sql) throws IOException {
-    checkLookups(sql, new StreamTarget(Kind.VIEW, 100 * MINUTE_MICROS, null));
+    assertThat(checkLookups(sql, new StreamTarget(Kind.VIEW, 100 * MINUTE_MICROS, null)))
+        .isPositive();
+  }
+
+  /** A longer run: {@code -DfirstSeed=100 -DseedCount=200}. */
+  @ParameterizedTest
+  @MethodSource("io.crossdock.sqltests.stream.IncrementalViewTest#listSubquerySeeds")
+  void randomSubqueriesLookUpTheTableForEachEvent(long seed) throws IOException {
+    NestedQueryGenerator generator =
+        new NestedQueryGenerator(new Random(VectorHasher.hashLong(seed)));
+    String sql = "SELECT * FROM x";
+    // A domain cannot read the result of a LIMIT again.
+    for (int level = 0; level <= seed % 3 && !sql.contains("LIMIT"); level++) {
+      sql =
+          generator
+              .generateSubqueries(List.of("stored"), 1)
+              .replace("FULL", "LEFT")
+              .replace("FROM stored a", "FROM (%s) a".formatted(sql));
+    }
+    checkLookups(sql, SimulatedJob.VIEW);
   }
 
   @Test
@@ -170,12 +192,13 @@ class TableReadsTest {
   }
 
   /**
-   * Requires that the query has the column {@code ts} of the events, and treats each separately.
+   * Returns the row count. Requires that the query has the column {@code ts} of the events, and
+   * treats each separately.
    */
-  private void checkLookups(String sql, StreamTarget target) throws IOException {
+  private int checkLookups(String sql, StreamTarget target) throws IOException {
     SimulatedOutput output = job.createOutput("lookups", sql, target);
     StreamPlan plan = output.getPlan();
-    assertThat(plan.listStages(StageHead.TableChanges.class)).isEmpty();
+    assertThat(plan.listStages(StageHead.TableChanges.class)).as(sql).isEmpty();
     List<List<Object>> expectedRows = new ArrayList<>();
     for (int step = 0; step < STEP_COUNT; step++) {
       Map<String, List<List<Object>>> changes = generateChanges(step);
@@ -185,9 +208,9 @@ class TableReadsTest {
       job.runQuery(sql).stream()
           .filter(row -> (long) row.getFirst() == eventMicros)
           .forEach(expectedRows::add);
-      assertSameRows(output.readRows(), expectedRows, "step " + step);
+      assertSameRows(output.readRows(), expectedRows, "step %d: %s".formatted(step, sql));
     }
-    assertThat(expectedRows).isNotEmpty();
+    return expectedRows.size();
   }
 
   /** The first step has no events, and the fifth deletes all rows of the table. */

@@ -56,7 +56,7 @@ public final class StreamPlanner {
     if (target.retentionMicros() > 0 && !expiresByWindow(plan)) {
       RetentionFilters retention =
           new RetentionFilters(
-              new TableReads(written, target.kind(), views), target.retentionMicros(), ids);
+              new TableReads(written, target, views), target.retentionMicros(), ids);
       PlanNode retained = retention.addFilters(written);
       plan =
           planStages(retained, optimizer, context, ids, target, views, retention.getTimeColumns());
@@ -79,7 +79,7 @@ public final class StreamPlanner {
       StreamTarget target,
       Function<PlanNode.TableScan, @Nullable ViewInput> views,
       Set<Column> retentionTimes) {
-    TableReads reads = new TableReads(query, target.kind(), views);
+    TableReads reads = new TableReads(query, target, views);
     PlanNode root =
         OptimizerMarkers.removeMarkers(
             optimizer.apply(inlineDomainSources(reads.protectLookups(query))));

@@ -2,11 +2,14 @@ package io.crossdock.sql.stream;
 
 import com.google.common.collect.Sets;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.decorrelation.StreamDomains;
+import io.crossdock.vector.DataType;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -56,6 +59,7 @@ final class TableReads {
   }
 
   private final StreamTarget.Kind targetKind;
+  private final boolean hasAllowedLateness;
   private final Function<PlanNode.TableScan, @Nullable ViewInput> views;
   private final Set<Integer> revisingScanIds = new HashSet<>();
 
@@ -74,9 +78,10 @@ final class TableReads {
   /** {@code query} has the {@linkplain ClockConditions#insertPlaceholders placeholders}. */
   TableReads(
       PlanNode query,
-      StreamTarget.Kind targetKind,
+      StreamTarget target,
       Function<PlanNode.TableScan, @Nullable ViewInput> views) {
-    this.targetKind = targetKind;
+    targetKind = target.kind();
+    hasAllowedLateness = target.allowedLatenessMicros() != null;
     this.views = views;
     if (!looksUpTables(query)) {
       enableChanges(query);
@@ -225,6 +230,10 @@ final class TableReads {
                   Set.copyOf(Sets.difference(result.domainIds(), sourceIds)),
                   result.isCheckpointLocal())
               .applyOperator(join.type() != JoinType.INNER && join.type() != JoinType.SEMI);
+      if (hasAllowedLateness && comparesTimes(join)) {
+        // Another join order could pair two inputs whose times no condition bounds.
+        fencedNodes.add(join);
+      }
       if (result.revises()) {
         fenceLookups(join.left(), left, join.type());
         fenceLookups(join.right(), right, join.type());
@@ -233,6 +242,19 @@ final class TableReads {
       decideLookup(join, left.isStream(), result);
     }
     return result.applyOperator(ClockConditions.retractsRows(join.filter()));
+  }
+
+  /** Returns true for an inner join whose condition reads a timestamp of each input. */
+  private static boolean comparesTimes(PlanNode.Join join) {
+    List<Column> times =
+        Expressions.findColumns(join.filter()).stream()
+            .filter(column ->
+                column.type().equals(DataType.TIMESTAMP)
+                    || column.type().equals(DataType.TIMESTAMPTZ))
+            .toList();
+    return join.type() == JoinType.INNER
+        && join.getInputs().stream()
+            .noneMatch(input -> Collections.disjoint(input.getOutputColumns(), times));
   }
 
   /** Decides how a join reads its input without a stream. The other has the {@code changes}. */

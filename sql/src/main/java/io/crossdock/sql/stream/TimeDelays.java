@@ -75,6 +75,16 @@ record TimeDelays(Map<Column, Long> microsByColumn) {
         && microsByColumn.containsKey(window.timeColumn())) {
       delays.put(window.startColumn(), getMicros(window.timeColumn()) + window.sizeMicros());
       delays.put(window.endColumn(), getMicros(window.timeColumn()));
+    } else if (node instanceof PlanNode.Expand expand) {
+      for (int i = 0; i < expand.outputs().size(); i++) {
+        int index = i;
+        // Only a column that every grouping set has is never NULL.
+        if (expand.projections().getFirst().get(index) instanceof Column time
+            && microsByColumn.containsKey(time)
+            && expand.projections().stream().allMatch(values -> values.get(index).equals(time))) {
+          delays.put(expand.outputs().get(index), getMicros(time));
+        }
+      }
     } else if (node instanceof PlanNode.Project project) {
       for (PlanNode.Assignment assignment : project.assignments()) {
         Offset offset = findOffset(assignment.expression());
