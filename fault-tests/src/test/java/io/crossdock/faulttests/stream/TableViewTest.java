@@ -3,6 +3,7 @@ package io.crossdock.faulttests.stream;
 import static io.crossdock.testing.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Path;
@@ -192,6 +193,18 @@ class TableViewTest {
     fixture.waitUntilCommitted("both_quotients");
     fixture.waitForRows("TABLE both_quotients", "5", "2", "-10", "3", "3", "-15");
     fixture.waitForRows("SELECT \"offset\" FROM both_quotients_errors", "0", "2");
+  }
+
+  @Test
+  @ExpectedFailure("v=0")
+  void theErrorOfADeletedRowLeavesTheErrorTable() throws Exception {
+    fixture.executeSql(
+        "CREATE TABLE rates AS SELECT 0 AS v",
+        "CREATE MATERIALIZED VIEW inverses AS SELECT 100 / v FROM rates",
+        "REFRESH MATERIALIZED VIEW inverses",
+        "DELETE FROM rates",
+        "REFRESH MATERIALIZED VIEW inverses");
+    fixture.assertRows("SELECT payload FROM inverses_errors");
   }
 
   private void createView(String name, String query) throws Exception {
