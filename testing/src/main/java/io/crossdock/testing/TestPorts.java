@@ -5,10 +5,12 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each test JVM its own ports. A range that is merely free is not enough, because a cluster
@@ -26,8 +28,11 @@ public final class TestPorts {
   private static final int IN_PROCESS_PORTS_PER_JVM = 50;
   private static final int MAX_JVM_COUNT = 60;
 
-  /** Holds the lock of this JVM's ports until it exits. */
-  private static final List<FileChannel> lockChannels = new ArrayList<>();
+  /** Has a byte for each port. Closing any channel of the file would release this JVM's locks. */
+  private static @Nullable FileChannel lockChannel;
+
+  /** The ranges of this JVM, which it holds until it exits. */
+  private static final List<FileLock> locks = new ArrayList<>();
 
   private static int firstPort;
   private static int clusterCount;
@@ -72,18 +77,22 @@ public final class TestPorts {
       throws IOException {
     int basePort =
         Integer.parseInt(System.getenv().getOrDefault(variableName, "" + defaultBasePort));
-    for (int index = 0; index < MAX_JVM_COUNT; index++) {
-      int port = basePort + index * portCount;
+    if (lockChannel == null) {
       Path lockFile =
           Path.of(
               System.getProperty("java.io.tmpdir"),
-              "crossdock-test-ports-%s-%d".formatted(System.getProperty("user.name"), port));
-      lockChannels.add(
-          FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE));
-      if (lockChannels.getLast().tryLock() != null) {
-        return port;
+              "crossdock-test-ports-" + System.getProperty("user.name"));
+      lockChannel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
+    for (int index = 0; index < MAX_JVM_COUNT; index++) {
+      int port = basePort + index * portCount;
+      if (locks.stream().noneMatch(held -> held.overlaps(port, portCount))) {
+        FileLock lock = lockChannel.tryLock(port, portCount, false);
+        if (lock != null) {
+          locks.add(lock);
+          return port;
+        }
       }
-      lockChannels.removeLast().close();
     }
     throw new IOException(
         "%d test JVMs already use the ports from %d".formatted(MAX_JVM_COUNT, basePort));
