@@ -6,6 +6,6 @@
 
 **Cause.** The parser stored the display name of the type, which is `text` for every string.
 
-**Fix.** It stores `bpchar` and `varchar`. A stored function has lost that information, so `CREATE OR REPLACE FUNCTION` accepts a change between the character types.
+**Fix.** It stores `bpchar` and `varchar`. A stored function has lost that information, so `CREATE OR REPLACE FUNCTION` accepts a change between the character types. An independent model-run test found that the unchanged statement then stopped the outputs that call the function, so restoring these types does not count as a redefinition.
 
-**Test.** `inferred_types.slt`.
+**Test.** `inferred_types.slt` and `StoredFunctionTest`.

@@ -20,11 +20,15 @@ public record StoredFunction(
     return schemaName + '\0' + name;
   }
 
-  /** Returns true if {@code other} has the same name and another definition. */
+  /**
+   * Returns true if the earlier function {@code other} has the same name and another definition.
+   * One that lacks only the character types can be from the same statement.
+   */
   public boolean redefinesFunction(StoredFunction other) {
     return schemaName.equals(other.schemaName)
         && name.equals(other.name)
-        && !definition.equals(other.definition);
+        && !definition.equals(other.definition)
+        && !definition.eraseCharacterTypes().equals(other.definition);
   }
 
   /**

@@ -139,7 +139,7 @@ public final class FunctionStatements {
 
   /** 5caccb41 stored each character type as text, and a replacement restores the declared one. */
   private static String formatSignature(FunctionDefinition definition) {
-    return (definition.parameterTypes() + definition.resultType())
-        .replaceAll("bpchar|varchar", "text");
+    FunctionDefinition erased = definition.eraseCharacterTypes();
+    return erased.parameterTypes() + erased.resultType();
   }
 }
