@@ -22,7 +22,6 @@ import io.crossdock.master.statement.ddl.RoleStatements;
 import io.crossdock.master.statement.ddl.SecretStatements;
 import io.crossdock.master.statement.ddl.TableReplacement;
 import io.crossdock.master.statement.ddl.ViewDependencies;
-import io.crossdock.master.statement.dml.CopiedTables;
 import io.crossdock.master.statement.dml.CopyExport;
 import io.crossdock.master.statement.dml.CopyStatements;
 import io.crossdock.master.statement.dml.FileRewrite;
@@ -35,6 +34,7 @@ import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.QueryResult;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.master.statement.stream.CopiedTables;
 import io.crossdock.master.statement.stream.StagedStatement;
 import io.crossdock.master.statement.stream.ViewRefresh;
 import io.crossdock.master.system.CatalogMemory;
@@ -516,7 +516,7 @@ public final class StatementExecutor {
       JobPlan jobPlan,
       StatementScope scope,
       Cancellation cancellation) {
-    copiedTables.addWrite(plan);
+    copiedTables.addWrite(plan.job().plan(), plan.table().id());
     transaction.beginWrite(
         plan.writeId(),
         services.createIntent(plan.getAbortDirectory(), plan.getRewrittenTableId()));

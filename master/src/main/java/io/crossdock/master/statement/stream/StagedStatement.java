@@ -2,7 +2,6 @@ package io.crossdock.master.statement.stream;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.master.statement.dml.CopiedTables;
 import io.crossdock.master.statement.query.StatementContext;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MetadataTransaction;

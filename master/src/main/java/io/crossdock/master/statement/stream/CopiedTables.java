@@ -1,4 +1,4 @@
-package io.crossdock.master.statement.dml;
+package io.crossdock.master.statement.stream;
 
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -47,10 +47,10 @@ public final class CopiedTables {
         .forEach(table -> scannedVersions.putIfAbsent(table.id(), table));
   }
 
-  public void addWrite(WritePlan plan) {
-    addScans(plan.job().plan());
+  public void addWrite(DistributedPlan plan, String targetTableId) {
+    addScans(plan);
     scannedVersions.forEach((tableId, version) -> {
-      if (!tableId.equals(plan.table().id())) {
+      if (!tableId.equals(targetTableId)) {
         copiedVersions.putIfAbsent(tableId, version);
       }
     });
