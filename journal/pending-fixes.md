@@ -4,11 +4,10 @@ A change is active only after `.ci/run` has passed with it. These are in the his
 
 | Commit | Change | Tested |
 | --- | --- | --- |
-| `5731bf0f` | [A stale Kafka leader's reply](stall-after-broker-pause.md) is no truncation | Unit tests and stream fault tests |
-| `886635b2` | A fault test that kills the leader during the addition of a master | By itself |
-| `8f49c795` | Backdated records of new keys after an erasure. It is partial, and changes stored state without a migration | Unit tests only |
-| `c078843a` | Upgraded views whose functions ignore a `NUMERIC` scale | Unit tests only |
 | `721142e6` | Bucketed copies on avoided and suspected workers | Not on separate machines |
+
+`5731bf0f`, `886635b2` and `c078843a` were restored after `5caccb41`. An independent test then found that the first mistook a restored Kafka for a stale leader, so `05f1283b` replaced its rule.
+`3c1c3c90` took the place of `8f49c795`, which changed stored state without a migration.
 
 ## Measurements of the active code
 
