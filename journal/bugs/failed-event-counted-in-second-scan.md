@@ -6,6 +6,6 @@
 
 **Cause.** Each scan processed a batch on its own.
 
-**Fix.** All scans but the first run once without output, to find the events that fail, and every scan then skips those. That doubles the stateless work of these scans.
+**Fix.** If there are several, each scan runs once without output, to find the events that fail or are late, and every scan then skips those. That doubles their stateless work. An event whose window the retention has deleted in one scan still counts in the longer window of another.
 
 **Test.** `TableViewTest.anEventThatFailsInOneScanHasNoEffectInAnother`.

@@ -215,11 +215,14 @@ final class EventPipeline implements AutoCloseable {
           }
         };
     // An event that fails in one scan must have no effect in the others.
-    for (Scan scan : scans.subList(1, scans.size())) {
-      scan.pipeline().findFailedRows(scan.selectColumns(events), firstRow, errorHandler);
+    if (scans.size() > 1) {
+      for (Scan scan : scans) {
+        scan.pipeline().findFailedRows(scan.selectColumns(events), firstRow, errorHandler);
+      }
     }
+    BitSet rejectedRows = (BitSet) failedRows.clone();
     for (Scan scan : scans) {
-      scan.addRemainingRows(events, firstRow, failedRows, errorHandler);
+      scan.addRemainingRows(events, firstRow, rejectedRows, errorHandler);
     }
     stages.addFlushSteps(steps);
   }

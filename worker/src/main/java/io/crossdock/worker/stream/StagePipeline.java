@@ -174,7 +174,7 @@ final class StagePipeline implements AutoCloseable {
     routeRows(rows, firstRow, new RowRouter(errorHandler, /* isDryRun= */ false));
   }
 
-  /** Reports the rows for which {@link #addRows} would fail, and has no other effect. */
+  /** Reports the rows that would fail or be late in {@link #addRows}, and has no other effect. */
   void findFailedRows(RowBatch rows, int firstRow, ErrorHandler errorHandler) {
     routeRows(rows, firstRow, new RowRouter(errorHandler, /* isDryRun= */ true));
   }
@@ -319,6 +319,10 @@ final class StagePipeline implements AutoCloseable {
     /** One event can have rows in several windows, of which retention has deleted only some. */
     void reportExpiredRows() {
       expiredInputs.andNot(retainedInputs);
+      if (isDryRun) {
+        // The retention can keep the event's window in another scan.
+        expiredInputs.and(lateInputs);
+      }
       expiredInputs.stream()
           .forEach(inputRow -> onError(inputRow, receivers.getFirst().format().getExpiryReason()));
     }
