@@ -153,6 +153,16 @@ class TableReadsTest {
   }
 
   @Test
+  void aRevisingTableKeepsTheBoundsOfAnEarlierJoin() {
+    SimulatedOutput view =
+        job.createOutput(
+            "bounded",
+            "SELECT a.ts, t.v FROM (SELECT * FROM x WHERE NOT EXISTS (SELECT FROM y WHERE y.k = x.k AND y.ts BETWEEN x.ts AND x.ts + INTERVAL '1' MINUTE)) a JOIN stored t USING (k)",
+            new StreamTarget(Kind.VIEW, 0, MINUTE_MICROS));
+    assertThat(view.getPlan().listStages(StageHead.TableChanges.class)).hasSize(1);
+  }
+
+  @Test
   void retentionKeepsTheUnmatchedRowsOfATable() throws IOException {
     String sql =
         "SELECT t.k, u.v, count(x.ts) FROM stored t LEFT JOIN x ON x.k = t.k JOIN stored u ON u.s = t.s GROUP BY 1, 2";

@@ -244,15 +244,18 @@ final class TableReads {
     return result.applyOperator(ClockConditions.retractsRows(join.filter()));
   }
 
-  /** Returns true for an inner join whose condition reads a timestamp of each input. */
-  private static boolean comparesTimes(PlanNode.Join join) {
+  /**
+   * Returns true if the condition reads a timestamp of each input. A target that only appends needs
+   * the optimizer to move its lookups below the other joins, so only an inner join counts for it.
+   */
+  private boolean comparesTimes(PlanNode.Join join) {
     List<Column> times =
         Expressions.findColumns(join.filter()).stream()
             .filter(column ->
                 column.type().equals(DataType.TIMESTAMP)
                     || column.type().equals(DataType.TIMESTAMPTZ))
             .toList();
-    return join.type() == JoinType.INNER
+    return (join.type() == JoinType.INNER || targetKind != StreamTarget.Kind.APPEND)
         && join.getInputs().stream()
             .noneMatch(input -> Collections.disjoint(input.getOutputColumns(), times));
   }
