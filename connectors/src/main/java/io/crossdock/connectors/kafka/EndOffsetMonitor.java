@@ -6,8 +6,8 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KafkaSettings;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
@@ -17,28 +17,40 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks the confirmed leaders of some partitions for their ends, on a thread that starts with the
- * first such partition. A consumer cannot tell an idle partition from a silent or stale leader. One
+ * first such partition. A consumer cannot tell an idle partition from a silent or stale leader. It
+ * outlives the readers of its source, which a slow load of joined tables replaces each time. One
  * thread calls it at a time.
  */
-final class EndOffsetMonitor implements AutoCloseable {
+public final class EndOffsetMonitor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(EndOffsetMonitor.class);
   private static final Duration REQUEST_INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration MAX_HEALTHY_LATENCY = Duration.ofSeconds(4);
 
   private final SourceDefinition source;
-  private final Supplier<TopicDescription> descriptionSupplier;
+  private volatile @Nullable TopicDescription description;
   private volatile Set<Integer> partitionIds = Set.of();
   private volatile ConfirmedEnds confirmedEnds = ConfirmedEnds.NONE;
   private long availableSinceNanos = System.nanoTime();
   private @Nullable Thread thread;
 
-  EndOffsetMonitor(SourceDefinition source, Supplier<TopicDescription> descriptionSupplier) {
+  public EndOffsetMonitor(SourceDefinition source) {
     this.source = source;
-    this.descriptionSupplier = descriptionSupplier;
   }
 
-  void setPartitionIds(Set<Integer> newPartitionIds) {
+  /** Takes the leaders from {@code reader}, if Kafka has described the topic to it. */
+  public void updateLeaders(TopicReader reader) {
+    TopicDescription current = reader.getDescription();
+    if (current != null) {
+      description = current;
+    }
+  }
+
+  /** Sets the partitions whose ends are confirmed repeatedly, once their leaders are known. */
+  public void setPartitionIds(Set<Integer> newPartitionIds) {
+    if (description == null) {
+      return;
+    }
     partitionIds = Set.copyOf(newPartitionIds);
     if (thread == null && !newPartitionIds.isEmpty()) {
       thread =
@@ -49,7 +61,7 @@ final class EndOffsetMonitor implements AutoCloseable {
     }
   }
 
-  ConfirmedEnds getConfirmedEnds() {
+  public ConfirmedEnds getConfirmedEnds() {
     return confirmedEnds;
   }
 
@@ -71,7 +83,7 @@ final class EndOffsetMonitor implements AutoCloseable {
         Thread.sleep(REQUEST_INTERVAL);
       }
     } catch (InterruptedException _) {
-      // The reader is closed.
+      // The monitor is closed.
     }
   }
 
@@ -81,7 +93,7 @@ final class EndOffsetMonitor implements AutoCloseable {
     try {
       Map<Integer, ListOffsetsResultInfo> ends =
           leaders.listOffsets(
-              descriptionSupplier.get(),
+              Objects.requireNonNull(description),
               selectedIds::contains,
               LeaderClient.OffsetQuery.HIGH_WATERMARK,
               TIMEOUT);

@@ -1,13 +1,10 @@
 package io.crossdock.connectors.kafka;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -37,7 +34,6 @@ public final class TopicReader implements AutoCloseable {
   private final SourceDefinition source;
   private final RecordChunk.Layout layout;
   private final ChunkAssembler chunks;
-  private final EndOffsetMonitor endOffsetMonitor;
   private final Thread thread;
   private volatile @Nullable TopicDescription description;
   private volatile @Nullable String topicId;
@@ -65,7 +61,6 @@ public final class TopicReader implements AutoCloseable {
     this.source = source;
     layout = RecordChunk.Layout.ofSource(source);
     chunks = new ChunkAssembler(queue, layout);
-    endOffsetMonitor = new EndOffsetMonitor(source, () -> requireNonNull(description));
     thread =
         Thread.ofPlatform()
             .daemon()
@@ -114,16 +109,8 @@ public final class TopicReader implements AutoCloseable {
     return current == null ? 0 : current.partitions().size();
   }
 
-  /** Sets the partitions whose ends are confirmed repeatedly, once the topic is described. */
-  public void monitorEndOffsets(Set<Integer> partitionIds) {
-    if (description != null) {
-      endOffsetMonitor.setPartitionIds(partitionIds);
-    }
-  }
-
-  /** Returns the latest result of {@link #monitorEndOffsets}. */
-  public ConfirmedEnds getConfirmedEnds() {
-    return endOffsetMonitor.getConfirmedEnds();
+  @Nullable TopicDescription getDescription() {
+    return description;
   }
 
   /** Returns null if a chunk or a failure is ready, and otherwise a future that completes then. */
@@ -142,7 +129,6 @@ public final class TopicReader implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
-    endOffsetMonitor.close();
     chunks.close();
   }
 

@@ -4,11 +4,13 @@ import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -79,6 +81,28 @@ class AllowedLatenessTest {
     sendEvent(scans, "2020-01-01 11:10");
     sendEvent(scans, "2020-01-01 10:50");
     assertThat(listRejectedTimes()).containsExactly("2020-01-01 10:50");
+  }
+
+  /** A load of over 3 s replaces the output's readers. A faster one only misses that case. */
+  @Test
+  void idleSourceFollowsOtherSourceWhileSlowLookupIsLoadedRepeatedly() {
+    runSql(
+        session,
+        """
+        CREATE TABLE routes AS SELECT id::text AS name FROM generate_series(1, 1000000) id;
+        CREATE TABLE final_times (ts timestamp, n bigint);
+        CREATE SINK result INTO final_times WITH (allowed_lateness = '1 minute') AS
+        SELECT ts, count(digest) FROM (SELECT ts FROM scans UNION ALL SELECT ts FROM orders) u
+        CROSS JOIN (SELECT max(md5(repeat(name, 300))) AS digest FROM routes) r GROUP BY 1
+        """);
+    sendEvent(scans, "2020-01-01 08:00");
+    sendEvent(orders, "2020-01-01 12:00");
+    waitUntil(() -> {
+      runSql(session, "INSERT INTO routes VALUES ('new')");
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+      return !runSql(session, "TABLE final_times").isEmpty();
+    });
+    assertThat(runSql(session, "SELECT n FROM final_times")).containsExactly("1");
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.crossdock.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.connectors.json.JsonDecoder;
+import io.crossdock.connectors.kafka.ConfirmedEnds;
+import io.crossdock.connectors.kafka.EndOffsetMonitor;
 import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.connectors.kafka.RecordChunk;
 import io.crossdock.connectors.kafka.RecordDecoder;
@@ -17,10 +19,8 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,16 +131,13 @@ final class SharedReader implements AutoCloseable {
   }
 
   /** Returns the progress of each output at the barrier that precedes the interval {@code next}. */
-  List<StreamReport.OutputProgress> takeProgress(CheckpointInterval next) {
-    List<StreamReport.OutputProgress> progress = new ArrayList<>();
-    Set<Integer> monitoredIds = new HashSet<>();
-    for (EventPipeline pipeline : pipelines) {
-      progress.add(
-          pipeline.takeProgress(next, reader.getPartitionCount(), reader.getConfirmedEnds()));
-      monitoredIds.addAll(pipeline.getMonitoredPartitionIds());
-    }
-    reader.monitorEndOffsets(monitoredIds);
-    return progress;
+  List<StreamReport.OutputProgress> takeProgress(
+      CheckpointInterval next, EndOffsetMonitor monitor) {
+    monitor.updateLeaders(reader);
+    ConfirmedEnds ends = monitor.getConfirmedEnds();
+    return pipelines.stream()
+        .map(pipeline -> pipeline.takeProgress(next, reader.getPartitionCount(), ends))
+        .toList();
   }
 
   boolean isBounded() {

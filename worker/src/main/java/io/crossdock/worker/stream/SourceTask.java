@@ -1,9 +1,11 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.connectors.kafka.EndOffsetMonitor;
 import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.Step;
 import io.crossdock.execution.stream.StepQueue;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
@@ -14,10 +16,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,7 @@ final class SourceTask extends StreamTask {
   private final StepQueue steps = new StepQueue();
   private final List<EventPipeline> pipelines = new ArrayList<>();
   private final List<SharedReader> readers = new ArrayList<>();
+  private final Map<String, EndOffsetMonitor> monitorsBySourceId = new HashMap<>();
 
   private long checkpointId;
   private long eventCount;
@@ -66,6 +71,7 @@ final class SourceTask extends StreamTask {
       for (String sourceId : output.spec().sourceIds()) {
         EventPipeline pipeline = new EventPipeline(job, this, output, sourceId);
         pipelines.add(pipeline);
+        monitorsBySourceId.computeIfAbsent(sourceId, this::createMonitor);
         pipelinesByOffsets
             .computeIfAbsent(
                 Map.entry(sourceId, pipeline.getReadPosition()), _ -> new ArrayList<>())
@@ -101,7 +107,33 @@ final class SourceTask extends StreamTask {
 
   @Override
   public void close() {
-    Resources.closeAll(() -> Resources.closeAll(readers), () -> Resources.closeAll(pipelines));
+    Resources.closeAll(
+        () -> Resources.closeAll(readers),
+        () -> Resources.closeAll(pipelines),
+        () -> Resources.closeAll(monitorsBySourceId.values()));
+  }
+
+  private EndOffsetMonitor createMonitor(String sourceId) {
+    return new EndOffsetMonitor(
+        new SecretCipher(job.getWorker().config().nodeSecret())
+            .decryptOptions(Objects.requireNonNull(job.getDeploy().sources().get(sourceId))));
+  }
+
+  /** Returns the progress of each output at the barrier that precedes the interval {@code next}. */
+  private List<StreamReport.OutputProgress> takeProgress(CheckpointInterval next) {
+    List<StreamReport.OutputProgress> progress = new ArrayList<>();
+    for (SharedReader reader : readers) {
+      String sourceId = reader.getPipelines().getFirst().getSourceId();
+      progress.addAll(
+          reader.takeProgress(next, Objects.requireNonNull(monitorsBySourceId.get(sourceId))));
+    }
+    monitorsBySourceId.forEach((sourceId, monitor) ->
+        monitor.setPartitionIds(
+            pipelines.stream()
+                .filter(pipeline -> pipeline.getSourceId().equals(sourceId))
+                .flatMap(pipeline -> pipeline.getMonitoredPartitionIds().stream())
+                .collect(Collectors.toSet())));
+    return progress;
   }
 
   private boolean readChunk(SharedReader reader, List<CompletableFuture<?>> blockers) {
@@ -153,10 +185,7 @@ final class SourceTask extends StreamTask {
               .formatted(trigger.checkpointId(), checkpointId));
     }
     List<CompletableFuture<List<StreamReport.AppendedFiles>>> results = new ArrayList<>();
-    List<StreamReport.OutputProgress> offsets =
-        readers.stream()
-            .flatMap(reader -> reader.takeProgress(trigger.nextInterval()).stream())
-            .toList();
+    List<StreamReport.OutputProgress> offsets = takeProgress(trigger.nextInterval());
 
     addForEach(pipelines, pipeline -> results.add(pipeline.getStages().endInterval(steps)));
     steps.addAction(() -> {
