@@ -25,6 +25,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Workers with a 512 MB heap](small-workers.md)
 - [What grows in an always-on cluster](always-on.md)
 - [The local cluster launcher](local-cluster.md)
+- [What the fixes after `5caccb41` cost](cost-of-fixes-after-5caccb41.md)
 
 ## Masters and transactions
 

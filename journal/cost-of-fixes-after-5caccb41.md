@@ -1,0 +1,14 @@
+# What the fixes after `5caccb41` cost
+
+`bin/crossdock bench mixed --seed 613 --warmup-seconds 20 --measured-seconds 80` ran three times on `5caccb41` and on `3c1c3c90`, alternately, on a machine that ran nothing else.
+All six runs passed their eight checks.
+
+| Seconds | `5caccb41` | `3c1c3c90` |
+| --- | --- | --- |
+| Query p95 | 0.170, 0.255, 0.200 | 0.215, 0.183, 0.202 |
+| Event to visible, p99 | 3.58, 3.14, 2.86 | 2.77, 2.90, 2.97 |
+| Batch job beside the load, median | 0.852, 0.884, 0.796 | 0.881, 0.857, 0.927 |
+| Wait for the host's CPUs | 23, 29, 0.4 | 3.9, 10, 1.1 |
+
+The differences are within the variation between runs. This workload does not reach most of the changed paths, whose costs the entries in [bugs/](bugs) name.
+One of them was timed once, on a busy machine: a new view of an appending view with 10 million rows took 14 s instead of 3.8 s, because its first scan now keeps the order of the rows.
