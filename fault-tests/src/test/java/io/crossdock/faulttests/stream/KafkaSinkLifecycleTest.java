@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -61,6 +63,25 @@ class KafkaSinkLifecycleTest {
     fixture.waitUntilCommitted("drained");
     fixture.executeSql("PAUSE JOB drained", "DROP SINK drained");
     assertThat(topic.readPublishedRecords().size()).isEqualTo(200_000);
+  }
+
+  @Test
+  void dropOfARunningSinkWaitsOnlyForItsEarlierMessages() throws Exception {
+    fixture.createSource("pulses", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "busy", 1);
+    fixture.executeSql(topic.formatCreateSink("SELECT v FROM pulses"));
+    fixture.sendValues("pulses", 1);
+    fixture.waitUntilCommitted("busy");
+    try (Connection connection = fixture.getCluster().openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; DROP SINK busy");
+      // The commit meets a message that no publication can remove.
+      loseProgress("busy", "pulses");
+      statement.execute("COMMIT");
+    }
+    fixture.assertRows("SELECT name FROM system.streams WHERE name = 'busy'");
+    assertThat(topic.readPublishedRecords()).hasSize(1);
+    fixture.assertRefused(topic.formatCreateSink("SELECT v FROM pulses", RESUME), "0A000");
   }
 
   @Test

@@ -13,7 +13,9 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,21 +26,38 @@ import org.jspecify.annotations.Nullable;
 final class PublicationWait {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-  /** A running sink that receives events commits new messages in each round. */
+  /** Bounds the attempts of a transaction whose snapshot does not show the publication. */
   private static final int MAX_ROUND_COUNT = 3;
 
   private final MetadataLog log;
   private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
   private final Multiset<String> roundCounts = HashMultiset.create();
+
+  /** By output id, the last checkpoint with messages that preceded the statement. */
+  private final Map<String, Long> lastCheckpointIds = new HashMap<>();
+
   private @Nullable String pendingOutputId;
 
   PublicationWait(MetadataLog log) {
     this.log = log;
   }
 
-  /** Throws 55000 if the log has messages of {@code sink} that Kafka may lack. */
+  /**
+   * Throws 55000 if Kafka may lack messages that {@code sink} committed before the statement. A
+   * running sink keeps committing messages, so no wait could include the later ones.
+   */
   void checkPublished(MetadataSnapshot snapshot, StreamOutput sink) {
-    int batchCount = Outbox.listBatches(snapshot, sink.getId()).size();
+    long lastCheckpointId =
+        lastCheckpointIds.computeIfAbsent(
+            sink.getId(),
+            outputId ->
+                Outbox.listBatches(log.getLocalSnapshot(), outputId).stream()
+                    .mapToLong(MessageBatch::checkpointId)
+                    .reduce(-1, Math::max));
+    long batchCount =
+        Outbox.listBatches(snapshot, sink.getId()).stream()
+            .filter(batch -> batch.checkpointId() <= lastCheckpointId)
+            .count();
     if (batchCount > 0) {
       pendingOutputId = sink.getId();
       throw new QueryException(

@@ -355,7 +355,7 @@ final class StreamStatements {
     }
   }
 
-  /** Discards a dropped sink's unpublished messages and error rows only if {@code isForced}. */
+  /** Discards a dropped sink's earlier messages and its error rows only if {@code isForced}. */
   private void releaseSink(StreamOutput sink, boolean isForced) {
     QualifiedName name = requireNonNull(sink.sinkName());
     boolean hasMessages = !Outbox.listBatches(transaction.getSnapshot(), sink.getId()).isEmpty();
@@ -364,6 +364,12 @@ final class StreamStatements {
     } else {
       if (!isForced) {
         staged.getPublicationWait().checkPublished(transaction.getSnapshot(), sink);
+        if (hasMessages) {
+          staged.addNotice(
+              context,
+              "sink %s has committed messages since this statement started, which are discarded, so no sink can resume it; PAUSE JOB before a drop avoids that"
+                  .formatted(name));
+        }
       }
       Outbox.removeBatches(transaction, sink.getId(), Long.MAX_VALUE);
       Outbox.removeProgress(transaction, sink.getId());
