@@ -328,12 +328,44 @@ class SinkLifecycleTest {
     waitUntil(() -> !runSql(session, "TABLE firsts").isEmpty());
 
     assertSqlState(session, "ALTER TABLE firsts ALTER weight TYPE bigint", "2BP01");
-    assertSqlState(session, "ALTER TABLE firsts DROP weight", "2BP01");
     runSql(session, "ALTER TABLE firsts ALTER id TYPE bigint, ALTER weight DROP NOT NULL");
     broker.appendEvent(event.formatted(3, "7"));
     waitUntil(() -> runSql(session, "TABLE firsts").size() > 1);
     assertThat(runSql(session, "SELECT id, weight FROM firsts"))
         .containsExactlyInAnyOrder("1|5", "2|NULL");
+
+    runSql(session, "ALTER TABLE firsts DROP weight");
+    broker.appendEvent(event.formatted(4, "9"));
+    waitUntil(() -> runSql(session, "TABLE firsts").size() > 2);
+    assertThat(runSql(session, "SELECT id, extract(day FROM ts) FROM firsts"))
+        .containsExactlyInAnyOrder("1|1", "2|2", "3|3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "AS SELECT DISTINCT 'a', id % 2, id FROM events",
+        "(label, parity, id) AS SELECT DISTINCT ON (id) 'a', id % 2, id FROM events",
+        "AS SELECT DISTINCT 'a', id % 2, id FROM received"
+      })
+  void sinkThatCannotBeResumedFollowsDroppedColumns(String definition) {
+    runSql(
+        session,
+        """
+        CREATE MATERIALIZED VIEW received AS TABLE events;
+        DROP TABLE history;
+        CREATE TABLE history (label text NOT NULL, parity int, id int, note text) WITH (partitioning = 'id')\
+        """);
+    runSql(session, "CREATE SINK ingest INTO history " + definition);
+    appendAndAssertHistory(1, "1");
+    runSql(session, "ALTER TABLE history DROP parity, DROP label, ADD label text");
+    broker.appendEvents(1);
+    appendAndAssertHistory(2, "1", "2");
+    runSql(session, "ALTER TABLE history ALTER id TYPE bigint");
+    broker.appendEvents(2);
+    appendAndAssertHistory(3_000_000_000L, "1", "2", "3000000000");
+    assertThat(runSql(session, "SELECT DISTINCT note, label FROM history"))
+        .containsExactly("NULL|NULL");
   }
 
   /** The event at offset 0 overflows the table's column. */

@@ -20,7 +20,6 @@ import io.crossdock.vector.SqlState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -72,7 +71,7 @@ public final class ColumnStatements {
     if (column.isPresent()
         && !(edit instanceof TableEdit.AddColumn || edit instanceof TableEdit.RenameColumn)) {
       ColumnUsers.listWriters(scope.transaction(), table, column.get())
-          .forEach(sink -> adaptSink(sink, table, edit, scope));
+          .forEach(sink -> adaptSink(sink, table, column.get().fieldId(), edit, scope));
     }
     if (edit instanceof TableEdit.AddColumn) {
       // The data files of later statements have the new field id.
@@ -94,25 +93,31 @@ public final class ColumnStatements {
    * 2BP01.
    */
   private static void adaptSink(
-      StreamOutput sink, Relation table, TableEdit.ColumnEdit edit, StatementScope scope) {
+      StreamOutput sink,
+      Relation table,
+      int fieldId,
+      TableEdit.ColumnEdit edit,
+      StatementScope scope) {
     if (sink.spec().plan().readsOnlyEvents()) {
       throw createSinkError(
           edit,
           sink,
           "drop the sink, change the column, and create it with startup_mode = 'resume'");
     }
-    Supplier<QueryException> refusal =
-        () ->
-            createSinkError(
-                edit,
-                sink,
-                "it has state or reads a view, so it cannot be resumed after a drop; create a second table and sink");
     IcebergTable version =
         scope.loadTable(
             Relations.getRelation(scope.transaction(), table.schemaName(), table.name()));
     SinkColumnChange change =
-        new SinkColumnChange(sink, version.findColumn(edit.columnName()).orElseThrow(refusal));
-    StreamPlan plan = change.adaptPlan(scope).orElseThrow(refusal);
+        new SinkColumnChange(
+            sink, fieldId, version.findColumn(edit.columnName()).orElse(null), scope);
+    StreamPlan plan =
+        change
+            .adaptPlan()
+            .orElseThrow(() ->
+                createSinkError(
+                    edit,
+                    sink,
+                    "it has state or reads a view, so it cannot be resumed after a drop; create a second table and sink"));
     LayoutStatements.updateSink(
         scope.transaction(),
         sink.withSpec(sink.spec().withPlan(plan)),

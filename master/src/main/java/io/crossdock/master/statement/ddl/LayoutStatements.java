@@ -65,9 +65,8 @@ public final class LayoutStatements {
             next.partitionFields().stream().mapToInt(WriteTarget.PartitionField::columnIndex),
             next.sortFields().stream().mapToInt(WriteTarget.SortField::columnIndex))
         .anyMatch(index ->
-            index >= previous.columns().size()
-                || previous.columns().get(index).fieldId()
-                    != next.columns().get(index).fieldId())) {
+            index >= columns.size()
+                || columns.get(index).fieldId() != next.columns().get(index).fieldId())) {
       throw new QueryException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot partition or sort by a column that was added after sink \"%s\"; use CREATE OR REPLACE SINK first"

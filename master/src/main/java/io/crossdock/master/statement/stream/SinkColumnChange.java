@@ -3,6 +3,7 @@ package io.crossdock.master.statement.stream;
 import com.google.common.collect.Iterables;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.stream.DroppedSinkColumns;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
@@ -21,37 +22,54 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Adapts a table sink to a wider type or a removed NOT NULL of a column that it writes, without
- * changing its state.
+ * Adapts a table sink to the drop, a wider type or a removed NOT NULL of a column that it writes,
+ * without changing its state.
  */
 public final class SinkColumnChange {
   /** The weight and the clock of a plan have ids above this one. */
   private static final int MAX_PLANNED_COLUMN_ID = Integer.MAX_VALUE / 2;
 
   private final StreamOutput sink;
+  private final StatementScope scope;
+  private final List<DroppedSinkColumns.Entry> droppedColumns;
   private final List<TableColumn> oldColumns;
   private final List<TableColumn> newColumns;
   private final int columnIndex;
 
   /**
-   * {@code column} is the changed column, which can have been renamed since the sink's creation.
+   * @param fieldId that of the changed column, which can have been renamed since the sink's
+   *     creation
+   * @param column the column after the change, or null if it is dropped
    */
-  public SinkColumnChange(StreamOutput sink, TableColumn column) {
+  public SinkColumnChange(
+      StreamOutput sink, int fieldId, @Nullable TableColumn column, StatementScope scope) {
     this.sink = sink;
+    this.scope = scope;
+    droppedColumns =
+        scope
+            .transaction()
+            .get(DroppedSinkColumns.KEYSPACE, sink.getId())
+            .map(DroppedSinkColumns::entries)
+            .orElse(List.of());
     oldColumns = sink.spec().table().columns();
-    columnIndex = Iterables.indexOf(oldColumns, written -> written.fieldId() == column.fieldId());
+    columnIndex = Iterables.indexOf(oldColumns, written -> written.fieldId() == fieldId);
     newColumns = new ArrayList<>(oldColumns);
-    newColumns.set(
-        columnIndex,
-        new TableColumn(
-            column.fieldId(),
-            oldColumns.get(columnIndex).name(),
-            column.type(),
-            column.nullable(),
-            column.children(),
-            column.modifier()));
+    if (column == null) {
+      newColumns.remove(columnIndex);
+    } else {
+      newColumns.set(
+          columnIndex,
+          new TableColumn(
+              fieldId,
+              oldColumns.get(columnIndex).name(),
+              column.type(),
+              column.nullable(),
+              column.children(),
+              column.modifier()));
+    }
   }
 
   public List<TableColumn> getNewColumns() {
@@ -59,11 +77,14 @@ public final class SinkColumnChange {
   }
 
   /**
-   * Returns the plan that gives the rows of the sink's query in the new columns. Returns empty if
-   * the state has values that were converted to the old type, or if the statement no longer gives
-   * the stored plan.
+   * Returns the plan that gives the rows of the sink's query in the new columns, and records a
+   * drop. Returns empty if no column remains, if the state has values that were converted to the
+   * old type, or if the statement no longer gives the stored plan.
    */
-  public Optional<StreamPlan> adaptPlan(StatementScope scope) {
+  public Optional<StreamPlan> adaptPlan() {
+    if (newColumns.size() < oldColumns.size()) {
+      return newColumns.isEmpty() ? Optional.empty() : Optional.of(dropColumn());
+    }
     TableColumn oldColumn = oldColumns.get(columnIndex);
     TableColumn newColumn = newColumns.get(columnIndex);
     if (oldColumn.type().equals(newColumn.type())
@@ -78,12 +99,57 @@ public final class SinkColumnChange {
         .findFirst();
   }
 
-  private Optional<StreamPlan> replanSink(StatementScope scope) {
-    return OutputReplanner.planSink(sink, oldColumns, scope)
+  private StreamPlan dropColumn() {
+    List<DroppedSinkColumns.Entry> entries = new ArrayList<>(droppedColumns);
+    entries.add(new DroppedSinkColumns.Entry(columnIndex, oldColumns.get(columnIndex)));
+    scope
+        .transaction()
+        .put(DroppedSinkColumns.KEYSPACE, sink.getId(), new DroppedSinkColumns(entries));
+    return mapFinalStages(
+        sink.spec().plan(),
+        stage -> stage.withTransform(omitColumn(stage.transform(), columnIndex)));
+  }
+
+  /** Where possible, the column is no longer computed, so that it rejects no event. */
+  private static PlanNode.Project omitColumn(PlanNode rows, int index) {
+    PlanNode.Project project =
+        rows instanceof PlanNode.Project own
+            ? own
+            : PlanNode.Project.ofColumns(rows, rows.getOutputColumns());
+    List<PlanNode.Assignment> assignments = new ArrayList<>(project.assignments());
+    assignments.remove(index);
+    return new PlanNode.Project(project.input(), assignments);
+  }
+
+  private Optional<StreamPlan> replanSink(StatementScope planningScope) {
+    return planSink(oldColumns, planningScope)
         .flatMap(before ->
-            OutputReplanner.planSink(sink, newColumns, scope)
-                .flatMap(after -> replaceFinalStages(before.stream(), after.stream()))
+            planSink(newColumns, planningScope)
+                .flatMap(after ->
+                    replaceFinalStages(
+                        omitDroppedColumns(before.stream()), omitDroppedColumns(after.stream())))
                 .or(() -> castResult(before.logical())));
+  }
+
+  /** Plans the statement for {@code columns} and the dropped ones, which it still names. */
+  private Optional<OutputReplanner.Plans> planSink(
+      List<TableColumn> columns, StatementScope planningScope) {
+    List<TableColumn> allColumns = new ArrayList<>(columns);
+    droppedColumns.reversed().forEach(entry -> allColumns.add(entry.index(), entry.column()));
+    return OutputReplanner.planSink(sink, allColumns, planningScope);
+  }
+
+  private StreamPlan omitDroppedColumns(StreamPlan plan) {
+    return mapFinalStages(
+        plan, stage -> stage.withTransform(omitDroppedColumns(stage.transform())));
+  }
+
+  private PlanNode omitDroppedColumns(PlanNode rows) {
+    PlanNode result = rows;
+    for (DroppedSinkColumns.Entry entry : droppedColumns) {
+      result = omitColumn(result, entry.index());
+    }
+    return result;
   }
 
   /** Requires that the new type changes nothing but what follows the state of the final stages. */
@@ -93,7 +159,7 @@ public final class SinkColumnChange {
         || !describeState(before).equals(describeState(after))) {
       return Optional.empty();
     }
-    return Optional.of(mapFinalStages(stage -> after.getStage(stage.id())));
+    return Optional.of(mapFinalStages(stored, stage -> after.getStage(stage.id())));
   }
 
   private static List<List<Object>> describeState(StreamPlan plan) {
@@ -119,8 +185,9 @@ public final class SinkColumnChange {
   private Optional<StreamPlan> castResult(LogicalPlan before) {
     DataType type = newColumns.get(columnIndex).type();
     boolean hasOldType =
-        before.root() instanceof PlanNode.Project(PlanNode.Project conversion, _)
-            && conversion.assignments().size() == oldColumns.size()
+        before.root() instanceof PlanNode.Project(PlanNode.Project allColumns, _)
+            && allColumns.assignments().size() == oldColumns.size() + droppedColumns.size()
+            && omitDroppedColumns(allColumns) instanceof PlanNode.Project conversion
             && conversion.assignments().get(columnIndex).expression() instanceof Column;
     if (!hasOldType || StoredNumerics.needsExactCopy(type)) {
       return Optional.empty();
@@ -136,7 +203,9 @@ public final class SinkColumnChange {
                 .orElseThrow();
     Column result = new Column(unusedId, newColumns.get(columnIndex).name(), type);
     return Optional.of(
-        mapFinalStages(stage -> stage.withTransform(castColumn(stage.transform(), result))));
+        mapFinalStages(
+            sink.spec().plan(),
+            stage -> stage.withTransform(castColumn(stage.transform(), result))));
   }
 
   private PlanNode castColumn(PlanNode rows, Column result) {
@@ -152,12 +221,11 @@ public final class SinkColumnChange {
             .toList());
   }
 
-  private StreamPlan mapFinalStages(UnaryOperator<StreamStage> mapper) {
-    StreamPlan stored = sink.spec().plan();
+  private static StreamPlan mapFinalStages(StreamPlan plan, UnaryOperator<StreamStage> mapper) {
     return new StreamPlan(
-        stored.stages().stream()
-            .map(stage -> stored.isFinal(stage) ? mapper.apply(stage) : stage)
+        plan.stages().stream()
+            .map(stage -> plan.isFinal(stage) ? mapper.apply(stage) : stage)
             .toList(),
-        stored.context());
+        plan.context());
   }
 }

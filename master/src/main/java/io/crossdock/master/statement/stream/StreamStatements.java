@@ -14,6 +14,7 @@ import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
+import io.crossdock.metastore.stream.DroppedSinkColumns;
 import io.crossdock.metastore.stream.ErasureRequest;
 import io.crossdock.metastore.stream.JobProgress;
 import io.crossdock.metastore.stream.Outbox;
@@ -346,6 +347,9 @@ final class StreamStatements {
     transaction.remove(StreamCatalog.HIGHEST_CLOCKS, output.getId());
     if (transaction.get(ErasureRequest.KEYSPACE, output.getId()).isPresent()) {
       transaction.remove(ErasureRequest.KEYSPACE, output.getId());
+    }
+    if (transaction.get(DroppedSinkColumns.KEYSPACE, output.getId()).isPresent()) {
+      transaction.remove(DroppedSinkColumns.KEYSPACE, output.getId());
     }
     transaction.remove(StreamCatalog.OUTPUTS, output.getId());
     StreamJobs.advanceEpoch(transaction, output.spec().jobId());
