@@ -8,6 +8,13 @@
 
 **Fix.** Where the names are hidden, a detected header needs a confirmation. With declared columns, `HeaderDetector` requires one of their names.
 In a write or under a column alias list, `DetectedHeaders` requires one that the statement or its target has. Otherwise the statement is 22P04.
-Cost: such a load of a file with only other names needs `header => true`. A query that reads no column, such as `count(*)`, still relies on the types.
+Cost: such a load of a file with only other names needs `header => true`.
 
-**Test.** `FileLoadTest.detectedHeaderWhoseNamesAreNeverSeenNeedsAnOption` and `nameInStatementOrTargetConfirmsDetectedHeader`.
+**Second fix.** The row was still dropped behind a view, in `count(*)`, `COPY TO`, a later branch of `UNION`, and where it became the column names. Views now take part in the check of their reader.
+Refusing every hidden header would have refused `count(*)` of each ordinary file, so `HeaderWording` grades a row that the types have accepted as names, data or undecided.
+Unlike the [earlier word lists](read-csv-dropped-first-row-of-text.md), it accepts no row that the types refuse, and it never confirms a write.
+Cost: a header with one typed column and unknown words in the style of its rows, such as `Lager,Bestand` above `Ulm,5`, needs `header => true` where its names are hidden.
+Limit: data whose bytes have the form of an ordinary header, such as `kiel,offen` above `Ulm,5`, cannot be told from `lager,bestand`.
+
+**Test.** `FileLoadTest.detectedHeaderWhoseNamesAreNeverSeenNeedsAnOption`, `nameInStatementOrTargetConfirmsDetectedHeader`,
+`firstRowThatResemblesDataNeedsAnOptionInEveryStatement`, `firstRowWithoutEvidenceIsTheHeaderOnlyWhereItsNamesAreSeen` and `ordinaryHeaderNeedsNoOption`.

@@ -62,7 +62,7 @@ final class HeaderDetector {
     return !values.isEmpty() && values.stream().noneMatch(AmbiguousColumns::isPlainText);
   }
 
-  private static boolean canBeName(String field) {
+  static boolean canBeName(String field) {
     return NAME_START.matcher(field).lookingAt()
         && !NULL_MARKER.matcher(field).matches()
         && !AmbiguousColumns.isFormattedNumber(field);

@@ -1,5 +1,6 @@
 package io.crossdock.formats;
 
+import io.crossdock.plan.HeaderEvidence;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.DateOrder;
 import io.crossdock.plan.TextFormat.Header;
@@ -32,6 +33,8 @@ public final class InputSampler {
 
   /** Not null while the header can be data in every sampled file. */
   private @Nullable QueryException headerFailure;
+
+  private @Nullable HeaderEvidence headerEvidence;
 
   /** {@code declaredColumns} is empty if the columns are to be inferred. */
   public InputSampler(TextFormat format, List<TableColumn> declaredColumns) {
@@ -88,13 +91,20 @@ public final class InputSampler {
   /** All files must have the same header, so the types of any one of them can confirm it. */
   private void examineHeader(TextInput input, FileLayout layout) {
     TextRecord header = layout.header();
-    if (format.header() == Header.AUTO && header != null && header.countValues() > 0) {
-      headerFailure =
-          (inferredTypes.isEmpty() || headerFailure != null)
-                  && !HeaderDetector.hasHeader(layout, List.of())
-              ? HeaderDetector.createError(input, header)
-              : null;
+    if (format.header() != Header.AUTO
+        || header == null
+        || header.countValues() == 0
+        || headerEvidence != null) {
+      return;
+    } else if (HeaderDetector.hasHeader(layout, List.of())) {
+      headerEvidence = HeaderWording.findEvidence(layout, header);
     }
+    headerFailure = headerEvidence == null ? HeaderDetector.createError(input, header) : null;
+  }
+
+  /** Returns null unless the inferred names are those of a detected header. */
+  public @Nullable HeaderEvidence findHeaderEvidence() {
+    return headerEvidence;
   }
 
   /** Call this after the last file. Throws 22P04 if the inferred names can be a row of data. */

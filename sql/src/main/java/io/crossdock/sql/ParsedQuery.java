@@ -8,8 +8,10 @@ import java.util.stream.Stream;
  * result. Validation modifies a syntax tree, so {@code SqlPlanner} builds a new one for each plan.
  *
  * @param isTableName true if {@code sql} is only the name of a relation, which the query reads
+ * @param hidesColumnNames true if the statement outputs the rows without their column names
  */
-public record ParsedQuery(String sql, boolean isTableName, List<Operation> operations) {
+public record ParsedQuery(
+    String sql, boolean isTableName, List<Operation> operations, boolean hidesColumnNames) {
   /** A step that the syntax tree has in addition to the text. */
   public sealed interface Operation {}
 
@@ -32,9 +34,20 @@ public record ParsedQuery(String sql, boolean isTableName, List<Operation> opera
     this(sql, false, List.of());
   }
 
+  public ParsedQuery(String sql, boolean isTableName, List<Operation> operations) {
+    this(sql, isTableName, operations, false);
+  }
+
+  public ParsedQuery hideColumnNames() {
+    return new ParsedQuery(sql, isTableName, operations, true);
+  }
+
   public ParsedQuery addOperation(Operation operation) {
     return new ParsedQuery(
-        sql, isTableName, Stream.concat(operations.stream(), Stream.of(operation)).toList());
+        sql,
+        isTableName,
+        Stream.concat(operations.stream(), Stream.of(operation)).toList(),
+        hidesColumnNames);
   }
 
   public ParsedQuery renameColumns(List<String> names) {

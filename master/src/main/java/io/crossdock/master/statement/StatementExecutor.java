@@ -230,10 +230,10 @@ public final class StatementExecutor {
               "COPY "
                   + CopyExport.exportRows(
                       copy,
-                      () ->
+                      query ->
                           executeQuery(
                               parsed.sql(),
-                              new Statement.Query(copy.query()),
+                              new Statement.Query(query),
                               parameters,
                               scope,
                               cancellation),

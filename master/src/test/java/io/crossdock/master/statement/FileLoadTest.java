@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement that reads files returns each of their values unchanged, or fails. */
 @Timeout(300)
@@ -83,6 +84,71 @@ final class FileLoadTest {
         .containsExactly("Ulm|5", "Ulm|5", "Ulm|5", "Ulm|5");
     assertThat(runSql(session, "SELECT count(*) FROM read_csv('%s')".formatted(file)))
         .containsExactly("1");
+  }
+
+  private static List<String> listStatementsThatHideNames(Path file) {
+    String source = "read_csv('%s')".formatted(file);
+    return List.of(
+        "SELECT count(*) FROM " + source,
+        "SELECT 1 WHERE EXISTS (SELECT * FROM %s)".formatted(source),
+        "SELECT NULL AS one, NULL AS two WHERE false UNION ALL SELECT * FROM " + source,
+        "COPY (SELECT * FROM %s) TO '%s.out' (FORMAT csv)".formatted(source, file));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Kiel,pending\nUlm,5\nJena,6\n",
+        "KIEL,TBD\nULM,5\n",
+        "Kiel,not set\nUlm,2026-03-15\n",
+        "Kiel,ausstehend\nUlm,5\n",
+        "Kiel,Offen\nUlm,5\nKiel,6\n",
+        "Status,Open\nCount,5\n",
+        "pending,Kiel\n5,Ulm\n"
+      })
+  void firstRowThatResemblesDataNeedsAnOptionInEveryStatement(String content) throws IOException {
+    Path file = writeFile(content);
+    listStatementsThatHideNames(file).forEach(sql -> assertRefused(sql, HEADER_ERROR));
+    for (String prefix : List.of("", "CREATE TABLE refused AS ", "CREATE VIEW refused AS ")) {
+      assertRefused(prefix + "SELECT * FROM read_csv('%s')".formatted(file), HEADER_ERROR);
+    }
+    assertThat(runSql(session, "SELECT * FROM read_csv('%s', header => true)".formatted(file)))
+        .hasSize((int) content.lines().count() - 1);
+  }
+
+  @Test
+  void firstRowWithoutEvidenceIsTheHeaderOnlyWhereItsNamesAreSeen() throws IOException {
+    Path file = writeFile("Kiel,Offen\nUlm,5\n");
+    String source = "read_csv('%s')".formatted(file);
+    listStatementsThatHideNames(file).forEach(sql -> assertRefused(sql, HEADER_ERROR));
+    runSql(session, "CREATE TABLE open_parcels (hub text, parcels text)");
+    runSql(session, "CREATE VIEW all_columns AS SELECT * FROM " + source);
+    runSql(session, "CREATE VIEW named_column AS SELECT offen AS total FROM " + source);
+    assertRefused("INSERT INTO open_parcels SELECT * FROM all_columns", HEADER_ERROR);
+    assertRefused("SELECT count(*) FROM all_columns", HEADER_ERROR);
+    assertRefused("COPY all_columns TO '%s.out'".formatted(file), HEADER_ERROR);
+    assertThat(runSql(session, "TABLE all_columns")).containsExactly("Ulm|5");
+    assertThat(runSql(session, "SELECT count(*) FROM named_column")).containsExactly("1");
+    runSql(session, "COPY all_columns TO '%s.out' (FORMAT csv, HEADER)".formatted(file));
+    runSql(session, "COPY all_columns TO '%s.out' (FORMAT parquet)".formatted(file));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hub,gates\nulm,5\n",
+        "Hub,Pending\nUlm,5\n",
+        "Fahrer,weightKg\nAnna,5\n",
+        "lager,bestand\nUlm,5\n",
+        "Lager,Bestand\nULM7,5\n",
+        "Soll,Haben\n4,5\n",
+        "a,b\n1,x\n"
+      })
+  void ordinaryHeaderNeedsNoOption(String content) throws IOException {
+    Path file = writeFile(content);
+    listStatementsThatHideNames(file).forEach(sql -> runSql(session, sql));
+    assertThat(Files.readString(Path.of(file + ".out")))
+        .isEqualTo(content.substring(content.indexOf('\n') + 1));
   }
 
   @Test

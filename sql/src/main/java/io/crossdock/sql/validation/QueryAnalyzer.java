@@ -37,7 +37,7 @@ public final class QueryAnalyzer {
 
   private final RelationResolver resolver;
   private final Map<String, ResolvedRelation> relations = new HashMap<>();
-  private final DetectedHeaders detectedHeaders = new DetectedHeaders();
+  private final DetectedHeaders detectedHeaders;
 
   private final Function<RelNode, DataType> typeDeriver;
   private final int viewDepth;
@@ -45,11 +45,15 @@ public final class QueryAnalyzer {
 
   /** {@code typeDeriver} returns the type of a query's only column, which {@code (row).*} needs. */
   public QueryAnalyzer(RelationResolver resolver, Function<RelNode, DataType> typeDeriver) {
-    this(resolver, typeDeriver, 0);
+    this(resolver, typeDeriver, 0, new DetectedHeaders());
   }
 
   private QueryAnalyzer(
-      RelationResolver resolver, Function<RelNode, DataType> typeDeriver, int viewDepth) {
+      RelationResolver resolver,
+      Function<RelNode, DataType> typeDeriver,
+      int viewDepth,
+      DetectedHeaders detectedHeaders) {
+    this.detectedHeaders = detectedHeaders;
     this.typeDeriver = typeDeriver;
     this.resolver = resolver;
     this.viewDepth = viewDepth;
@@ -57,17 +61,16 @@ public final class QueryAnalyzer {
 
   public AnalyzedQuery analyzeQuery(ParsedQuery parsed) {
     AnalyzedQuery query = analyzeTree(TextParser.parseQuery(parsed));
-    // The definition of a view was checked when it was created.
-    if (viewDepth == 0) {
-      detectedHeaders.checkNames(() -> TextParser.parseQuery(parsed), query.columnNames(), false);
-    }
+    detectedHeaders.checkQuery(
+        () -> TextParser.parseQuery(parsed),
+        parsed.hidesColumnNames() ? List.of() : query.columnNames());
     return query;
   }
 
   /** Analyzes the query of an INSERT into the columns {@code targetNames}. */
   public AnalyzedQuery analyzeInsert(ParsedQuery parsed, List<String> targetNames) {
     AnalyzedQuery query = analyzeTree(TextParser.parseQuery(parsed));
-    detectedHeaders.checkNames(() -> TextParser.parseQuery(parsed), targetNames, true);
+    detectedHeaders.checkWrite(() -> TextParser.parseQuery(parsed), targetNames);
     return query;
   }
 
@@ -75,10 +78,9 @@ public final class QueryAnalyzer {
   public AnalyzedRowChange analyzeRowChange(String sql, QualifiedName target) {
     RowChange change = TextParser.parseRowChange(sql);
     RelNode root = analyzeTree(change.createScopeQuery(target)).root();
-    detectedHeaders.checkNames(
+    detectedHeaders.checkWrite(
         () -> TextParser.parseRowChange(sql).createScopeQuery(target),
-        resolveRelation(new TableReference.Named(target).toIdentifier().getSimple()).columnNames(),
-        true);
+        resolveRelation(new TableReference.Named(target).toIdentifier().getSimple()).columnNames());
     return new AnalyzedRowChange(change, root);
   }
 
@@ -160,7 +162,7 @@ public final class QueryAnalyzer {
                     Map<String, String> options) ->
                 resolver.resolveFiles(functionName, pattern, options);
           };
-      detectedHeaders.addRelation(reference, relation);
+      detectedHeaders.addRelation(relation);
       resolved =
           switch (relation) {
             case Relation.Scan scan ->
@@ -183,8 +185,13 @@ public final class QueryAnalyzer {
           "view \"%s\" is recursive or nested more than %d levels deep"
               .formatted(identifier.replace('\0', '.'), MAX_VIEW_DEPTH));
     }
+    // The operations select each column by name, which confirms no header.
+    detectedHeaders.addView(() ->
+        TextParser.parseQuery(
+            new ParsedQuery(view.query().sql(), view.query().isTableName(), List.of())));
     AnalyzedQuery query =
-        new QueryAnalyzer(view.resolver(), typeDeriver, viewDepth + 1).analyzeQuery(view.query());
+        new QueryAnalyzer(view.resolver(), typeDeriver, viewDepth + 1, detectedHeaders)
+            .analyzeTree(TextParser.parseQuery(view.query()));
     return new ResolvedRelation(view, query.columnNames(), query);
   }
 

@@ -18,6 +18,7 @@ import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metastore.warehouse.ExportUpload;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.Statement;
 import io.crossdock.storage.BlobWriter;
 import io.crossdock.vector.RowBatch;
@@ -27,6 +28,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
 
@@ -86,7 +88,7 @@ public final class CopyExport {
   /** Returns the number of rows. A file appears only once it is complete. */
   public static long exportRows(
       Statement.CopyTo copy,
-      Supplier<StatementResult> query,
+      Function<ParsedQuery, StatementResult> queryExecutor,
       Supplier<CopyChannel> client,
       StatementScope scope) {
     boolean isBinary = CopyStatements.hasFormat("binary", copy.options(), copy.path() == null);
@@ -95,7 +97,9 @@ public final class CopyExport {
         CopyStatements.parseFormat(isBinary || isParquet ? Map.of() : copy.options());
     RowFormatter formatter = new RowFormatter(format, scope.settings().getTimeZone());
     boolean hasHeader = format.header() != TextFormat.Header.FALSE;
-    try (StatementResult result = query.get()) {
+    try (StatementResult result =
+        queryExecutor.apply(
+            hasHeader || isParquet ? copy.query() : copy.query().hideColumnNames())) {
       if (isBinary) {
         return client.get().sendBinaryRows(result, scope.settings().getTimeZone());
       } else if (copy.path() == null) {

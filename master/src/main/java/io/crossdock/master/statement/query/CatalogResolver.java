@@ -406,14 +406,10 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
     markHiddenScanUnless(access -> access.canActAs(null));
     hasUnversionedInput = true;
     if (!functionName.equals("read_parquet")) {
-      ScanSource.TextFiles files =
-          resolveTextFiles(
-              functionName.equals("read_csv") ? TextFormat.Kind.CSV : TextFormat.Kind.JSON,
-              pattern,
-              options);
-      return new Scan(
-          files,
-          Stream.concat(files.columns().stream(), files.partitionColumns().stream()).toList());
+      return resolveTextFiles(
+          functionName.equals("read_csv") ? TextFormat.Kind.CSV : TextFormat.Kind.JSON,
+          pattern,
+          options);
     } else if (!options.isEmpty()) {
       throw QueryException.createUnsupported("options of read_parquet");
     }
@@ -422,11 +418,9 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
         scope.fileListings().openParquetFiles(pattern).getColumns());
   }
 
-  private ScanSource.TextFiles resolveTextFiles(
-      TextFormat.Kind kind, String pattern, Map<String, String> options) {
+  private Scan resolveTextFiles(TextFormat.Kind kind, String pattern, Map<String, String> options) {
     try {
-      ScanSource.TextFiles files = TextFilePlanner.resolveFiles(kind, pattern, options, scope);
-      return hasOtherPrivileges() ? files.withRedactedErrors() : files;
+      return TextFilePlanner.resolveFiles(kind, pattern, options, hasOtherPrivileges(), scope);
     } catch (QueryException e) {
       throw hasOtherPrivileges() ? e.redactMessage() : e;
     }

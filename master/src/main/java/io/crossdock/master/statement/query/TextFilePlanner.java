@@ -9,6 +9,7 @@ import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.Relation;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.FeatureFlag;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The columns, statistics and splits of CSV, COPY text and JSON files. Every method blocks. */
 public final class TextFilePlanner {
@@ -30,8 +32,12 @@ public final class TextFilePlanner {
   private TextFilePlanner() {}
 
   /** Resolves {@code read_csv} or {@code read_json}. */
-  static ScanSource.TextFiles resolveFiles(
-      TextFormat.Kind kind, String pattern, Map<String, String> arguments, StatementScope scope) {
+  static Relation.Scan resolveFiles(
+      TextFormat.Kind kind,
+      String pattern,
+      Map<String, String> arguments,
+      boolean redactsErrors,
+      StatementScope scope) {
     Map<String, String> options = new HashMap<>(arguments);
     String columnList = options.remove("columns");
     TextFormat format = TextFormat.parseOptions(options, kind, false);
@@ -50,12 +56,17 @@ public final class TextFilePlanner {
           "%s, line 1: found no column, because the input is empty or has invalid quoting; set the option columns"
               .formatted(pattern));
     }
-    return new ScanSource.TextFiles(
-        pattern,
-        sampler.getFormat(),
-        columns,
-        false,
-        PartitionDirectories.inferColumns(pattern, files, columns));
+    ScanSource.TextFiles source =
+        new ScanSource.TextFiles(
+            pattern,
+            sampler.getFormat(),
+            columns,
+            false,
+            PartitionDirectories.inferColumns(pattern, files, columns));
+    return new Relation.Scan(
+        redactsErrors ? source.withRedactedErrors() : source,
+        Stream.concat(columns.stream(), source.partitionColumns().stream()).toList(),
+        sampler.findHeaderEvidence());
   }
 
   /** Returns the format with which COPY reads all files of {@code pattern} alike. */
