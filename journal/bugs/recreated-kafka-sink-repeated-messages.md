@@ -7,6 +7,6 @@
 **Cause.** The drop of a Kafka sink recorded nothing, and its creation had no check.
 
 **Fix.** A topic is a `SinkTarget` like a table, so `startup_mode = 'resume'`, `allow_duplicates` and the 55000 apply. A topic that never had a record
-counts as empty. Topics are compared by name. The record is written from cluster version 5 on.
+counts as empty. The record is written from cluster version 5 on.
 
 **Test.** `KafkaSinkLifecycleTest.continuesADroppedSinkWithoutRepeatingMessages` and `sinkOfTablesNeedsANewTopicAfterItsDrop`.

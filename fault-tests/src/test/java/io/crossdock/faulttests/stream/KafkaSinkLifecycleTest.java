@@ -153,6 +153,71 @@ class KafkaSinkLifecycleTest {
     fixture.assertRefused(createSink, "55000");
   }
 
+  @Test
+  void droppedSinkOfTablesBlocksOnlySinksOfItsRows() throws Exception {
+    SinkTopic topic = new SinkTopic(fixture, "ledger", 1);
+    String[] options = {"envelope = 'upsert'", "key = 'v'"};
+    fixture.executeSql(
+        "CREATE TABLE orders AS SELECT 1 AS v UNION ALL SELECT 3",
+        "CREATE TABLE refunds AS SELECT 2 AS v");
+    int messageCount = 0;
+    for (String rows : List.of("orders WHERE v < 3", "refunds", "orders WHERE v >= 3")) {
+      fixture.executeSql(topic.formatCreateSink("SELECT v FROM " + rows, options));
+      int expectedCount = ++messageCount;
+      TestCluster.waitUntil(
+          rows + " is published", () -> topic.readMessages().size() == expectedCount);
+      fixture.executeSql("DROP SINK ledger");
+    }
+    fixture.executeSql(
+        "ALTER TABLE refunds RENAME TO credits",
+        "CREATE MATERIALIZED VIEW credit_view AS TABLE credits");
+    for (String rows : List.of("orders WHERE v = 1", "credits", "credit_view")) {
+      fixture.assertRefused(topic.formatCreateSink("SELECT v FROM " + rows, options), "55000");
+    }
+  }
+
+  @Test
+  void droppedSinkDoesNotBlockADisjointFilter() throws Exception {
+    fixture.createSource("weights", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "classes", 1);
+    fixture.sendValues("weights", 1, 9);
+    fixture.executeSql(topic.formatCreateSink("SELECT v FROM weights WHERE v < 5"));
+    assertThat(topic.readMessages()).hasSize(1);
+    fixture.executeSql(
+        "DROP SINK classes", topic.formatCreateSink("SELECT v FROM weights WHERE v >= 5"));
+    assertThat(topic.readMessages()).containsExactly("null {'v':1}", "null {'v':9}");
+    fixture.executeSql("DROP SINK classes");
+    fixture.assertRefused(topic.formatCreateSink("SELECT v FROM weights WHERE v = 1"), "55000");
+  }
+
+  @Test
+  void eachSinkOfATopicResumesAtItsOwnOffsets() throws Exception {
+    fixture.createSource("signals", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "plus", 1);
+    String createPlus = topic.formatCreateSink("SELECT v FROM signals", RESUME);
+    String createMinus =
+        topic
+            .formatCreateSink("SELECT -v AS v FROM signals", RESUME)
+            .replace("SINK plus", "SINK minus");
+    fixture.executeSql(
+        createPlus.replace(", " + RESUME, ""), createMinus.replace(", " + RESUME, ""));
+    fixture.sendValues("signals", 1);
+    fixture.waitUntilCommitted("plus", "minus");
+    fixture.executeSql("DROP SINK plus", createPlus);
+    fixture.assertRefused(createPlus.replace("SINK plus", "SINK second_plus"), "55000");
+
+    // The range of a resumed sink starts at the end of the other sink's range.
+    fixture.executeSql("DROP SINK minus");
+    fixture.sendValues("signals", 2);
+    fixture.waitUntilCommitted("plus");
+    fixture.executeSql("DROP SINK plus", createMinus, createPlus);
+    fixture.waitUntilCommitted("minus");
+    fixture.executeSql("DROP SINK minus");
+    assertThat(topic.readMessages())
+        .containsExactlyInAnyOrder(
+            "null {'v':1}", "null {'v':-1}", "null {'v':2}", "null {'v':-2}");
+  }
+
   private static void recreateTopic(String topic) throws Exception {
     fixture.getAdmin().deleteTopics(List.of(topic)).all().get();
     TestCluster.waitUntil(

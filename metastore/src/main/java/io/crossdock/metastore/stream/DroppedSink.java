@@ -1,9 +1,11 @@
 package io.crossdock.metastore.stream;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.LinkedHashMap;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param filter see {@link SinkFilters#computeFingerprint}
  * @param isReplaced true if the sink continued in the same table with another filter
  * @param isSuperseded true if a sink with another name and filter started at {@code offsets},
- *     advanced and was dropped
+ *     advanced and was dropped; for a Kafka sink, true if any sink has resumed it
  * @param emptyGeneration the generation of the table that was seen empty after the drop, if any
  * @param otherTableNames the table's names before and after {@code tableName}; since version 5
  * @param details null before version 5
@@ -49,6 +51,9 @@ public record DroppedSink(
    * @param sourceId empty if the sink read only tables
    * @param isResumable whether the target has the rows of all events before the offsets
    * @param condition see {@link SinkFilter}
+   * @param tableIdsByName the tables that a sink without sources read, also through views; empty if
+   *     they are unknown
+   * @param kafkaClusterId see {@link TopicTarget#findClusterId}
    */
   public record Details(
       String outputId,
@@ -56,7 +61,14 @@ public record DroppedSink(
       String sourceId,
       String sourceName,
       boolean isResumable,
-      Expression condition) {}
+      Expression condition,
+      Map<String, String> tableIdsByName,
+      @Nullable String kafkaClusterId) {
+    public Details {
+      // A stored record can lack this component.
+      tableIdsByName = requireNonNullElse(tableIdsByName, Map.of());
+    }
+  }
 
   public DroppedSink {
     // A stored record can lack these components. It then overlaps every filter.
@@ -73,8 +85,31 @@ public record DroppedSink(
     return tableId.equals(tableName);
   }
 
-  public boolean lacksSource() {
+  private boolean lacksSource() {
     return details != null && details.sourceId().isEmpty();
+  }
+
+  /**
+   * Returns whether this sink read only tables, of which a sink of {@code tableIdsByName} can
+   * publish the same rows. Sinks that share a joined table, but each have another one too, are
+   * unrelated.
+   */
+  public boolean hasRowsOfTables(Map<String, String> tableIdsByName) {
+    return lacksSource()
+        && (containsTables(requireNonNull(details).tableIdsByName(), tableIdsByName)
+            || containsTables(tableIdsByName, details.tableIdsByName()));
+  }
+
+  private static boolean containsTables(Map<String, String> tables, Map<String, String> subset) {
+    return subset.entrySet().stream()
+        .allMatch(
+            table -> tables.containsKey(table.getKey()) || tables.containsValue(table.getValue()));
+  }
+
+  /** An unknown id matches every cluster. */
+  public boolean matchesKafkaCluster(@Nullable String clusterId) {
+    String ownId = details == null ? null : details.kafkaClusterId();
+    return ownId == null || clusterId == null || ownId.equals(clusterId);
   }
 
   public boolean isResumable() {
@@ -159,6 +194,19 @@ public record DroppedSink(
     }
     boolean hasSameName = sinkName.equals(earlier.sinkName);
     boolean isReplay = hasSameName && SinkFilters.canOverlap(filter, earlier.filter);
+    if (isOfKafkaSink()) {
+      // Several sinks can share a topic and its offsets, so only a resumption relates two of them.
+      Details own = requireNonNull(details);
+      return lacksSource()
+          ? (filter.equals(earlier.filter)
+              && earlier.details != null
+              && own.tableIdsByName().equals(earlier.details.tableIdsByName())
+              && earlier.matchesKafkaCluster(own.kafkaClusterId()))
+          : ((isReplay && earlier.matchesKafkaCluster(own.kafkaClusterId()))
+              || (earlier.isSuperseded
+                  && startsAtEndOf(earlier)
+                  && (hasSameName || filter.equals(earlier.filter))));
+    }
     if (isReplaced) {
       return isReplay && earlier.offsets.isPast(offsets);
     }
@@ -213,7 +261,7 @@ public record DroppedSink(
     } else if (!allowsDuplicates) {
       throw new QueryException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "startup_mode 'resume' is ambiguous, because another dropped sink has continued sink \"%s\"; use that sink's name to start at its offsets, or WITH (%s = true) to start at the earlier ones"
+          "startup_mode 'resume' is ambiguous, because another sink has continued sink \"%s\"; after its drop, use its name to start at its offsets, or WITH (%s = true) to start at the earlier ones"
               .formatted(candidates.getFirst().sinkName, StreamOptions.ALLOW_DUPLICATES));
     }
     DroppedSink predecessor = candidates.getFirst();

@@ -4,7 +4,10 @@ import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Kafka topic of a sink. The sink's plan appends rows of {@link #listColumns} to files, which a
@@ -25,6 +28,9 @@ public record TopicTarget(
   /** Starts the error of a sink whose progress record contradicts the log. */
   public static final String PROGRESS_ERROR = "the progress record is not that of the sink";
 
+  /** An internal option of {@code connection}. */
+  private static final String CLUSTER_ID = "kafka_cluster_id";
+
   private static final List<TableColumn> COLUMNS =
       List.of(
           new TableColumn(1, "key", DataType.TEXT, true, List.of()),
@@ -38,6 +44,17 @@ public record TopicTarget(
   public TopicTarget withConnection(SourceDefinition newConnection) {
     return new TopicTarget(
         newConnection, progressTopic, transactionalId, isWeighted, maxMessageBytes);
+  }
+
+  /** Returns the id of the Kafka cluster at the sink's creation; null for an earlier release. */
+  public @Nullable String findClusterId() {
+    return connection.options().get(CLUSTER_ID);
+  }
+
+  public TopicTarget withClusterId(String clusterId) {
+    Map<String, String> options = new TreeMap<>(connection.options());
+    options.put(CLUSTER_ID, clusterId);
+    return withConnection(connection.withOptions(options));
   }
 
   /** Returns a target for which Kafka has no progress record. */

@@ -1,6 +1,7 @@
 package io.crossdock.streaming.offset;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.crossdock.kafka.KafkaClients;
 import io.crossdock.kafka.LeaderClient;
@@ -32,6 +33,7 @@ import java.util.concurrent.Executors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -88,6 +90,19 @@ public final class TopicInspector {
   public static boolean isTopicUnavailable(QueryException error) {
     return error.getSqlState() == SqlState.UNDEFINED_OBJECT
         || error.getSqlState() == SqlState.IO_ERROR;
+  }
+
+  public String readClusterId(SourceDefinition source, Duration timeout) {
+    return callAdmin(
+        source,
+        (admin, _) ->
+            requireNonNullElse(
+                admin
+                    .describeCluster(
+                        new DescribeClusterOptions().timeoutMs((int) timeout.toMillis()))
+                    .clusterId()
+                    .get(),
+                ""));
   }
 
   String readTopicId(SourceDefinition source, Duration timeout) {

@@ -16,6 +16,7 @@ import io.crossdock.metastore.stream.StreamOptions;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.ViewCursor;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.Statement;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Stores the ranges of events that a sink leaves in its target. */
@@ -49,6 +51,23 @@ final class DroppedSinkRecorder {
     return input.outputId().equals(sink.getId())
         ? StreamCatalog.getOffsets(view, input)
         : requireNonNull(ViewCursor.findOffsets(view, sink).get(input.sourceId()));
+  }
+
+  /**
+   * Returns the ids, by name, of the tables that {@code plan} scans. It has the tables of each view
+   * whose changes the plan reads instead of that view.
+   */
+  static Map<String, String> listBaseTables(
+      MetadataView view, StreamPlan plan, Map<String, String> joinedTableIds) {
+    List<StreamOutput> ancestors =
+        plan.listViewIds().stream()
+            .map(viewId -> view.get(StreamCatalog.OUTPUTS, viewId).orElseThrow())
+            .flatMap(parent -> StreamCatalog.listWithAncestors(view, parent).stream())
+            .toList();
+    Map<String, String> tableIdsByName = new TreeMap<>(joinedTableIds);
+    ancestors.forEach(ancestor -> tableIdsByName.putAll(ancestor.joinedTableIds()));
+    tableIdsByName.values().removeAll(ancestors.stream().map(StreamOutput::tableId).toList());
+    return tableIdsByName;
   }
 
   static boolean allowsDuplicates(StreamOutput sink) {
@@ -82,6 +101,17 @@ final class DroppedSinkRecorder {
     recordRanges(sink, true, sink.spec().plan().readsOnlyEvents());
   }
 
+  /** Records that a new Kafka sink continues {@code predecessors}. */
+  void recordResumption(List<DroppedSink> predecessors) {
+    transaction
+        .list(StreamCatalog.DROPPED_SINKS)
+        .forEach((key, dropped) -> {
+          if (predecessors.contains(dropped)) {
+            transaction.put(StreamCatalog.DROPPED_SINKS, key, dropped.markSuperseded());
+          }
+        });
+  }
+
   private void recordRanges(StreamOutput sink, boolean isReplaced, boolean isResumable) {
     List<String> names = listTargetNames(sink);
     if (names.isEmpty()) {
@@ -96,6 +126,7 @@ final class DroppedSinkRecorder {
         inputs.isEmpty()
             ? List.of(new InputRange("", "", SourceOffsets.UNRESOLVED, SourceOffsets.UNRESOLVED))
             : inputs.stream().map(input -> readInputRange(sink, input)).toList();
+    TopicTarget topic = sink.spec().topic();
     Map<String, DroppedSink> ranges = new LinkedHashMap<>();
     for (InputRange input : inputRanges) {
       DroppedSink.Details details =
@@ -105,7 +136,11 @@ final class DroppedSinkRecorder {
               input.sourceId(),
               input.sourceName(),
               isResumable,
-              requireNonNull(filter.condition()));
+              requireNonNull(filter.condition()),
+              inputs.isEmpty()
+                  ? listBaseTables(transaction, sink.spec().plan(), sink.joinedTableIds())
+                  : Map.of(),
+              topic == null ? null : topic.findClusterId());
       ranges.put(
           ranges.isEmpty() ? key : key + "/" + ranges.size(),
           new DroppedSink(
@@ -166,7 +201,9 @@ final class DroppedSinkRecorder {
 
   /** If several sinks ended where {@code range} starts, the one that it continued is unknown. */
   private void markPredecessor(DroppedSink range) {
-    if (range.isReplaced() || !range.offsets().isPast(range.startOffsets())) {
+    if (range.isReplaced()
+        || range.isOfKafkaSink()
+        || !range.offsets().isPast(range.startOffsets())) {
       return;
     }
     List<Map.Entry<String, DroppedSink>> predecessors =

@@ -2,6 +2,7 @@ package io.crossdock.master.statement.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.master.statement.query.ReadListener;
 import io.crossdock.master.statement.query.StatementContext;
@@ -184,9 +185,8 @@ final class OutputCreator {
     if (planner.isUpsert() && !isOrdered && !planner.hasUniqueKeys(query)) {
       plan = planStream(planner.requireUniqueKeys(messages), target);
     }
-    TopicTarget topic = planner.createTarget(plan);
+    TopicTarget topic = staged.prepareSink(planner.createTarget(plan));
     String outputId = staged.getNewObjectId();
-    staged.prepareSink(topic);
     Relation errorTable =
         startSink(outputId, name, plan, new SinkTarget.Topic(topic), statement.options());
     StreamOutput sink =
@@ -209,7 +209,14 @@ final class OutputCreator {
       SinkTarget target,
       Map<String, String> options) {
     List<DroppedSink> predecessors =
-        history.startSink(outputId, name.name(), plan, listInputs(outputId, plan), target, options);
+        history.startSink(
+            outputId,
+            name.name(),
+            plan,
+            listInputs(outputId, plan),
+            Maps.transformValues(listJoinedTables(plan), Relation::id),
+            target,
+            options);
     DroppedErrorTables errorTables = new DroppedErrorTables(master.tableStore(), transaction);
     return errorTables
         .findTable(predecessors, requireNonNull(name.schema()), ownerName)

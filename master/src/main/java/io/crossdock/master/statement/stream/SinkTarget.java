@@ -4,6 +4,7 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.stream.DroppedSink;
 import io.crossdock.metastore.stream.SinkTargets;
 import io.crossdock.plan.stream.TopicTarget;
+import org.jspecify.annotations.Nullable;
 
 /** The table or the topic into which a sink writes. */
 sealed interface SinkTarget {
@@ -17,6 +18,11 @@ sealed interface SinkTarget {
 
   /** Returns the step after which a sink can write all events into the target again. */
   String describeReset();
+
+  /** Returns null for a table, or if the id is unknown. */
+  default @Nullable String findKafkaClusterId() {
+    return this instanceof Topic(TopicTarget topic) ? topic.findClusterId() : null;
+  }
 
   default boolean hasRange(DroppedSink dropped) {
     return dropped.hasTarget(getId(), getName());

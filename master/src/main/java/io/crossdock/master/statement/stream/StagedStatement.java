@@ -47,7 +47,7 @@ public final class StagedStatement {
   private final Map<SourceDefinition, SourceOffsets> startOffsets = new HashMap<>();
   private final Map<SourceOffsets, SourceOffsets> offsetsAfterSkip = new HashMap<>();
   private @Nullable Map<String, String> startupOptions;
-  private boolean hasPreparedSink;
+  private @Nullable String sinkClusterId;
   private @Nullable Boolean isUnusedTopic;
 
   public StagedStatement(MasterContext master, TopicInspector topics, CopiedTables copiedTables) {
@@ -132,12 +132,13 @@ public final class StagedStatement {
         offsets, _ -> StartupOffsets.skipMissingOffsets(source, offsets, topics));
   }
 
-  /** See {@link TopicInspector#prepareSink}. */
-  void prepareSink(TopicTarget target) {
-    if (!hasPreparedSink) {
+  /** Returns {@code target} with its cluster id. See {@link TopicInspector#prepareSink}. */
+  TopicTarget prepareSink(TopicTarget target) {
+    if (sinkClusterId == null) {
       topics.prepareSink(target, Duration.ofSeconds(10));
-      hasPreparedSink = true;
+      sinkClusterId = topics.readClusterId(target.connection(), Duration.ofSeconds(10));
     }
+    return target.withClusterId(sinkClusterId);
   }
 
   /** Returns true if no record was ever written to the topic. */

@@ -114,14 +114,21 @@ final class StartOffsetValidator {
       String name,
       StreamPlan plan,
       List<SourceInput> inputs,
+      Map<String, String> joinedTableIds,
       SinkTarget target,
       Map<String, String> options) {
     Writer writer = new Writer(outputId, plan, SinkFilter.ofPlan(plan), inputs, target);
     if (StreamOptions.isResumed(options)) {
       requireStateless(plan, "startup_mode 'resume'");
-      return inputs.stream()
-          .map(input -> resumeInput(writer, name, input, StreamOptions.allowsDuplicates(options)))
-          .toList();
+      List<DroppedSink> predecessors =
+          inputs.stream()
+              .map(input ->
+                  resumeInput(writer, name, input, StreamOptions.allowsDuplicates(options)))
+              .toList();
+      if (target instanceof SinkTarget.Topic) {
+        new DroppedSinkRecorder(transaction).recordResumption(predecessors);
+      }
+      return predecessors;
     }
     startOutput(inputs);
     if (!listDroppedSinks(writer).isEmpty() && isEmpty(target)) {
@@ -133,14 +140,16 @@ final class StartOffsetValidator {
               .map(viewId -> transaction.get(StreamCatalog.OUTPUTS, viewId).orElseThrow())
               .flatMap(view -> StreamCatalog.listAllInputs(transaction, view).stream());
       List<SourceInput> allInputs = Stream.concat(inputs.stream(), viewInputs).toList();
-      for (DroppedSink dropped : listDroppedSinks(writer)) {
-        if (allInputs.isEmpty() && dropped.lacksSource()) {
+      for (DroppedSink dropped : listRepeatableRanges(writer)) {
+        if (allInputs.isEmpty()
+            && dropped.hasRowsOfTables(
+                DroppedSinkRecorder.listBaseTables(transaction, plan, joinedTableIds))) {
           throw createDuplicateError(target, dropped.sinkName(), target.describeReset());
         }
       }
       for (SourceInput input : allInputs) {
         SourceOffsets start = StreamCatalog.getStartOffsets(transaction, input);
-        checkDroppedSinks(listDroppedSinks(writer).stream(), start, writer);
+        checkDroppedSinks(listRepeatableRanges(writer).stream(), start, writer);
         // Several sinks can publish different messages about one event to a topic.
         if (target instanceof SinkTarget.Table) {
           checkOtherSinks(listOverlappingSinks(writer).stream(), _ -> true, input, start, target);
@@ -171,9 +180,14 @@ final class StartOffsetValidator {
                     ? dropped.sinkName().equals(name)
                     : topicId.equals(dropped.offsets().topicId()))
             .toList();
+    // A sink can move to another Kafka cluster, such as one that mirrors its topic.
+    List<DroppedSink> sinksOfCluster =
+        droppedSinks.stream()
+            .filter(dropped -> dropped.matchesKafkaCluster(target.findKafkaClusterId()))
+            .toList();
     DroppedSink predecessor =
         DroppedSink.findPredecessor(
-            droppedSinks,
+            sinksOfCluster.isEmpty() ? droppedSinks : sinksOfCluster,
             name,
             writer.filter().fingerprint(),
             allowsDuplicates,
@@ -183,7 +197,8 @@ final class StartOffsetValidator {
         .map(DroppedSink::tableId)
         .filter(tableId -> !tableId.equals(target.getId()))
         .forEach(staged.getCopiedTables()::requireCurrentCopy);
-    if (!allowsDuplicates) {
+    // The other sinks of a topic publish their own messages. A resumed one is superseded.
+    if (!allowsDuplicates && target instanceof SinkTarget.Table) {
       if (predecessor.details() == null
           && writer.inputs().stream().map(this::readTopicId).filter(topicId::equals).count() > 1) {
         throw new QueryException(
@@ -303,6 +318,16 @@ final class StartOffsetValidator {
         .toList();
   }
 
+  /** Returns the ranges whose rows a new {@code writer} repeats if it reads their events. */
+  private List<DroppedSink> listRepeatableRanges(Writer writer) {
+    return listDroppedSinks(writer).stream()
+        .filter(dropped ->
+            !dropped.isOfKafkaSink()
+                || (writer.canOverlap(dropped)
+                    && dropped.matchesKafkaCluster(writer.target().findKafkaClusterId())))
+        .toList();
+  }
+
   /** Of a dropped sink that also read {@code input}, omits the ranges of the other inputs. */
   private List<DroppedSink> listDroppedSinks(Writer writer, SourceInput input) {
     List<DroppedSink> ranges = listDroppedSinks(writer);
@@ -323,7 +348,8 @@ final class StartOffsetValidator {
     transaction
         .list(StreamCatalog.DROPPED_SINKS)
         .forEach((id, dropped) -> {
-          if (target.hasRange(dropped)) {
+          if (target.hasRange(dropped)
+              && dropped.matchesKafkaCluster(target.findKafkaClusterId())) {
             transaction.put(
                 StreamCatalog.DROPPED_SINKS,
                 id,
@@ -351,9 +377,8 @@ final class StartOffsetValidator {
 
   /** A table that has taken the name of a stopped sink's table may be a copy of it. */
   private boolean hasRowsIn(StreamOutput other, SinkTarget target) {
-    TopicTarget topic = other.spec().topic();
-    if (topic != null) {
-      return SinkTargets.describeTopic(topic).equals(target.getId());
+    if (other.spec().topic() != null) {
+      return false;
     }
     return other.tableId().equals(target.getId())
         || (!other.isRunning()
