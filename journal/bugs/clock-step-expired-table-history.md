@@ -6,6 +6,6 @@
 
 **Cause.** The periodic expiry and each commit counted the retention back from the wall clock.
 
-**Fix.** They count from `TableStore.getRetentionTime`, which is at most a minute after the confirmed time of schedules. So do the expiries of the history, the audit log and staged files; only the periodic expiry of tables was run under a real step. Versions are still dated by the wall clock: a steady clock would date them wrongly for 5 minutes after each true correction. So a commit during a step back still ends the replaced snapshot in the past, which the README lists. Cost: after a correction forward, files expire 5 minutes later.
+**Fix.** They count from `TableStore.getRetentionTime`, which is at most a minute after the confirmed time of schedules. So do the expiries of the history, the audit log and staged files; only the periodic expiry of tables was run under a real step. A step back [has its own fix](slow-clock-rewrote-table-history.md). Cost: after a correction forward, files expire 5 minutes later.
 
 **Test.** `RetentionClockTest`, which needs the new parameter and so could not run before the fix.

@@ -41,11 +41,10 @@ Crossdock's writer adds a checksum to each page, footer, page index, Bloom filte
 other writers and earlier releases. If such a file is damaged and still valid, no reader can tell it from a file with other values. A check of its statistics would have to read
 every row that they skip. Neither sentence excuses a wrong answer from an intact, valid file.
 
-## Snapshots have the time of their last write
+## Snapshots have the time at which their commit starts
 
-A snapshot's time precedes its commit by the rest of its transaction. `FOR TIMESTAMP AS OF` a time in that interval returns the transaction's rows, although a query at that
-time did not see them. The result is always a whole committed version, and [the intervals have no gap](../bugs/time-travel-showed-middle-of-transaction.md). The time is part of the
-table's metadata file, which must exist before the commit that refers to it, so it cannot be that of the commit. `FOR VERSION AS OF` selects a version without a clock.
+The time is part of the table's metadata file, which must exist before the log entry that refers to it. So it precedes the visibility of the rows by one write of that file and one log entry.
+It used to be [that of the transaction's last write](../bugs/time-travel-showed-uncommitted-rows.md). `FOR VERSION AS OF` selects a version without a clock.
 
 ## now() was "the start time of the job"
 

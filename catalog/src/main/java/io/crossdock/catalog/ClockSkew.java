@@ -1,5 +1,10 @@
 package io.crossdock.catalog;
 
+import com.google.common.collect.ImmutableList;
+import org.jspecify.annotations.Nullable;
+import org.apache.iceberg.Snapshot;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
@@ -8,10 +13,13 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.util.JsonUtil;
 
-/** Lets a version follow one whose writer's clock was ahead of this process's. */
+/** Corrects the timestamps of table metadata, which Iceberg takes from the wall clock. */
 final class ClockSkew {
   /** Iceberg refuses a version that is dated more than a minute before an entry of its logs. */
   private static final Duration TOLERANCE = Duration.ofSeconds(30);
+
+  private static final String TIMESTAMP_FIELD = "timestamp-ms";
+  private static final String LAST_UPDATE_FIELD = "last-updated-ms";
 
   private ClockSkew() {}
 
@@ -35,18 +43,67 @@ final class ClockSkew {
             .allMatch(entry -> entry.timestampMillis() <= limitMillis)) {
       return metadata;
     }
-    // Iceberg's builder has no setter for a timestamp.
+    return editJson(
+        metadata, json -> editLogTimestamps(json, millis -> Math.min(millis, nowMillis)));
+  }
+
+  /**
+   * Adds {@code offset} to the timestamps of the logs, and of the snapshots with a sequence number
+   * above {@code sequenceNumber}.
+   */
+  static TableMetadata shiftTimestamps(
+      TableMetadata metadata, Duration offset, long sequenceNumber) {
+    LongUnaryOperator shift = millis -> millis + offset.toMillis();
+    return offset.isZero()
+        ? metadata
+        : editJson(
+            metadata,
+            json -> {
+              editLogTimestamps(json, shift);
+              for (JsonNode snapshot : json.path("snapshots")) {
+                if (snapshot.path("sequence-number").asLong() > sequenceNumber) {
+                  editField(snapshot, TIMESTAMP_FIELD, shift);
+                }
+              }
+            });
+  }
+
+  /**
+   * Sets the time at which the snapshots after {@code committed} became current, by which other
+   * engines select a snapshot.
+   */
+  static TableMetadata dateSnapshotLog(
+      TableMetadata metadata, @Nullable Snapshot committed, Instant time) {
+    // Iceberg refuses an entry that is over a minute before its predecessor.
+    long timeMillis = Math.max(time.toEpochMilli(), metadata.lastUpdatedMillis());
+    return editJson(
+        metadata,
+        json -> {
+          editField(json, LAST_UPDATE_FIELD, _ -> timeMillis);
+          ImmutableList.copyOf(json.path("snapshot-log")).reverse().stream()
+              .takeWhile(entry ->
+                  committed == null || entry.path("snapshot-id").asLong() != committed.snapshotId())
+              .forEach(entry -> editField(entry, TIMESTAMP_FIELD, _ -> timeMillis));
+        });
+  }
+
+  /** Iceberg's builder has no setter for a timestamp. */
+  private static TableMetadata editJson(TableMetadata metadata, Consumer<JsonNode> edit) {
     return JsonUtil.parse(
         TableMetadataParser.toJson(metadata),
         json -> {
-          limitField(json, "last-updated-ms", nowMillis);
-          json.path("snapshot-log").forEach(entry -> limitField(entry, "timestamp-ms", nowMillis));
-          json.path("metadata-log").forEach(entry -> limitField(entry, "timestamp-ms", nowMillis));
+          edit.accept(json);
           return TableMetadataParser.fromJson(metadata.metadataFileLocation(), json);
         });
   }
 
-  private static void limitField(JsonNode object, String name, long maximum) {
-    ((ObjectNode) object).put(name, Math.min(object.path(name).asLong(), maximum));
+  private static void editLogTimestamps(JsonNode json, LongUnaryOperator edit) {
+    editField(json, LAST_UPDATE_FIELD, edit);
+    json.path("snapshot-log").forEach(entry -> editField(entry, TIMESTAMP_FIELD, edit));
+    json.path("metadata-log").forEach(entry -> editField(entry, TIMESTAMP_FIELD, edit));
+  }
+
+  private static void editField(JsonNode object, String name, LongUnaryOperator edit) {
+    ((ObjectNode) object).put(name, edit.applyAsLong(object.path(name).asLong()));
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -33,15 +34,27 @@ final class StagedTable implements TableOperations {
 
   private final StagedFileIo fileIo;
   private final long version;
+  private final Duration clockOffset;
+  private final long baseSequenceNumber;
   private TableMetadata metadata;
   private UnaryOperator<String> directoryResolver = UnaryOperator.identity();
   private Map<String, Map<Integer, Long>> nullCountsByLocation = Map.of();
 
   StagedTable(MetadataFiles metadataFiles, TableMetadata base) {
+    this(metadataFiles, base, Duration.ZERO);
+  }
+
+  /**
+   * The written metadata is dated {@code clockOffset} after the wall clock. Until then, its logs and
+   * its new snapshots have the times of the wall clock, as Iceberg requires.
+   */
+  StagedTable(MetadataFiles metadataFiles, TableMetadata base, Duration clockOffset) {
+    this.clockOffset = clockOffset;
+    baseSequenceNumber = base.lastSequenceNumber();
     this.fileIo = new StagedFileIo(metadataFiles);
     this.version =
         base.metadataFileLocation() == null ? 0 : parseVersion(base.metadataFileLocation()) + 1;
-    this.metadata = base;
+    this.metadata = ClockSkew.limitTimestamps(ClockSkew.shiftTimestamps(base, clockOffset.negated(), Long.MAX_VALUE));
   }
 
   /** Returns the number of commits that precede a metadata file, or -1 for any other file. */
@@ -119,7 +132,7 @@ final class StagedTable implements TableOperations {
 
   /** Makes the staged files and the new metadata durable. */
   TableStore.PreparedVersion writeVersion() {
-    byte[] bytes = TableMetadataParser.toJson(metadata).getBytes(StandardCharsets.UTF_8);
+    byte[] bytes = TableMetadataParser.toJson(ClockSkew.shiftTimestamps(metadata, clockOffset, baseSequenceNumber)).getBytes(StandardCharsets.UTF_8);
     String location =
         metadataFileLocation(
             String.format(

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -54,6 +55,15 @@ public sealed interface TableEdit {
    * deleted files, which are values of deleted rows, from the metadata.
    */
   record ExpireSnapshots(Instant cutoff) implements Maintenance {}
+
+  /**
+   * Moves the start of the current version, which the same transaction has written, to {@code
+   * time}.
+   *
+   * @param committedLocation the version that other transactions see; null if the table gets its
+   *     name in this transaction
+   */
+  record SetCommitTime(Instant time, @Nullable String committedLocation) implements Maintenance {}
 
   /** Adds the NULL counts that manifests lack; see {@link NullCounts}. */
   record CompleteNullCounts() implements Maintenance {}

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import com.google.common.collect.Comparators;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
@@ -73,13 +74,21 @@ public final class TableHistory {
    */
   Stream<Snapshot> streamRecentAncestors(Instant now) {
     long cutoffMillis = now.minus(getRetention()).toEpochMilli();
-    return metadata.currentSnapshot() == null || !keepsAncestors()
-        ? Stream.empty()
-        : Streams.stream(
+    if (metadata.currentSnapshot() == null || !keepsAncestors()) {
+      return Stream.empty();
+    }
+    List<Snapshot> ancestors =
+        Streams.stream(
                 SnapshotUtil.ancestorsOf(
                     metadata.currentSnapshot().snapshotId(), metadata::snapshot))
             .limit(MAX_ANCESTOR_COUNT)
-            .takeWhile(snapshot -> snapshot.timestampMillis() > cutoffMillis);
+            .toList();
+    // A snapshot from a clock that was behind does not end the ancestors.
+    long expiredCount =
+        ancestors.reversed().stream()
+            .takeWhile(snapshot -> snapshot.timestampMillis() <= cutoffMillis)
+            .count();
+    return ancestors.stream().limit(ancestors.size() - expiredCount);
   }
 
   boolean keepsAncestors() {
@@ -89,7 +98,7 @@ public final class TableHistory {
 
   /** Returns when the oldest replaced version was replaced. */
   public Optional<Instant> findEarliestEnd() {
-    return listReplacedVersions().stream().map(TableHistory::getEnd).min(Comparator.naturalOrder());
+    return listReplacedVersions().stream().map(TableHistory::getRetentionStart).min(Comparator.naturalOrder());
   }
 
   /** Returns the oldest retained version that includes or follows the last commit of a stream. */
@@ -249,6 +258,16 @@ public final class TableHistory {
                 : metadata.snapshotLog().getLast().timestampMillis());
     List<RestorePoint> points = listReplacedVersions();
     return points.isEmpty() ? start : ClockSkew.orderAfter(getEnd(points.getLast()), start);
+  }
+
+  /** A version ends before its start if it was replaced while all clocks were behind. */
+  static Instant getRetentionStart(RestorePoint point) {
+    return Comparators.max(point.validFrom(), getEnd(point));
+  }
+
+  /** Returns false for a table without a snapshot, and for one as it was registered. */
+  public boolean hasEditedVersion() {
+    return metadata.currentSnapshot() != null && getVersion() > 0;
   }
 
   static Instant getEnd(RestorePoint point) {

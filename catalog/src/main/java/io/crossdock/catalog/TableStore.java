@@ -1,5 +1,7 @@
 package io.crossdock.catalog;
 
+import java.time.temporal.ChronoUnit;
+import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
@@ -72,37 +74,39 @@ public final class TableStore implements ScanPlanner {
   private final Cache<String, IcebergTable> tables;
   private final UnaryOperator<String> directoryResolver;
   private final InstantSource confirmedClock;
+  private final Supplier<Duration> clockOffset;
 
   public TableStore(BlobStore blobStore) {
-    this(blobStore, _ -> {}, InstantSource.system());
+    this(blobStore, _ -> {}, InstantSource.system(), () -> Duration.ZERO);
   }
 
   /**
    * {@code writeListener} receives the metadata files of each version, by location, before they are
-   * durable. {@code confirmedClock} ignores short steps of the wall clock.
+   * durable. {@code confirmedClock} ignores short steps of the wall clock, and {@code clockOffset} corrects the dates of versions.
    */
   public TableStore(
       BlobStore blobStore,
       Consumer<Map<String, byte[]>> writeListener,
-      InstantSource confirmedClock) {
+      InstantSource confirmedClock, Supplier<Duration> clockOffset) {
     this(
         blobStore,
         Runtime.getRuntime().maxMemory() / MANIFEST_CACHE_HEAP_DIVISOR,
         writeListener,
-        confirmedClock);
+        confirmedClock, clockOffset);
   }
 
   TableStore(BlobStore blobStore, long manifestCacheBytes) {
-    this(blobStore, manifestCacheBytes, _ -> {}, InstantSource.system());
+    this(blobStore, manifestCacheBytes, _ -> {}, InstantSource.system(), () -> Duration.ZERO);
   }
 
   private TableStore(
       BlobStore blobStore,
       long manifestCacheBytes,
       Consumer<Map<String, byte[]>> writeListener,
-      InstantSource confirmedClock) {
+      InstantSource confirmedClock, Supplier<Duration> clockOffset) {
     this.blobStore = blobStore;
     this.confirmedClock = confirmedClock;
+    this.clockOffset = clockOffset;
     this.metadataFiles =
         new MetadataFiles(blobStore, new ManifestCache(manifestCacheBytes), writeListener);
     metadataListings = new MetadataListings(metadataFiles);
@@ -130,6 +134,17 @@ public final class TableStore implements ScanPlanner {
     this.directoryResolver = directoryResolver;
     metadataListings = shared.metadataListings;
     confirmedClock = shared.confirmedClock;
+    clockOffset = shared.clockOffset;
+  }
+
+  /** Returns how far {@link #getCommitTime} is ahead of the wall clock. */
+  public Duration getClockOffset() {
+    return clockOffset.get();
+  }
+
+  /** Returns the date of a version that is written now. */
+  public Instant getCommitTime() {
+    return Instant.now().plus(getClockOffset()).truncatedTo(ChronoUnit.MICROS);
   }
 
   /**

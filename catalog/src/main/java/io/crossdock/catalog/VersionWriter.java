@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import java.time.Duration;
 import com.google.common.collect.Maps;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.FilePack;
@@ -48,6 +49,7 @@ final class VersionWriter {
   private final MetadataFiles metadataFiles;
   private final MetadataListings listings;
   private final IcebergTable base;
+  private final Duration clockOffset;
   private final StagedTable staged;
   private List<RestorePoint> restorePoints;
   private Set<String> readdedFiles = Set.of();
@@ -61,7 +63,8 @@ final class VersionWriter {
     this.store = store;
     this.metadataFiles = metadataFiles;
     base = store.loadTable(baseLocation);
-    staged = new StagedTable(metadataFiles, ClockSkew.limitTimestamps(base.getMetadata()));
+    clockOffset = store.getClockOffset();
+    staged = new StagedTable(metadataFiles, base.getMetadata(), clockOffset);
     staged.setDirectoryResolver(store.getDirectoryResolver());
     staged.setProperties(
         Maps.difference(TableOptions.MAINTENANCE_PROPERTIES, base.getMetadata().properties())
@@ -89,12 +92,14 @@ final class VersionWriter {
 
   /** Writes the version without an expiry, and returns its location. */
   String writeMetadata() {
+    recordStreamVersion();
     return staged.writeMetadata();
   }
 
   /** Writes the version with only its restore points and its newest snapshots. */
   TableStore.PreparedVersion writeAndExpire(int retainedSnapshotCount) {
     ManifestClustering.clusterManifests(staged);
+    recordStreamVersion();
     Supplier<Optional<List<String>>> listing = listings.startListing(getMetadataDirectory());
     List<String> orphanedFiles = searchOrphansIfDue(listing);
     // Each retained snapshot had a version of its own, and perhaps one more from an expiry.
@@ -107,6 +112,26 @@ final class VersionWriter {
                     selectVersionsBefore(listing.get().orElse(List.of()), firstRetainedVersion),
                     orphanedFiles.stream())
                 .toList());
+  }
+
+  private void recordStreamVersion() {
+    Snapshot snapshot = staged.current().currentSnapshot();
+    if (snapshot != null && snapshot.sequenceNumber() > base.getMetadata().lastSequenceNumber()) {
+      staged.setProperties(
+          TableHistory.recordCurrentVersion(
+              snapshot.snapshotId(), snapshot.snapshotId(), orderAfterBase(readClock())));
+    }
+  }
+
+  private Instant readClock() {
+    return Instant.now().plus(clockOffset).truncatedTo(ChronoUnit.MICROS);
+  }
+
+  private Instant orderAfterBase(Instant time) {
+    return base.getHistory()
+        .findCurrentVersion()
+        .map(point -> ClockSkew.orderAfter(point.validFrom(), time))
+        .orElse(time);
   }
 
   /**
@@ -143,12 +168,11 @@ final class VersionWriter {
       readdedFiles = TransactionSnapshots.mergeSnapshots(staged, restorePoints);
     }
     ManifestClustering.clusterManifests(staged);
-    Instant clockTime = Instant.now().truncatedTo(ChronoUnit.MICROS);
     Instant now =
-        base.getHistory()
-            .findCurrentVersion()
-            .map(point -> ClockSkew.orderAfter(point.validFrom(), clockTime))
-            .orElse(clockTime);
+        orderAfterBase(edit instanceof TableEdit.SetCommitTime commit ? commit.time() : readClock());
+    if (edit instanceof TableEdit.SetCommitTime commit) {
+      stageCommitTime(now, commit.committedLocation());
+    }
     if (operation == null
         || (edit instanceof TableEdit.WriteFiles(TableChange change) && change.keepsRows())) {
       staged.setProperties(base.getHistory().recordEqualVersion());
@@ -163,8 +187,9 @@ final class VersionWriter {
     recordCurrentVersion(edit, now);
     // A table that stays replaced has the retention of its successor.
     if (operation != null || replacedAt == null) {
-      expirePoints(
-          store.getRetentionTime(now).minus(new TableHistory(staged.current()).getRetention()));
+      Instant cutoff =
+          store.getRetentionTime(now).minus(new TableHistory(staged.current()).getRetention());
+      retainPoints(point -> TableHistory.getRetentionStart(point).isAfter(cutoff));
     }
     staged.setProperties(base.getHistory().formatReplacedVersions(restorePoints));
     // Other edits list nothing, which keeps the interval short in which a commit can conflict.
@@ -201,7 +226,18 @@ final class VersionWriter {
         TableHistory.recordCurrentVersion(
             snapshotId,
             snapshot.snapshotId(),
-            edit instanceof TableEdit.Maintenance ? previous.orElseThrow().validFrom() : now));
+            edit instanceof TableEdit.Maintenance && !(edit instanceof TableEdit.SetCommitTime) ? previous.orElseThrow().validFrom() : now));
+  }
+
+  private void stageCommitTime(Instant time, @Nullable String committedLocation) {
+    restorePoints = base.getHistory().listVersionsUntil(TableEdit.Operation.APPEND, time, false);
+    Snapshot committed =
+        committedLocation == null
+            ? null
+            : store.loadTable(committedLocation).getMetadata().currentSnapshot();
+    staged.commit(
+        staged.current(),
+        ClockSkew.dateSnapshotLog(staged.current(), committed, time.minus(clockOffset)));
   }
 
   /** Returns null for {@link TableEdit.Maintenance}. */
@@ -231,12 +267,12 @@ final class VersionWriter {
       case TableEdit.SetOptions(Map<String, String> options) ->
           LayoutEditor.applyOptions(staged, options);
       case TableEdit.ExpireSnapshots(Instant cutoff) -> {
-        expirePoints(cutoff);
+        retainPoints(point -> point.endsAfter(cutoff));
         removeDeletedBounds();
       }
       case TableEdit.CompleteNullCounts _ ->
           NullCounts.completeCounts(base, staged, store.getBlobStore());
-      case TableEdit.ApplyRetention _ -> {}
+      case TableEdit.ApplyRetention _, TableEdit.SetCommitTime _ -> {}
     }
     return null;
   }
@@ -270,9 +306,8 @@ final class VersionWriter {
     return ROW_PROPERTY_PREFIXES.stream().anyMatch(name::startsWith);
   }
 
-  private void expirePoints(Instant cutoff) {
-    restorePoints =
-        restorePoints.stream().filter(point -> TableHistory.getEnd(point).isAfter(cutoff)).toList();
+  private void retainPoints(Predicate<RestorePoint> filter) {
+    restorePoints = restorePoints.stream().filter(filter).toList();
   }
 
   private void removeDeletedBounds() {

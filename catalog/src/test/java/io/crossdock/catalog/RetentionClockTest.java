@@ -1,5 +1,10 @@
 package io.crossdock.catalog;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.apache.iceberg.HistoryEntry;
+import org.apache.iceberg.Snapshot;
+import java.util.stream.Stream;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.table.TableColumn;
@@ -24,7 +29,7 @@ class RetentionClockTest {
         new TableStore(
             BlobStores.create(null),
             _ -> {},
-            InstantSource.offset(InstantSource.system(), Duration.ofDays(-stepDays)));
+            InstantSource.offset(InstantSource.system(), Duration.ofDays(-stepDays)), () -> Duration.ZERO);
     String location =
         store.createTable(
             directory.toString(),
@@ -40,5 +45,40 @@ class RetentionClockTest {
     }
 
     assertThat(store.loadTable(location).getHistory().listVersions()).hasSize(expectedVersionCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-4, 4})
+  void datesVersionsByTheCorrectedClock(int offsetDays, @TempDir Path directory) {
+    Duration offset = Duration.ofDays(offsetDays);
+    InstantSource clock = InstantSource.offset(InstantSource.system(), offset);
+    TableStore store = new TableStore(BlobStores.create(null), _ -> {}, clock, () -> offset);
+    Instant start = clock.instant().minusMillis(1);
+    String location =
+        store.createTable(
+            directory.toString(),
+            List.of(TableColumn.of("id", DataType.BIGINT)),
+            Map.of("snapshot_retention", "1 hour"));
+    for (int i = 0; i < 4; i++) {
+      WrittenFile file =
+          new WrittenFile(directory + "/data/" + i, 1, 1, List.of(), List.of(), List.of());
+      TableChange append = new TableChange(List.of(file), List.of(), List.of(), false);
+      location =
+          (i % 2 == 0
+                  ? store.prepareCommitAndExpire(location, append, 1)
+                  : store.prepareEdit(location, new TableEdit.WriteFiles(append), true))
+              .metadataLocation();
+    }
+    IcebergTable table = store.loadTable(location);
+    Instant end = clock.instant();
+    assertThat(table.getHistory().listVersions())
+        .hasSize(3)
+        .allSatisfy(point -> assertThat(point.validFrom()).isBetween(start, end));
+    assertThat(
+            Stream.concat(
+                table.getMetadata().snapshots().stream().map(Snapshot::timestampMillis),
+                table.getMetadata().snapshotLog().stream().map(HistoryEntry::timestampMillis)))
+        .hasSize(8)
+        .allSatisfy(millis -> assertThat(Instant.ofEpochMilli(millis)).isBetween(start, end));
   }
 }

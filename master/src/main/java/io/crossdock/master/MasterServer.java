@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import io.crossdock.master.catalog.CommitClock;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -168,9 +169,12 @@ public final class MasterServer implements AutoCloseable {
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
     ScheduleClock confirmedClock =
         new ScheduleClock(InstantSource.system(), Ticker.systemTicker(), workers::listWorkerClocks);
+    CommitClock commitClock =
+        new CommitClock(
+            InstantSource.system(), Ticker.systemTicker(), workers::estimateWorkerClocks);
     TableStore tableStore =
         TableMetadataBroadcast.createTableStore(
-            blobStore, transport, masters::getPeerConnections, confirmedClock::getConfirmedTime);
+            blobStore, transport, masters::getPeerConnections, confirmedClock::getConfirmedTime, commitClock::getOffset);
     WarehouseOwnership warehouse = new WarehouseOwnership(config, log, blobStore, System::nanoTime);
     MasterContext context =
         new MasterContext(

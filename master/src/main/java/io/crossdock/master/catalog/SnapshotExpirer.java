@@ -51,6 +51,8 @@ public final class SnapshotExpirer implements AutoCloseable {
   }
 
   private void runRound() {
+    // Every master must have read the clock before a step.
+    var _ = context.tableStore().getClockOffset();
     if (!context.log().isLeader()) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.crossdock.master.catalog;
 
+import java.time.Duration;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
@@ -31,9 +32,9 @@ public final class TableMetadataBroadcast {
       BlobStore blobStore,
       Transport transport,
       Supplier<List<Connection>> peers,
-      InstantSource confirmedClock) {
+      InstantSource confirmedClock, Supplier<Duration> clockOffset) {
     TableStore store =
-        new TableStore(blobStore, files -> sendFiles(files, peers.get()), confirmedClock);
+        new TableStore(blobStore, files -> sendFiles(files, peers.get()), confirmedClock, clockOffset);
     transport.registerHandler(
         CacheMetadataFile.class,
         (message, context) -> store.cacheMetadataFile(message.location(), context.getPayload()));

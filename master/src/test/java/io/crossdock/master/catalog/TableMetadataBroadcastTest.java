@@ -41,13 +41,13 @@ class TableMetadataBroadcastTest {
         NettyTransport receiver = bindTransport()) {
       TableStore reader =
           TableMetadataBroadcast.createTableStore(
-              writeOnlyStore, receiver, List::of, InstantSource.system());
+              writeOnlyStore, receiver, List::of, InstantSource.system(), () -> Duration.ZERO);
       receiver.registerHandler(Ping.class, (ping, context) -> context.reply(ping));
       receiver.startAccepting();
       Connection peer = sender.getConnection(receiver.getLocalAddress());
       TableStore writer =
           TableMetadataBroadcast.createTableStore(
-              writeOnlyStore, sender, () -> List.of(peer), InstantSource.system());
+              writeOnlyStore, sender, () -> List.of(peer), InstantSource.system(), () -> Duration.ZERO);
       WrittenFile file =
           new WrittenFile(
               "s3://bucket/t/data/a.parquet", 1000, 100, List.of(), List.of(4L), List.of());

@@ -136,6 +136,27 @@ class TimeTravelTest {
     assertHistory(List.of(first, second, commitSql(formatRollback(first))));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT generate_series(2, 3)",
+        "DELETE FROM t; ALTER TABLE t SET (compression = 'lz4')",
+        "UPDATE t SET id = 2; CREATE OR REPLACE TABLE t AS SELECT 3 AS id",
+        "CREATE OR REPLACE TABLE t AS SELECT 2 AS id WHERE false"
+      })
+  void datesTheVersionsOfATransactionByItsCommit(String statements) {
+    runSql("CREATE TABLE t AS SELECT 1 AS id");
+    runSql("BEGIN; %s; CREATE OR REPLACE TABLE sibling AS SELECT 1".formatted(statements));
+    String time;
+    try (Session other = cluster.openSession("master-1")) {
+      time = InProcessCluster.runSql(other, "SELECT now()").getFirst();
+    }
+    runSql("COMMIT");
+    assertThat(readRows("FOR TIMESTAMP AS OF '%s'".formatted(time))).containsExactly("1");
+    assertThat(runSql("SELECT valid_until FROM \"t$snapshots\" WHERE valid_until IS NOT NULL"))
+        .isEqualTo(runSql("SELECT max(valid_from) FROM \"sibling$snapshots\""));
+  }
+
   @Test
   void acceptsATypedLiteralAsTheCutoffAndRefusesExpressions() {
     Commit first = commitSql("CREATE TABLE t AS SELECT 1 AS id");

@@ -1,5 +1,7 @@
 package io.crossdock.metastore.transaction;
 
+import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -57,6 +59,9 @@ public final class SqlTransaction {
   private static final int MAX_FILES_PER_LOG_ENTRY = 5000;
   private static final Duration COMMIT_TICKET_TIMEOUT = Duration.ofMinutes(1);
 
+  /** How long a client can delay the Sync after a single statement, before its version is dated again. */
+  private static final Duration MAX_UNDATED_AGE = Duration.ofMillis(250);
+
   /**
    * A change, and the objects that it resolved.
    *
@@ -100,6 +105,7 @@ public final class SqlTransaction {
   private final @Nullable Role user;
   private final TransactionReads reads;
   private final FileWrites fileWrites;
+  private final CommitDates commitDates;
   private final List<StagedChange> changes = new ArrayList<>();
 
   /** By the index of their change, which can prepare more files whenever it is applied again. */
@@ -114,6 +120,7 @@ public final class SqlTransaction {
   private boolean isExplicit;
   private boolean isRepeatableRead;
   private boolean mayBeCommitted;
+  private long lastChangeNanos;
 
   /** Null while a statement other than a query is only described. */
   private @Nullable Statement currentStatement;
@@ -145,6 +152,7 @@ public final class SqlTransaction {
     warehouseLease = context.warehouseLease();
     reads = new TransactionReads(context.tableStore());
     fileWrites = new FileWrites(this, context.tableStore());
+    commitDates = new CommitDates(this, context.tableStore());
     commitQueue =
         new CommitQueue(
             log, context.config().name(), COMMIT_TICKET_TIMEOUT, Thread::startVirtualThread);
@@ -366,6 +374,7 @@ public final class SqlTransaction {
     StagedChange staged = applyNewChange(getView(), change);
     fileWrites.flushAllTables(getView());
     changes.add(staged);
+    lastChangeNanos = System.nanoTime();
     isViewStale = false;
   }
 
@@ -466,16 +475,21 @@ public final class SqlTransaction {
         if (isExplicit || fixedSnapshot != null) {
           bindChanges();
         }
+        // The versions of a single statement that commits at once already have that time.
+        UnaryOperator<MetadataTransaction> dating =
+            boundChangeCount > 0 || System.nanoTime() - lastChangeNanos > MAX_UNDATED_AGE.toNanos()
+                ? commitDates::applyTo
+                : UnaryOperator.identity();
         Supplier<MetadataTransaction> nextAttempt =
-            () -> applyChanges(log.readSnapshot(), cancellation);
+            () -> dating.apply(applyChanges(log.readSnapshot(), cancellation));
         boolean needsNewView =
             isViewStale
                 || fixedSnapshot != null
                 || log.getLocalSnapshot().getIndex() - getView().getSnapshot().getIndex()
                     > MAX_VIEW_AGE;
-        commitAttempt(needsNewView ? nextAttempt.get() : getView(), nextAttempt, cancellation);
+        commitAttempt(needsNewView ? nextAttempt.get() : dating.apply(getView()), nextAttempt, cancellation);
       }
-      startCleanup(List.of(), fileWrites.listSupersededFiles());
+      startCleanup(List.of(), Stream.concat(fileWrites.listSupersededFiles().stream(), commitDates.listSupersededFiles().stream()).toList());
     }
     releaseSnapshot();
     jobs.forEach(job -> job.finish(null));

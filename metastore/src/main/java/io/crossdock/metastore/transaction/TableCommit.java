@@ -123,7 +123,7 @@ public final class TableCommit {
                 .getHistory()
                 .findCurrentVersion()
                 .map(RestorePoint::validFrom)
-                .orElse(null);
+                .orElseGet(tableStore::getCommitTime);
     return new Prepared(
         baseLocation,
         committed,

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.membership;
 
+import java.util.concurrent.TimeUnit;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.WorkerInfo;
@@ -45,6 +46,10 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     final Map<WorkerInfo, Long> heartbeatCountsAtRefusal = new HashMap<>();
     final CpuStarvation starvation = new CpuStarvation();
     volatile @Nullable Heartbeat heartbeat;
+
+    /** The worker's epoch milliseconds minus the monotonic time at which they arrived. */
+    volatile @Nullable Long clockOriginMillis;
+
     boolean isDraining;
     boolean hasDrained;
 
@@ -87,6 +92,15 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     return byConnection.values().stream()
         .flatMap(registration -> Stream.ofNullable(registration.heartbeat))
         .map(Heartbeat::epochMillis)
+        .toList();
+  }
+
+  /** Returns a lower bound of the current epoch milliseconds of each worker that reports them. */
+  public List<Long> estimateWorkerClocks() {
+    long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    return byConnection.values().stream()
+        .flatMap(registration -> Stream.ofNullable(registration.clockOriginMillis))
+        .map(originMillis -> originMillis + monotonicMillis)
         .toList();
   }
 
@@ -169,6 +183,10 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
     Registration registration = byConnection.get(connection);
     if (registration != null) {
       registration.heartbeat = heartbeat;
+      if (heartbeat.epochMillis() > 0) {
+        registration.clockOriginMillis =
+            heartbeat.epochMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+      }
       registration.silentChecks.set(0);
       registration.starvation.recordHeartbeat(heartbeat.usage());
       registration.heartbeatCount.incrementAndGet();

@@ -86,13 +86,17 @@ public record StatementScope(
   }
 
   public StatementScope withStatementTime(Instant time) {
+    return withTimes(startTime, time);
+  }
+
+  StatementScope withTimes(Instant newStartTime, Instant newStatementTime) {
     return new StatementScope(
         services,
         transaction,
         userName,
         settings,
-        startTime,
-        time,
+        newStartTime,
+        newStatementTime,
         scheduledTime,
         noticeSink,
         planEvaluator,

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.query;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.ConcurrentCalls;
@@ -113,11 +114,15 @@ public final class TableVersions {
   /** Returns the version that {@code FOR VERSION | TIMESTAMP AS OF expressionSql} selects. */
   Version getByExpression(String expressionSql, boolean isTimestamp) {
     String sql = "SELECT (%s)::%s".formatted(expressionSql, isTimestamp ? "timestamptz" : "bigint");
-    PlanNode plan = PlannedQuery.planQuery(new ParsedQuery(sql), List.of(), scope).logical().root();
+    // now() must have the time of the clock that dates the versions.
+    Duration offset = scope.services().context().tableStore().getClockOffset();
+    StatementScope clockScope =
+        scope.withTimes(scope.startTime().plus(offset), scope.statementTime().plus(offset));
+    PlanNode plan = PlannedQuery.planQuery(new ParsedQuery(sql), List.of(), clockScope).logical().root();
     if (!LocalEvaluator.canEvaluate(plan)) {
       throw QueryException.createUnsupported("AS OF with an expression that is not constant");
     }
-    if (!(LocalEvaluator.evaluateRows(plan, scope.getEvaluationContext()).getFirst().getFirst()
+    if (!(LocalEvaluator.evaluateRows(plan, clockScope.getEvaluationContext()).getFirst().getFirst()
         instanceof LongValue(long value))) {
       throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "the argument of AS OF is NULL");
     }

@@ -1,0 +1,17 @@
+# A master with a slow clock rewrote the history of a table
+
+**Who found it.** An independent model-run test of clock steps, shortly after 5caccb41.
+
+**How it showed.** After a `DELETE` on a master that was 2 minutes behind, `FOR TIMESTAMP AS OF` an earlier time lacked the deleted rows. At 4 days, the replaced
+snapshot expired at once. The commit also moved all entries of Iceberg's snapshot log back to its own time.
+
+**Cause.** Versions had the time of the committing master's wall clock.
+
+**Fix.** `CommitClock` takes the median of that clock and the workers'. With an even number of clocks its own previous result decides, and without one the later clock.
+`StagedTable` applies the offset to Iceberg's timestamps too, so the commits of streams and the queries of other engines have it. The confirmed time of schedules was rejected
+as the source: it prefers the earlier clock, so it accepts a master that starts behind. If all clocks are behind from their start, nothing can correct the date, but
+the retention counts from the later of a version's start and end.
+
+Costs: after a true correction of most clocks backwards, versions are dated too late for 5 minutes. A master that starts with one worker, whose clock is ahead, adopts that clock.
+
+**Test.** `CommitClockTest` and `RetentionClockTest.datesVersionsByTheCorrectedClock`, which need the new classes and so could not run before the fix. The script that showed the bug on processes passes.

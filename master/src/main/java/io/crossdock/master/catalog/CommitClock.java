@@ -1,0 +1,87 @@
+package io.crossdock.master.catalog;
+
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The time that dates table versions: the median of this master's clock and those of the workers. A
+ * date that is too early expires the replaced version, so ties and recent steps resolve to the
+ * later time. Thread-safe.
+ */
+public final class CommitClock {
+  /** Within this offset, versions have the time of the wall clock, which {@code now()} shows. */
+  private static final long TOLERANCE_MILLIS = 1000;
+
+  /** A delayed heartbeat makes the clock of its worker appear to be behind. */
+  private static final long MAX_HEARTBEAT_DELAY_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  private static final long STEP_CONFIRMATION_MILLIS = Duration.ofMinutes(5).toMillis();
+
+  private final InstantSource wallClock;
+  private final Ticker ticker;
+  private final Supplier<List<Long>> workerClocks;
+
+  /** The previous result minus the monotonic time. Empty until a worker has reported its clock. */
+  private OptionalLong originMillis = OptionalLong.empty();
+
+  /** The monotonic time since which the median is behind the result. */
+  private OptionalLong stepStartMillis = OptionalLong.empty();
+
+  /** {@code workerClocks} supplies a lower bound of each worker's current epoch milliseconds. */
+  public CommitClock(InstantSource wallClock, Ticker ticker, Supplier<List<Long>> workerClocks) {
+    this.wallClock = wallClock;
+    this.ticker = ticker;
+    this.workerClocks = workerClocks;
+  }
+
+  /** Returns the duration to add to the wall clock. Detects only the steps between two calls. */
+  public synchronized Duration getOffset() {
+    List<Long> workerMillis = workerClocks.get();
+    long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(ticker.read());
+    long wallMillis = wallClock.millis();
+    if (originMillis.isEmpty() && workerMillis.isEmpty()) {
+      return Duration.ZERO;
+    }
+    List<Long> offsets = new ArrayList<>(List.of(0L));
+    workerMillis.forEach(millis -> offsets.add(millis - wallMillis));
+    long previousOffset;
+    if (originMillis.isPresent()) {
+      previousOffset = originMillis.getAsLong() + monotonicMillis - wallMillis;
+      if (offsets.size() % 2 == 0 || workerMillis.isEmpty()) {
+        offsets.add(previousOffset);
+      }
+    } else {
+      long median = computeUpperMedian(offsets);
+      previousOffset = median < -MAX_HEARTBEAT_DELAY_MILLIS ? median : 0;
+    }
+    long offset = delayStepBack(previousOffset, computeUpperMedian(offsets), monotonicMillis);
+    if (Math.abs(offset) <= TOLERANCE_MILLIS) {
+      offset = 0;
+    }
+    originMillis = OptionalLong.of(wallMillis + offset - monotonicMillis);
+    return Duration.ofMillis(offset);
+  }
+
+  private long delayStepBack(long previousOffset, long offset, long monotonicMillis) {
+    if (offset < previousOffset - TOLERANCE_MILLIS) {
+      stepStartMillis = OptionalLong.of(stepStartMillis.orElse(monotonicMillis));
+      if (monotonicMillis - stepStartMillis.getAsLong() < STEP_CONFIRMATION_MILLIS) {
+        return previousOffset;
+      }
+    }
+    stepStartMillis = OptionalLong.empty();
+    return offset;
+  }
+
+  private static long computeUpperMedian(List<Long> values) {
+    values.sort(Comparator.naturalOrder());
+    return values.get(values.size() / 2);
+  }
+}

@@ -1,0 +1,81 @@
+package io.crossdock.master.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class CommitClockTest {
+  private static final long START_SECONDS = 1_800_000_000L;
+
+  private long elapsedSeconds;
+  private long masterErrorSeconds;
+  private List<Long> workerMillis = List.of();
+
+  private final CommitClock clock =
+      new CommitClock(
+          () -> Instant.ofEpochSecond(START_SECONDS + elapsedSeconds + masterErrorSeconds),
+          new Ticker() {
+            @Override
+            public long read() {
+              return TimeUnit.SECONDS.toNanos(elapsedSeconds);
+            }
+          },
+          () -> workerMillis);
+
+  /** Returns the error of a commit's time a minute later. All errors are in seconds. */
+  private long measureError(long masterError, long... workerErrors) {
+    elapsedSeconds += 60;
+    masterErrorSeconds = masterError;
+    workerMillis =
+        LongStream.of(workerErrors)
+            .mapToObj(error -> 1000 * (START_SECONDS + elapsedSeconds + error))
+            .toList();
+    return masterError + clock.getOffset().toSeconds();
+  }
+
+  @Test
+  void correctsAMasterThatStartsBehind() {
+    assertThat(measureError(-20, 0)).isZero();
+    assertThat(measureError(-20)).isZero();
+    assertThat(measureError(0, 0)).isZero();
+  }
+
+  @Test
+  void correctsAMasterThatStartsAheadOfMostClocks() {
+    assertThat(measureError(3600, 0, 0)).isZero();
+  }
+
+  @Test
+  void ignoresALastingStepOfOneClock() {
+    assertThat(measureError(0, 0)).isZero();
+    for (long step : List.of(-400_000L, -20L, 20L, 400_000L)) {
+      for (int i = 0; i < 10; i++) {
+        assertThat(measureError(step, 0)).isZero();
+      }
+      for (int i = 0; i < 10; i++) {
+        assertThat(measureError(0, step)).isZero();
+      }
+    }
+  }
+
+  @Test
+  void adoptsAStepOfAllClocksAtOnceOnlyIfItIsForward() {
+    assertThat(measureError(0, 0, 0)).isZero();
+    assertThat(measureError(900, 900, 900)).isEqualTo(900);
+    for (int i = 0; i < 5; i++) {
+      assertThat(measureError(0, 0, 0)).isEqualTo(900);
+    }
+    assertThat(measureError(0, 0, 0)).isZero();
+  }
+
+  @Test
+  void ignoresDelayedHeartbeats() {
+    assertThat(measureError(0, -5, -5)).isZero();
+    assertThat(measureError(0, -90, -90)).isZero();
+  }
+}
