@@ -11,8 +11,10 @@ when they decide that a whole file matches.
 **Fix.** `add_files` stores the footer's count, or else no bounds. A commit that removes a file with bounds and no count is
 refused once: it instead adds the counts to all such entries of the table, which reads the footer of each. The first attempt
 replied with 409, but Iceberg's Java library remembers the files that a filter selected, and removed them in its retry. The status
-is therefore 400. One interval remains: a Java client that selects its files just before another client's request repairs the
-table, and then retries.
+is therefore 400.
+
+A client that selected its files before another client's repair got 409 from its requirement, and removed them in its retry too. So a
+removal never gets 409 while the table lacks counts, or if its snapshot precedes the repair, whose sequence number a table property records.
 
 **Test.** `ExternalCommitTest.filterDoesNotSelectAnAddedFileWithNullsAsAWhole` and
-`completesTheNullCountsOfExistingManifestsBeforeItRemovesAFile`.
+`completesTheNullCountsOfExistingManifestsBeforeItRemovesAFile`, and for the retry `deleteIsNotRetriedWithFilesThatItSelectedBeforeARepair`.

@@ -4,12 +4,16 @@ import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.PartitionSet;
 
 /**
  * The conflicts between a client's files and the commits to {@code table} since the client loaded
@@ -25,6 +29,43 @@ record ExternalConflicts(IcebergTable table, TableStore store) {
         throw createConflict("the table has changed since the client loaded it");
       }
     }
+  }
+
+  /**
+   * Spark applies INSERT OVERWRITE to the latest version, although its query may have read the
+   * loaded one. So it must neither remove later rows nor restore removed ones.
+   */
+  void checkOverwrite(List<DataFile> addedFiles, Collection<DataFile> removedFiles) {
+    if (addedFiles.stream()
+        .flatMap(file -> LoadedVersion.findVersion(file.location()).stream())
+        .distinct()
+        .filter(version -> !version.hasSameContentAs(table, store))
+        .anyMatch(version ->
+            removedFiles.size() == table.countDataFiles()
+                || removedFiles.stream()
+                    .anyMatch(file -> file.dataSequenceNumber() > version.sequenceNumber())
+                || hasLostFiles(version, addedFiles))) {
+      throw createConflict("the overwritten rows have changed since the client loaded the table");
+    }
+  }
+
+  /** Returns whether a file has left a partition of {@code addedFiles} since {@code version}. */
+  private boolean hasLostFiles(LoadedVersion version, List<DataFile> addedFiles) {
+    PartitionSet partitions = PartitionSet.create(table.getMetadata().specsById());
+    addedFiles.stream()
+        .filter(
+            file -> file.partition().size() > 0 && table.getMetadata().spec(file.specId()) != null)
+        .forEach(file -> partitions.add(file.specId(), file.partition()));
+    if (partitions.isEmpty()) {
+      return false;
+    }
+    Set<String> locations =
+        version.tryLoad(table, store).stream()
+            .flatMap(IcebergTable::streamDataFiles)
+            .filter(file -> partitions.contains(file.specId(), file.partition()))
+            .map(DataFile::location)
+            .collect(Collectors.toSet());
+    return table.describeFiles(locations).size() < locations.size();
   }
 
   /** A replacement keeps the UUID that its client expects, but assigns new field ids. */

@@ -1,5 +1,7 @@
 package io.crossdock.catalog;
 
+import com.google.common.base.Predicates;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.crossdock.vector.QueryException;
 import java.util.Collection;
@@ -25,7 +27,7 @@ public final class ExternalFiles {
   private final TableMetadata target;
   private final TableStore store;
   private final List<DataFile> addedFiles;
-  private final Set<String> removedLocations;
+  private final Map<String, DataFile> removedFiles;
   private final List<Manifest> replacedManifests;
   private final Set<String> stagedLocations = new HashSet<>();
 
@@ -58,9 +60,9 @@ public final class ExternalFiles {
       newFiles.keySet().stream().filter(staging::containsFile).forEach(stagedLocations::add);
     }
     replacedManifests = List.copyOf(Sets.difference(before, after));
-    Set<String> oldLocations = readDataFiles(replacedManifests).keySet();
-    removedLocations = Set.copyOf(Sets.difference(oldLocations, newFiles.keySet()));
-    newFiles.keySet().removeAll(oldLocations);
+    Map<String, DataFile> oldFiles = readDataFiles(replacedManifests);
+    removedFiles = Map.copyOf(Maps.filterKeys(oldFiles, Predicates.not(newFiles::containsKey)));
+    newFiles.keySet().removeAll(oldFiles.keySet());
     newFiles.keySet().forEach(staging::checkContainsFile);
     addedFiles = List.copyOf(newFiles.values());
     for (DataFile file : addedFiles) {
@@ -99,7 +101,7 @@ public final class ExternalFiles {
     return NullCounts.findUncountedFiles(
             table, replacedManifests.stream().filter(Manifest::isDataManifest).toList())
         .stream()
-        .anyMatch(file -> removedLocations.contains(file.location()));
+        .anyMatch(file -> removedFiles.containsKey(file.location()));
   }
 
   public long countAddedRows() {
@@ -107,7 +109,11 @@ public final class ExternalFiles {
   }
 
   public Set<String> getRemovedLocations() {
-    return removedLocations;
+    return removedFiles.keySet();
+  }
+
+  Collection<DataFile> getRemovedFiles() {
+    return removedFiles.values();
   }
 
   /** Returns the client's data and metadata files, which nothing needs after the commit. */

@@ -11,7 +11,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
@@ -129,6 +131,20 @@ public final class ExternalUpdate {
     return hasUpdate(MetadataUpdate.AddSnapshot.class);
   }
 
+  /**
+   * Returns whether the client may have selected the files to remove by manifests that lacked
+   * {@link NullCounts}.
+   */
+  public boolean mayRemoveUncountedFiles(IcebergTable table) {
+    return request.updates().stream()
+        .flatMap(update ->
+            update instanceof MetadataUpdate.AddSnapshot addition
+                ? Stream.of(addition.snapshot())
+                : Stream.empty())
+        .filter(snapshot -> !isAppend(snapshot))
+        .anyMatch(snapshot -> NullCounts.lackedCountsBefore(table, snapshot.sequenceNumber()));
+  }
+
   private boolean hasUpdate(Class<? extends MetadataUpdate> type) {
     return request.updates().stream().anyMatch(type::isInstance);
   }
@@ -176,6 +192,9 @@ public final class ExternalUpdate {
         conflicts.checkReplacement(addedSnapshots);
       } else {
         conflicts.checkSameTable(files.getAddedFiles());
+        if (!addedSnapshots.stream().allMatch(ExternalUpdate::isAppend)) {
+          conflicts.checkOverwrite(files.getAddedFiles(), files.getRemovedFiles());
+        }
         conflicts.checkColumnsExist(files.getAddedFiles());
         if (addedSnapshots.stream().anyMatch(ExternalUpdate::overwritesPartitions)) {
           files.getAddedFiles().stream()
@@ -193,6 +212,10 @@ public final class ExternalUpdate {
     }
     return new Effect(
         base == null ? null : new ExternalDefinition(base), new ExternalDefinition(target), files);
+  }
+
+  private static boolean isAppend(Snapshot snapshot) {
+    return DataOperations.APPEND.equals(snapshot.operation());
   }
 
   private static boolean overwritesPartitions(Snapshot snapshot) {

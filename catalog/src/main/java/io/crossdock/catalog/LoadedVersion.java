@@ -1,5 +1,8 @@
 package io.crossdock.catalog;
 
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -9,21 +12,25 @@ import java.util.regex.Pattern;
  * client repeats its commit on newer versions. So each version has its own directory for writers.
  *
  * @param directoryName that of the table, which a replacement changes
+ * @param sequenceNumber the highest that a file of the version can have
  */
-record LoadedVersion(String directoryName, String metadataFileName) {
+record LoadedVersion(String directoryName, String metadataFileName, long sequenceNumber) {
   private static final Pattern STAGED_LOCATION =
-      Pattern.compile("/\\p{XDigit}{64}/([^/]+)/([^/]+\\.metadata\\.json)/");
+      Pattern.compile("/\\p{XDigit}{64}/([^/]+)/([^/]+\\.metadata\\.json)/(\\d{1,18})/");
 
   static LoadedVersion of(IcebergTable table) {
     return new LoadedVersion(
-        getLastSegment(table.getRootDirectory()), getLastSegment(table.getMetadataLocation()));
+        getLastSegment(table.getRootDirectory()),
+        getLastSegment(table.getMetadataLocation()),
+        table.getMetadata().lastSequenceNumber());
   }
 
   /** Returns nothing if the client has the table from a master of an earlier release. */
   static Optional<LoadedVersion> findVersion(String stagedLocation) {
     Matcher parts = STAGED_LOCATION.matcher(stagedLocation);
     return parts.find()
-        ? Optional.of(new LoadedVersion(parts.group(1), parts.group(2)))
+        ? Optional.of(
+            new LoadedVersion(parts.group(1), parts.group(2), Long.parseLong(parts.group(3))))
         : Optional.empty();
   }
 
@@ -33,7 +40,8 @@ record LoadedVersion(String directoryName, String metadataFileName) {
 
   /** Returns the directory of this version within a role's {@link StagingDirectory}. */
   String resolveIn(String stagingLocation) {
-    return "%s/%s/%s".formatted(stagingLocation, directoryName, metadataFileName);
+    return "%s/%s/%s/%d"
+        .formatted(stagingLocation, directoryName, metadataFileName, sequenceNumber);
   }
 
   boolean isVersionOf(IcebergTable table) {
@@ -43,8 +51,21 @@ record LoadedVersion(String directoryName, String metadataFileName) {
   boolean hasSameContentAs(IcebergTable table, TableStore store) {
     return equals(of(table))
         || (isVersionOf(table)
-            && store.hasSameContent(
-                table.getRootDirectory() + "/metadata/" + metadataFileName,
-                table.getMetadataLocation()));
+            && store.hasSameContent(getMetadataLocation(table), table.getMetadataLocation()));
+  }
+
+  /** Returns nothing if the version has been deleted, or is one of a stream's checkpoint pack. */
+  Optional<IcebergTable> tryLoad(IcebergTable table, TableStore store) {
+    String location = getMetadataLocation(table);
+    try {
+      return store.getBlobStore().findInfo(location).map(_ -> store.loadTable(location));
+    } catch (IOException e) {
+      throw new QueryException(
+          SqlState.IO_ERROR, "could not read %s: %s".formatted(location, e), e);
+    }
+  }
+
+  private String getMetadataLocation(IcebergTable table) {
+    return table.getRootDirectory() + "/metadata/" + metadataFileName;
   }
 }

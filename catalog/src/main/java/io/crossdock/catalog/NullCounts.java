@@ -21,7 +21,16 @@ import org.jspecify.annotations.Nullable;
  * its whole file if the bounds satisfy a filter. Earlier releases wrote such entries in add_files.
  */
 final class NullCounts {
+  /** The sequence number of the snapshot that last added counts. */
+  private static final String COMPLETION_PROPERTY = "crossdock.null-counts-sequence-number.v1";
+
   private NullCounts() {}
+
+  /** Returns whether counts can have been missing before the snapshot {@code sequenceNumber}. */
+  static boolean lackedCountsBefore(IcebergTable table, long sequenceNumber) {
+    return sequenceNumber <= table.getMetadata().propertyAsLong(COMPLETION_PROPERTY, -1)
+        || !findUncountedFiles(table, table.getDataManifests()).isEmpty();
+  }
 
   /** Returns nothing unless the footer states the count of every row group. */
   static OptionalLong countNulls(ParquetFooter footer, @Nullable ParquetField field) {
@@ -89,6 +98,8 @@ final class NullCounts {
             .rewriteManifests()
             .rewriteIf(manifest -> manifestPaths.contains(manifest.path()))
             .clusterBy(DataFile::manifestLocation));
+    staged.setProperties(
+        Map.of(COMPLETION_PROPERTY, Long.toString(staged.current().lastSequenceNumber())));
   }
 
   private static Map<Integer, Long> readCounts(

@@ -176,11 +176,24 @@ final class ExternalCommit {
     if (table != null) {
       stagePrivilegeCheck(table, Privilege.SELECT);
     }
-    ExternalUpdate.Effect effect =
-        update.computeEffect(
-            table == null ? null : scope.loadTable(table),
-            staging,
-            services.context().tableStore());
+    ExternalUpdate.Effect effect;
+    try {
+      effect =
+          update.computeEffect(
+              table == null ? null : scope.loadTable(table),
+              staging,
+              services.context().tableStore());
+    } catch (QueryException e) {
+      // The client's retry would keep its selection, and another client can add the counts first.
+      if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
+          || table == null
+          || update.replacesTable()
+          || !update.mayRemoveUncountedFiles(scope.loadTable(table))) {
+        throw e;
+      }
+      stageRepair(table, scope);
+      return;
+    }
     ExternalFiles files = effect.files();
     if (table != null && update.replacesTable()) {
       if (files.hasAddedFiles() && scope.loadTable(table).countRows() > 0) {

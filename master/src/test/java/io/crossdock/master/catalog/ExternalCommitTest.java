@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commits of other engines, beside SQL statements and on metadata that can mislead them. */
@@ -115,6 +116,66 @@ class ExternalCommitTest {
     DataFile file = getOnlyFile(loadTable("old_import").getTable());
     assertThat(file.nullValueCounts()).isEqualTo(Map.of(1, 2L));
     assertThat(file.lowerBounds()).containsKey(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteIsNotRetriedWithFilesThatItSelectedBeforeARepair(boolean isRepairedInRetry)
+      throws IOException {
+    String name = "retried_" + isRepairedInRetry;
+    runSql(session, "CREATE TABLE %s_source (weight int)".formatted(name));
+    addFile(name + "_source", "SELECT * FROM (VALUES (1), (NULL)) t(weight)");
+    registerWithoutNullCounts(name + "_source", name);
+    Runnable repair = () -> assertThatThrownBy(() -> deleteSmallWeights(name));
+    IcebergClient client = loadTable(name);
+    if (isRepairedInRetry) {
+      client.addRequestHooks(
+          () -> runSql(session, "INSERT INTO %s VALUES (50)".formatted(name)), repair);
+    } else {
+      client.addRequestHooks(repair);
+    }
+
+    assertThatThrownBy(
+            client.getTable().newDelete().deleteFromRowFilter(Expressions.lessThan("weight", 10))
+                ::commit)
+        .hasMessageContaining("repeat the statement");
+    assertThat(runSql(session, "SELECT count(*) FROM %s WHERE weight IS NULL".formatted(name)))
+        .containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'INSERT INTO depots VALUES (1), (1)', 2, true",
+    "'INSERT INTO depots VALUES (2)', 2, false",
+    "'UPDATE depots SET hub = 3 WHERE hub = 2', 2, false",
+    "'CALL system.rewrite_data_files(''depots'', true)', 3, false",
+    "'DELETE FROM depots WHERE hub = 1', 2, true",
+    "'DELETE FROM depots WHERE hub = 2', 3, true"
+  })
+  void overwriteDiscardsNoChangeThatItsClientHasNotLoaded(
+      String sql, int hubLimit, boolean isConflict) throws IOException {
+    runSql(
+        session,
+        "CREATE OR REPLACE TABLE depots WITH (partitioning = 'hub') AS SELECT i::int AS hub FROM generate_series(1, 2) t(i)");
+    IcebergClient client = loadTable("depots");
+    DataFile file = client.writeFile("SELECT 1 AS hub", 1);
+    runSql(session, sql);
+    List<String> rows = runSql(session, "SELECT hub FROM depots ORDER BY 1");
+    Runnable overwrite =
+        client
+                .getTable()
+                .newOverwrite()
+                .overwriteByRowFilter(Expressions.lessThan("hub", hubLimit))
+                .addFile(file)
+            ::commit;
+
+    if (isConflict) {
+      assertThatThrownBy(overwrite::run).isInstanceOf(CommitFailedException.class);
+    } else {
+      overwrite.run();
+    }
+    assertThat(runSql(session, "SELECT hub FROM depots ORDER BY 1"))
+        .isEqualTo(hubLimit == 3 && !isConflict ? List.of("1") : rows);
   }
 
   private static DataFile getOnlyFile(Table table) throws IOException {

@@ -11,9 +11,12 @@ import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -65,6 +68,7 @@ final class IcebergClient implements TableOperations {
   private final Session session;
   private final ExternalCatalog.Client login;
   private final String tableName;
+  private final Queue<Runnable> requestHooks = new ArrayDeque<>();
   private TableMetadata metadata;
   private @Nullable TableMetadata replacedMetadata;
 
@@ -80,6 +84,15 @@ final class IcebergClient implements TableOperations {
   private TableMetadata loadMetadata() {
     ExternalCatalog.TableVersion version = catalog.loadTable(login, "public", tableName);
     return TableMetadataParser.fromJson(version.metadataLocation(), version.metadataJson());
+  }
+
+  /** Runs the first before the next commit request, and the second after that has failed. */
+  void addRequestHooks(Runnable... hooks) {
+    requestHooks.addAll(List.of(hooks));
+  }
+
+  private void runNextHook() {
+    Optional.ofNullable(requestHooks.poll()).ifPresent(Runnable::run);
   }
 
   Table getTable() {
@@ -163,10 +176,12 @@ final class IcebergClient implements TableOperations {
                 ? UpdateRequirements.forUpdateTable(base, updates)
                 : UpdateRequirements.forReplaceTable(replacedMetadata, updates),
             updates);
+    runNextHook();
     try {
       catalog.updateTable(
           login, new QualifiedName("public", tableName), UpdateTableRequestParser.toJson(request));
     } catch (QueryException failure) {
+      runNextHook();
       throw failure.getSqlState() == SqlState.SERIALIZATION_FAILURE
           ? new CommitFailedException(failure, "%s", failure.getMessage())
           : failure;
