@@ -18,8 +18,7 @@ Three rules had assumed a fixed set:
 - The guard takes the configuration of the most up-to-date log among the replies. If the replies intersect all its quorums, no later one was committed.
 - With five masters, three replies could include a second lost disk. A reply counts only if that replica covers its own bound, or if all have answered.
 
-A dropped name is never reused, so an old disk cannot return under it. Not covered with five masters: an acknowledgement that a leader still holds, uncommitted,
-while its sender restarts with a rolled-back disk and cannot reach that leader. The leader's step-down timeout is far shorter than a restart.
+A dropped name is never reused, so an old disk cannot return under it. With five masters, the replies must also [include the leader](bugs/rejoined-master-forgot-pending-acknowledgement.md).
 
 ## Evidence that a disk is complete
 

@@ -133,7 +133,15 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
     Path directory = config.dataDirectory().resolve("raft");
     storage = new StorageSynchronizer(directory);
     repair = new StorageRepair(new StorageFiles(directory));
-    serverRpc = new TransportServerRpc(transport, replicas, witness, guard, storage, diskProbe);
+    serverRpc =
+        new TransportServerRpc(
+            transport,
+            replicas,
+            witness,
+            guard,
+            new RefillGuard(guard, new StorageFiles(directory)),
+            storage,
+            diskProbe);
     if (config.masters().size() == 1
         && config.startupMode() == StartupMode.JOIN
         && !Files.exists(directory)) {
@@ -347,7 +355,11 @@ public final class RaftMetadataLog implements MetadataLog, AutoCloseable {
 
   /** Does not block. */
   private CompletableFuture<ReadState> getReadState() {
-    long currentTerm = Math.max(division.getInfo().getCurrentTerm(), guard.getTermBound());
+    // The request can be for a lost master that had the address of this new one.
+    long currentTerm =
+        replicas.getLogPosition().isEmpty()
+            ? Long.MAX_VALUE
+            : Math.max(division.getInfo().getCurrentTerm(), guard.getTermBound());
     // A ready leader has applied an entry of its own term. Its current term can already be that of
     // its successor, because Ratis changes the term before the role.
     long appliedTerm = division.getStateMachine().getLastAppliedTermIndex().getTerm();

@@ -52,6 +52,17 @@ final class RecoveryGuard {
   }
 
   /**
+   * Returns whether a master outside {@code peers} may be a leader that counts an acknowledgement
+   * which {@code local} has forgotten. With five voters, a later acknowledgement of one peer would
+   * commit that entry, and the other two could elect a leader with {@code local} that lacks it.
+   */
+  static boolean needsLeaderStatus(ReplicaStatus local, Map<String, ReplicaStatus> peers) {
+    Set<String> reportedNames = Sets.union(peers.keySet(), Set.of(local.name()));
+    return findLatestVoters(local, peers.values()).groups().stream()
+        .anyMatch(group -> group.size() >= 5 && !reportedNames.containsAll(group));
+  }
+
+  /**
    * Returns whether those of {@code peers} that have a log intersect every quorum. One of them then
    * has each committed entry, which is not certain if several masters have lost their disks.
    */

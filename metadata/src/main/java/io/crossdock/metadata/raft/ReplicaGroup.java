@@ -15,7 +15,9 @@ import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataStore;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metadata.raft.RaftMessage.GetLogLineage;
+import io.crossdock.metadata.raft.RaftMessage.GetReadState;
 import io.crossdock.metadata.raft.RaftMessage.GetReplicaStatus;
+import io.crossdock.metadata.raft.RaftMessage.ReadState;
 import io.crossdock.metadata.raft.RaftMessage.ReplicaStatus;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
@@ -74,6 +76,9 @@ public final class ReplicaGroup implements AutoCloseable {
 
   /** What the peers with this log's history have reported since this process started. */
   private final Map<String, ReplicaStatus> startupStatuses = new ConcurrentHashMap<>();
+
+  /** The last term in which each of those peers has reported to be the leader. */
+  private final Map<String, Long> leaderTerms = new ConcurrentHashMap<>();
 
   private final Map<String, NodeAddress> reportedAddresses = new ConcurrentHashMap<>();
   private final Map<String, Integer> silentProbeCounts = new ConcurrentHashMap<>();
@@ -226,7 +231,8 @@ public final class ReplicaGroup implements AutoCloseable {
             .map(ReplicaStatus::position)
             .reduce(LogPosition.EMPTY, LogPosition::mergeWith);
     isBoundComplete = RecoveryGuard.hasEnoughLogs(local, peers);
-    if (RecoveryGuard.hasEnoughPeers(local, peers)) {
+    if (RecoveryGuard.hasEnoughPeers(local, peers)
+        && (!RecoveryGuard.needsLeaderStatus(local, peers) || hasLeaderStatus(peers, bound))) {
       return Optional.of(bound)
           .filter(_ ->
               !bound.isEmpty()
@@ -245,6 +251,24 @@ public final class ReplicaGroup implements AutoCloseable {
             restriction.matchesLog(local.position())
                 && peers.keySet().containsAll(restriction.partnerNames()))
         .map(restriction -> bound.mergeWith(restriction.position()));
+  }
+
+  /**
+   * Returns whether one of {@code peers} is the leader of the term of {@code bound}, or a later
+   * one.
+   */
+  private boolean hasLeaderStatus(Map<String, ReplicaStatus> peers, LogPosition bound) {
+    Map<String, NodeAddress> addresses = getAddresses();
+    for (String name : peers.keySet()) {
+      transport
+          .getReservedConnection(requireNonNull(addresses.get(name)))
+          .request(Lane.CONTROL, new GetReadState(), ReadState.class, REQUEST_TIMEOUT)
+          .thenAccept(reply ->
+              Optional.ofNullable(reply.message().leaderState())
+                  .ifPresent(leader -> leaderTerms.merge(name, leader.term(), Math::max)));
+    }
+    return peers.keySet().stream()
+        .anyMatch(name -> leaderTerms.getOrDefault(name, -1L) >= bound.currentTerm());
   }
 
   /** Returns whether the bound of the open guard covers every entry that was ever committed. */
@@ -383,7 +407,7 @@ public final class ReplicaGroup implements AutoCloseable {
     return LogLineage.readFrom(store.getSnapshot());
   }
 
-  private LogPosition getLogPosition() {
+  LogPosition getLogPosition() {
     RaftServer.Division replica = division.join();
     TermIndex last = replica.getRaftLog().getLastEntryTermIndex();
     if (last == null && replica.getStateMachine().getLatestSnapshot() != null) {

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,15 +39,22 @@ record SingleVoterCheck(MasterConfig config, Transport transport, StorageFiles f
    * until all configured masters of which the log has no record have answered.
    */
   boolean isLogOutdated() throws IOException {
-    if (config.startupMode() != MasterConfig.StartupMode.JOIN
-        || config.masters().size() == 1
-        || !hasSingleVoter()) {
-      return false;
+    boolean isRefilling = Files.exists(files.getRefillMarker());
+    if (config.startupMode() == MasterConfig.StartupMode.JOIN
+        && config.masters().size() > 1
+        && (isRefilling || hasSingleVoter())
+        && isLogContinued(isRefilling)) {
+      return true;
     }
+    Files.deleteIfExists(files.getRefillMarker());
+    return false;
+  }
+
+  private boolean isLogContinued(boolean isRefilling) throws IOException {
     MetadataSnapshot snapshot = replayLog();
     Map<String, NodeAddress> unknownMasters = new HashMap<>(config.masters());
     unknownMasters.remove(config.name());
-    if (MasterSet.getVersion(snapshot) > 0) {
+    if (MasterSet.getVersion(snapshot) > 0 && !isRefilling) {
       MasterSet masters = MasterSet.readFrom(snapshot, config);
       unknownMasters.keySet().removeAll(masters.addresses().keySet());
       unknownMasters.keySet().removeAll(masters.droppedNames());
@@ -63,10 +69,9 @@ record SingleVoterCheck(MasterConfig config, Transport transport, StorageFiles f
 
   private boolean hasSingleVoter() throws IOException {
     try {
-      RaftConfigurationProto configuration =
+      return RefillGuard.hasSingleVoter(
           LogEntryProto.parseFrom(Files.readAllBytes(files.getConfigurationFile()))
-              .getConfigurationEntry();
-      return configuration.getPeersCount() == 1 && configuration.getOldPeersCount() == 0;
+              .getConfigurationEntry());
     } catch (NoSuchFileException | InvalidProtocolBufferException _) {
       // Ratis ignores a damaged file too.
       return false;

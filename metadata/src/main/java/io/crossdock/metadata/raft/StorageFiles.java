@@ -29,6 +29,13 @@ record StorageFiles(Path raftDirectory) {
     return resolveInGroup("current/raft-meta.conf");
   }
 
+  /**
+   * Returns the file that exists while the log may end at an outdated configuration of one voter.
+   */
+  Path getRefillMarker() {
+    return resolveInGroup("refill-in-progress");
+  }
+
   private Path resolveInGroup(String path) {
     return raftDirectory.resolve(RaftMetadataLog.GROUP_ID.getUuid().toString(), path);
   }

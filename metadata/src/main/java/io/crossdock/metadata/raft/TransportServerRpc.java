@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -33,8 +34,8 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
-import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
@@ -56,6 +57,7 @@ final class TransportServerRpc implements RaftServerRpc {
   private final ReplicaGroup replicas;
   private final RecoveryWitness witness;
   private final RecoveryGuard guard;
+  private final RefillGuard refillGuard;
   private final StorageSynchronizer storage;
   private final DiskProbe diskProbe;
 
@@ -64,6 +66,7 @@ final class TransportServerRpc implements RaftServerRpc {
       ReplicaGroup replicas,
       RecoveryWitness witness,
       RecoveryGuard guard,
+      RefillGuard refillGuard,
       StorageSynchronizer storage,
       DiskProbe diskProbe) {
     this.diskProbe = diskProbe;
@@ -72,14 +75,16 @@ final class TransportServerRpc implements RaftServerRpc {
     this.replicas = replicas;
     this.witness = witness;
     this.guard = guard;
+    this.refillGuard = refillGuard;
   }
 
   /** Runs a received call on {@code server} and returns the serialized reply. Blocks. */
-  byte[] serveCall(RaftServerProtocol server, Method method, byte[] payload) throws IOException {
+  byte[] serveCall(RaftServer server, Method method, byte[] payload) throws IOException {
     MessageLite reply =
         switch (method) {
           case REQUEST_VOTE -> {
             RequestVoteRequestProto request = checkVote(RequestVoteRequestProto.parseFrom(payload));
+            checkReceiver(server, request.getServerRequest());
             checkSender(request.getServerRequest());
             RequestVoteReplyProto vote = server.requestVote(request);
             syncVote(request);
@@ -88,22 +93,28 @@ final class TransportServerRpc implements RaftServerRpc {
           }
           case APPEND_ENTRIES -> {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(payload);
+            checkReceiver(server, request.getServerRequest());
             checkLeader(request.getLeaderTerm());
             checkSender(request.getServerRequest());
             // Ratis acknowledges a repeated start index with the result of the earlier call, whose
             // entries may differ. A call returns once its entries are durable.
             synchronized (appendLock) {
+              refillGuard.pauseIfOutdated(server, request.getEntriesList());
               AppendEntriesReplyProto result = server.appendEntries(limitCommitIndex(request));
               storage.syncChanges(request.getLeaderTerm());
+              refillGuard.resumeIfComplete(server, replicas.getLogPosition());
               checkSender(request.getServerRequest());
               yield result;
             }
           }
           case INSTALL_SNAPSHOT -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(payload);
+            checkReceiver(server, request.getServerRequest());
             checkLeader(request.getLeaderTerm());
             checkSender(request.getServerRequest());
             synchronized (snapshotLock) {
+              refillGuard.pauseIfOutdated(
+                  server, List.of(request.getLastRaftConfigurationLogEntryProto()));
               InstallSnapshotReplyProto result = server.installSnapshot(request);
               if (result.getResult() == InstallSnapshotResult.SUCCESS) {
                 storage.deleteOtherTransfers(request.getSnapshotChunk().getRequestId());
@@ -225,6 +236,16 @@ final class TransportServerRpc implements RaftServerRpc {
   private void syncVote(RequestVoteRequestProto request) throws IOException {
     if (!request.getPreVote()) {
       storage.syncDirectories();
+    }
+  }
+
+  /** A new master can have the address of a lost one, and must not act as that voter. */
+  private static void checkReceiver(RaftServer server, RaftRpcRequestProto header)
+      throws IOException {
+    String receiverName = header.getReplyId().toStringUtf8();
+    if (!receiverName.equals(server.getId().toString())) {
+      throw new IOException(
+          "the call is for master %s, but reached %s".formatted(receiverName, server.getId()));
     }
   }
 

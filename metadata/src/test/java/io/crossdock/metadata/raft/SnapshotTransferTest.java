@@ -42,6 +42,7 @@ class SnapshotTransferTest {
               new ReplicaGroup(masterConfig, leader, new MetadataStore(), guard, witness),
               witness,
               guard,
+              new RefillGuard(guard, new StorageFiles(directory)),
               new StorageSynchronizer(directory),
               new DiskProbe());
       InstallSnapshotRequestProto request =
