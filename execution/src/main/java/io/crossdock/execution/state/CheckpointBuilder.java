@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
 /**
@@ -47,15 +48,19 @@ final class CheckpointBuilder {
     return checkpointId;
   }
 
-  /** Checkpoint ids are never reused, so the name is unique. */
+  /**
+   * A copy or a restore of the cluster repeats checkpoint ids. The random suffix keeps its files
+   * apart from those that the original's workers have cached, or are still writing.
+   */
   String createSegmentName() {
-    return "%s-%d-%d-%d-%d"
+    return "%s-%d-%d-%d-%d-%08x"
         .formatted(
             context.spec().outputId(),
             checkpointId,
             context.stage().id(),
             context.keyGroup(),
-            segmentCount++);
+            segmentCount++,
+            ThreadLocalRandom.current().nextInt());
   }
 
   void addSegment(SealedSegment segment) {

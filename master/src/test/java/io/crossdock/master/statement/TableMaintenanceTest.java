@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
+import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
@@ -94,6 +95,19 @@ class TableMaintenanceTest {
         }
       }
     }
+  }
+
+  @Test
+  void writesToNoDirectoryThatASinkCanHave() {
+    runSql(session, "CREATE TABLE shared AS SELECT 1 AS id");
+    String path = runSql(session, "SELECT file_path FROM \"shared$files\"").getFirst();
+    // A master named "master" gives the sinks of its first incarnation the ids master-1-N.
+    String sinkId = path.replaceFirst(".*/data/(master-1-\\d+)-.*", "$1");
+
+    assertThat(sinkId).startsWith("master-1-");
+    assertThat(OutputSpec.isAppendedFile(sinkId, path)).isFalse();
+    assertThat(OutputSpec.isAppendedFile(sinkId, "/data/%s-7/a.parquet".formatted(sinkId)))
+        .isTrue();
   }
 
   @Test

@@ -138,8 +138,12 @@ public final class GarbageCollector implements AutoCloseable {
     deletionListener = listener;
   }
 
+  void setDeletionGuard(LongPredicate guard) {
+    deletionGuard = guard;
+  }
+
   public void start(WarehouseLease lease) {
-    deletionGuard = lease::prepareDeletion;
+    setDeletionGuard(lease::prepareDeletion);
     task.start(
         "garbage-collector",
         INTERVAL,
@@ -185,8 +189,11 @@ public final class GarbageCollector implements AutoCloseable {
       return;
     }
     List<Version> versions = pinnedVersions.startRound(listPinnedLocations(localPins));
+    // A copy of the log can have an entry of garbage, and also a pin that has since been removed.
+    long pinIndex = log.getLocalSnapshot().getVersion(DurablePin.KEYSPACE.name(), null);
+    LongPredicate guard = index -> deletionGuard.test(index == 0 ? 0 : Math.max(index, pinIndex));
     // The files of external readers are unpacked when they load a table.
-    packs.runRound(snapshot, releasedIndex, versions, deletionGuard);
+    packs.runRound(snapshot, releasedIndex, versions, guard);
     SortedMap<String, Garbage> entries = snapshot.list(Garbage.KEYSPACE);
     deletions.keySet().retainAll(entries.keySet());
     earlyAttempts.keySet().retainAll(entries.keySet());
@@ -197,7 +204,7 @@ public final class GarbageCollector implements AutoCloseable {
             .filter(index -> index <= deletableIndex)
             .max()
             .orElse(0);
-    if (!deletionGuard.test(newestIndex)) {
+    if (!guard.test(newestIndex)) {
       return;
     }
     scheduleRetries();

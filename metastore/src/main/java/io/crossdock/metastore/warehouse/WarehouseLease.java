@@ -27,6 +27,9 @@ public final class WarehouseLease {
 
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
+  /** After this many failed renewals in a row, the warehouse may be full. */
+  private static final int MAX_FAILURE_COUNT = 3;
+
   /** Has both clocks, because the monotonic one can stop while a machine is suspended. */
   record CheckTime(long nanos, Instant instant) {}
 
@@ -39,6 +42,7 @@ public final class WarehouseLease {
   private final AtomicLong requestedIndex = new AtomicLong();
   private volatile long attemptedIndex;
   private volatile long claimedIndex;
+  private int failureCount;
 
   WarehouseLease(LongSupplier nanoClock, Runnable checkRequester) {
     this.nanoClock = nanoClock;
@@ -65,7 +69,10 @@ public final class WarehouseLease {
   /** Records the end of a renewal that started when the local log was at {@code logIndex}. */
   void recordRenewal(long logIndex, boolean isStored) {
     updateState(() -> {
-      attemptedIndex = logIndex;
+      failureCount = isStored ? 0 : Math.min(failureCount + 1, MAX_FAILURE_COUNT);
+      if (isStored || failureCount == MAX_FAILURE_COUNT) {
+        attemptedIndex = logIndex;
+      }
       if (isStored) {
         claimedIndex = logIndex;
       }
@@ -121,7 +128,7 @@ public final class WarehouseLease {
 
   /**
    * Precedes the deletion of files to which logs before {@code logIndex} refer, and returns whether
-   * it may start. A failed renewal permits it, because only deletions free a full warehouse.
+   * it may start. Repeated failures permit it, because only deletions free a full warehouse.
    */
   public boolean prepareDeletion(long logIndex) {
     waitForRenewal(logIndex, () -> attemptedIndex >= logIndex);

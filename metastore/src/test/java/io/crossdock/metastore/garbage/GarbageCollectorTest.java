@@ -69,6 +69,27 @@ class GarbageCollectorTest {
   }
 
   @Test
+  void deletesAPinnedFileOnlyOnceTheClaimCoversTheRemovalOfItsPin() throws IOException {
+    String version =
+        tables.createTable(
+            directory + "/table", List.of(TableColumn.of("id", DataType.BIGINT)), Map.of());
+    log.update(transaction -> {
+      transaction.put(DurablePin.KEYSPACE, "job", new DurablePin(List.of(version)));
+      Garbage.addDirectory(transaction, directory + "/table");
+    });
+    AtomicLong claimedIndex = new AtomicLong(log.readSnapshot().getIndex());
+    collector.setDeletionGuard(index -> index <= claimedIndex.get());
+    collector.runRound();
+    log.update(transaction -> transaction.remove(DurablePin.KEYSPACE, "job"));
+
+    collector.runRound();
+    assertThat(Path.of(version)).exists();
+    claimedIndex.set(log.readSnapshot().getIndex());
+    collector.runRound();
+    assertThat(Path.of(version)).doesNotExist();
+  }
+
+  @Test
   void unpacksOnlyNeededFilesAndThenDeletesLaterGarbage() throws IOException {
     PackingBlobStore store = new PackingBlobStore(blobStore);
     String parent;

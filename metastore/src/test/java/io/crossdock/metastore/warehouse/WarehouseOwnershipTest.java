@@ -333,6 +333,19 @@ class WarehouseOwnershipTest {
   }
 
   @Test
+  void repeatsAFailedRenewalBeforeADeletion() {
+    AtomicReference<WarehouseLease> lease = new AtomicReference<>();
+    AtomicLong attemptCount = new AtomicLong();
+    lease.set(
+        new WarehouseLease(
+            () -> 0, () -> lease.get().recordRenewal(1, attemptCount.incrementAndGet() > 1)));
+    lease.get().extendLease(lease.get().readClocks());
+
+    assertThat(lease.get().prepareDeletion(1)).isTrue();
+    assertThat(lease.get().isRenewalRequested()).isFalse();
+  }
+
+  @Test
   void deletesButDoesNotAcknowledgeWithoutARenewal() throws IOException {
     try (WarehouseOwnership original = claimWarehouse(log, HOST, "original")) {
       Files.delete(directory.resolve("warehouse/_owner/warehouse"));

@@ -3,6 +3,7 @@ package io.crossdock.plan.stream;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.DataType;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +76,8 @@ public record OutputSpec(
 
   /** Returns true if an appender or a compaction of the output wrote the file {@code path}. */
   public static boolean isAppendedFile(String outputId, String path) {
-    return path.contains("/" + outputId + "-") && !path.contains(KEYED_DIRECTORY_SUFFIX + "/");
+    return path.contains("/" + outputId + "-")
+        && path.matches("(?s).*/%s-(compaction-)?\\d+/.*".formatted(Pattern.quote(outputId)));
   }
 
   public OutputSpec withPlan(StreamPlan newPlan) {

@@ -189,8 +189,14 @@ public record WritePlan(
       Statement.@Nullable RowCommand rowCommand,
       StatementScope scope) {
     String location = requireNonNull(table.metadataLocation());
+    // The write m-1-2-3 of master m-1 must not use the directory of checkpoint 3 of the sink m-1-2.
     WriteTarget target =
-        scope.services().context().tableStore().loadTable(location).createWriteTarget(writeId);
+        scope
+            .services()
+            .context()
+            .tableStore()
+            .loadTable(location)
+            .createWriteTarget(writeId + ".write");
     PlanNode input = query.logical().root();
     PlanEvaluator evaluator = scope.planEvaluator();
     String replacedLocation =
