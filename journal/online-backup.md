@@ -14,7 +14,7 @@ One log index is a consistent moment: a checkpoint commits its offsets, state an
 | One visitor per stored record type | Every new record that names a file would silently be missing from backups |
 | Every stored string that starts with the warehouse's location, and Iceberg's references from there | Chosen. The same traversal rewrites the locations in a restore |
 
-A missing file of a current table version fails the backup. Older versions can name expired snapshots, so their missing files are skipped.
+A missing file fails the backup if [a restored cluster needs it](bugs/backup-succeeded-without-needed-files.md). Older versions can name expired snapshots, so other missing files are skipped.
 A backup also fails if its master was fenced meanwhile, because its pin may then have been ignored.
 
 The first version assumed that the ordinary pin suffices. It keeps only what becomes garbage later, but a running job or a view over tables can need a version that already is.

@@ -6,6 +6,7 @@
 
 **Cause.** A restore checked only that its warehouse has no claim.
 
-**Fix.** It refuses a warehouse within the backup's `files`.
+**Fix.** It refuses a warehouse within the backup's `files`. `BACKUP TO` likewise refuses a location whose `files` or `manifests` overlaps the warehouse;
+it used to succeed without a copy. Any other parent of the warehouse is harmless, and stays accepted.
 
-**Test.** `OnlineBackupTest.refusesAWarehouseAmongTheFilesOfTheBackup`.
+**Test.** `OnlineBackupTest.refusesAWarehouseAmongTheFilesOfTheBackup` and `refusesALocationThatOverlapsTheWarehouseOrThatAnotherClusterIsWriting`.

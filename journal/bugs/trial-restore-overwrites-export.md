@@ -11,5 +11,9 @@ of the backup.
 runs and publishes committed messages, so the new keyspace `restore_holds` stops those, and the offsets for a source's `group_id`,
 until `RESUME JOB`. A recovery now needs that statement for each. A master of an earlier release ignores the keyspace.
 
+A second independent model-run test found two faults of that fix. A Kafka sink that had failed on a joined row was not paused, and resumed when the trial
+corrected the row. An export `AFTER` a load got no runs while it was paused. Failed sinks are now paused too, and a held job queues its runs.
+A job cannot contain `BACKUP TO`, so no restored job writes to the original's backups.
+
 **Test.** `OnlineBackupTest.restoredJobsExportNothingUntilTheyAreResumed` and
 `BackupTest.restoresAnOnlineBackupBesideItsOriginal`.

@@ -1,17 +1,17 @@
 package io.crossdock.catalog;
 
-import com.google.common.collect.ImmutableList;
-import org.jspecify.annotations.Nullable;
-import org.apache.iceberg.Snapshot;
-import java.util.function.LongUnaryOperator;
-import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableList;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Corrects the timestamps of table metadata, which Iceberg takes from the wall clock. */
 final class ClockSkew {

@@ -1,8 +1,8 @@
 package io.crossdock.catalog;
 
-import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -45,8 +45,8 @@ final class StagedTable implements TableOperations {
   }
 
   /**
-   * The written metadata is dated {@code clockOffset} after the wall clock. Until then, its logs and
-   * its new snapshots have the times of the wall clock, as Iceberg requires.
+   * The written metadata is dated {@code clockOffset} after the wall clock. Until then, its logs
+   * and its new snapshots have the times of the wall clock, as Iceberg requires.
    */
   StagedTable(MetadataFiles metadataFiles, TableMetadata base, Duration clockOffset) {
     this.clockOffset = clockOffset;
@@ -54,7 +54,9 @@ final class StagedTable implements TableOperations {
     this.fileIo = new StagedFileIo(metadataFiles);
     this.version =
         base.metadataFileLocation() == null ? 0 : parseVersion(base.metadataFileLocation()) + 1;
-    this.metadata = ClockSkew.limitTimestamps(ClockSkew.shiftTimestamps(base, clockOffset.negated(), Long.MAX_VALUE));
+    this.metadata =
+        ClockSkew.limitTimestamps(
+            ClockSkew.shiftTimestamps(base, clockOffset.negated(), Long.MAX_VALUE));
   }
 
   /** Returns the number of commits that precede a metadata file, or -1 for any other file. */
@@ -132,7 +134,10 @@ final class StagedTable implements TableOperations {
 
   /** Makes the staged files and the new metadata durable. */
   TableStore.PreparedVersion writeVersion() {
-    byte[] bytes = TableMetadataParser.toJson(ClockSkew.shiftTimestamps(metadata, clockOffset, baseSequenceNumber)).getBytes(StandardCharsets.UTF_8);
+    byte[] bytes =
+        TableMetadataParser.toJson(
+                ClockSkew.shiftTimestamps(metadata, clockOffset, baseSequenceNumber))
+            .getBytes(StandardCharsets.UTF_8);
     String location =
         metadataFileLocation(
             String.format(

@@ -1,11 +1,11 @@
 package io.crossdock.catalog;
 
-import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Instant;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What one statement does to a table; see {@link TableStore#prepareEdit}. */
 public sealed interface TableEdit {

@@ -1,9 +1,9 @@
 package io.crossdock.catalog;
 
-import com.google.common.collect.Comparators;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.time.Instant;
@@ -98,7 +98,9 @@ public final class TableHistory {
 
   /** Returns when the oldest replaced version was replaced. */
   public Optional<Instant> findEarliestEnd() {
-    return listReplacedVersions().stream().map(TableHistory::getRetentionStart).min(Comparator.naturalOrder());
+    return listReplacedVersions().stream()
+        .map(TableHistory::getRetentionStart)
+        .min(Comparator.naturalOrder());
   }
 
   /** Returns the oldest retained version that includes or follows the last commit of a stream. */

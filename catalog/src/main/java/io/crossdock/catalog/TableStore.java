@@ -1,7 +1,5 @@
 package io.crossdock.catalog;
 
-import java.time.temporal.ChronoUnit;
-import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
@@ -24,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -82,17 +82,20 @@ public final class TableStore implements ScanPlanner {
 
   /**
    * {@code writeListener} receives the metadata files of each version, by location, before they are
-   * durable. {@code confirmedClock} ignores short steps of the wall clock, and {@code clockOffset} corrects the dates of versions.
+   * durable. {@code confirmedClock} ignores short steps of the wall clock, and {@code clockOffset}
+   * corrects the dates of versions.
    */
   public TableStore(
       BlobStore blobStore,
       Consumer<Map<String, byte[]>> writeListener,
-      InstantSource confirmedClock, Supplier<Duration> clockOffset) {
+      InstantSource confirmedClock,
+      Supplier<Duration> clockOffset) {
     this(
         blobStore,
         Runtime.getRuntime().maxMemory() / MANIFEST_CACHE_HEAP_DIVISOR,
         writeListener,
-        confirmedClock, clockOffset);
+        confirmedClock,
+        clockOffset);
   }
 
   TableStore(BlobStore blobStore, long manifestCacheBytes) {
@@ -103,7 +106,8 @@ public final class TableStore implements ScanPlanner {
       BlobStore blobStore,
       long manifestCacheBytes,
       Consumer<Map<String, byte[]>> writeListener,
-      InstantSource confirmedClock, Supplier<Duration> clockOffset) {
+      InstantSource confirmedClock,
+      Supplier<Duration> clockOffset) {
     this.blobStore = blobStore;
     this.confirmedClock = confirmedClock;
     this.clockOffset = clockOffset;

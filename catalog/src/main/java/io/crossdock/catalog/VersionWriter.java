@@ -1,10 +1,10 @@
 package io.crossdock.catalog;
 
-import java.time.Duration;
 import com.google.common.collect.Maps;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.FilePack;
 import io.crossdock.vector.QueryException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
@@ -169,7 +169,8 @@ final class VersionWriter {
     }
     ManifestClustering.clusterManifests(staged);
     Instant now =
-        orderAfterBase(edit instanceof TableEdit.SetCommitTime commit ? commit.time() : readClock());
+        orderAfterBase(
+            edit instanceof TableEdit.SetCommitTime commit ? commit.time() : readClock());
     if (edit instanceof TableEdit.SetCommitTime commit) {
       stageCommitTime(now, commit.committedLocation());
     }
@@ -226,7 +227,9 @@ final class VersionWriter {
         TableHistory.recordCurrentVersion(
             snapshotId,
             snapshot.snapshotId(),
-            edit instanceof TableEdit.Maintenance && !(edit instanceof TableEdit.SetCommitTime) ? previous.orElseThrow().validFrom() : now));
+            edit instanceof TableEdit.Maintenance && !(edit instanceof TableEdit.SetCommitTime)
+                ? previous.orElseThrow().validFrom()
+                : now));
   }
 
   private void stageCommitTime(Instant time, @Nullable String committedLocation) {

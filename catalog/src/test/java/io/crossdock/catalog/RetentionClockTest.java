@@ -1,10 +1,5 @@
 package io.crossdock.catalog;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.apache.iceberg.HistoryEntry;
-import org.apache.iceberg.Snapshot;
-import java.util.stream.Stream;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.table.TableColumn;
@@ -13,12 +8,17 @@ import io.crossdock.storage.BlobStores;
 import io.crossdock.vector.DataType;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.iceberg.HistoryEntry;
+import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionClockTest {
   @ParameterizedTest
@@ -29,7 +29,8 @@ class RetentionClockTest {
         new TableStore(
             BlobStores.create(null),
             _ -> {},
-            InstantSource.offset(InstantSource.system(), Duration.ofDays(-stepDays)), () -> Duration.ZERO);
+            InstantSource.offset(InstantSource.system(), Duration.ofDays(-stepDays)),
+            () -> Duration.ZERO);
     String location =
         store.createTable(
             directory.toString(),

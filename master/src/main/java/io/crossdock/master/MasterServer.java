@@ -1,6 +1,5 @@
 package io.crossdock.master;
 
-import io.crossdock.master.catalog.CommitClock;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -8,6 +7,7 @@ import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.exchange.SegmentClient;
+import io.crossdock.master.catalog.CommitClock;
 import io.crossdock.master.catalog.SnapshotExpirer;
 import io.crossdock.master.catalog.TableCompactor;
 import io.crossdock.master.catalog.TableMetadataBroadcast;
@@ -174,7 +174,11 @@ public final class MasterServer implements AutoCloseable {
             InstantSource.system(), Ticker.systemTicker(), workers::estimateWorkerClocks);
     TableStore tableStore =
         TableMetadataBroadcast.createTableStore(
-            blobStore, transport, masters::getPeerConnections, confirmedClock::getConfirmedTime, commitClock::getOffset);
+            blobStore,
+            transport,
+            masters::getPeerConnections,
+            confirmedClock::getConfirmedTime,
+            commitClock::getOffset);
     WarehouseOwnership warehouse = new WarehouseOwnership(config, log, blobStore, System::nanoTime);
     MasterContext context =
         new MasterContext(

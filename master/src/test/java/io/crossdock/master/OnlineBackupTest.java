@@ -6,6 +6,7 @@ import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.crossdock.catalog.TableStore;
 import io.crossdock.master.session.Session;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.ClusterVersion;
@@ -25,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,8 @@ class OnlineBackupTest {
       first = runSql(session, TOTALS);
       writeBackup(session);
       assertThat(writeBackup(session)).contains("copied 0 of");
+      flipBit(listFiles("backup", "\\.parquet").getFirst());
+      assertThat(writeBackup(session)).contains("copied 1 of");
       runSql(session, "UPDATE parcels SET weight = 0 WHERE id = 7");
       second = runSql(session, TOTALS);
       history = readAllVersions(session);
@@ -199,9 +203,19 @@ class OnlineBackupTest {
           log,
           new SnapshotPins(log),
           Reflection.newProxy(BlobStore.class, releasingHandler),
+          new TableStore(files),
           new Cancellation());
       assertThat(listFiles("backup", "\\.parquet")).hasSize(2);
       waitUntil(() -> cluster.countDataFiles() == 1);
+    }
+    try (InProcessCluster cluster = restoreCluster("restored", directory.resolve("backup"), 1);
+        Session session = cluster.openSession("master-1")) {
+      assertThat(cluster.countDataFiles()).isEqualTo(2);
+      cluster
+          .getLog("master-1")
+          .update(transaction -> transaction.remove(DurablePin.KEYSPACE, "job"));
+      waitUntil(() -> cluster.countDataFiles() == 1);
+      assertThat(runSql(session, "SELECT md5(id::text) = md5('2') FROM t")).containsExactly("t");
     }
   }
 
@@ -284,6 +298,9 @@ class OnlineBackupTest {
       runSql(session, "CREATE JOB unfinished AS " + copy);
       runSql(session, "CREATE JOB yearly SCHEDULE '0 0 29 2 *' AS " + copy);
       runSql(session, "CREATE JOB internal AS CREATE TABLE u AS TABLE t");
+      runSql(session, "CREATE JOB successor AFTER internal AS " + copy);
+      assertSqlState(
+          session, "CREATE JOB backups SCHEDULE '0 0 * * *' AS " + formatBackup(), "0A000");
       writeBackup(session);
     }
     try (InProcessCluster cluster = restoreCluster("restored", directory.resolve("backup"), 1);
@@ -293,12 +310,55 @@ class OnlineBackupTest {
               runSql(
                   session,
                   "SELECT name FROM system.jobs WHERE state = 'queued' AND queue_reason = 'paused'"))
-          .containsExactlyInAnyOrder("unfinished", "yearly");
+          .containsExactlyInAnyOrder("unfinished", "yearly", "successor");
       assertThat(export).doesNotExist();
 
       runSql(session, "RESUME JOB unfinished");
       runSql(session, "WAIT FOR JOB unfinished");
       assertThat(Files.readAllLines(export)).hasSize(9);
+      Files.delete(export);
+      runSql(session, "RESUME JOB successor");
+      waitUntil(() -> Files.exists(export));
+    }
+  }
+
+  @Test
+  void omitsTemporaryTablesAndFailsWithoutAFileOfTheHistory() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("original"), 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      runSql(session, "CREATE TEMP TABLE drafts AS SELECT 1 AS id");
+      writeBackup(session);
+      assertThat(listFiles("backup", "\\.(parquet|json)")).isEmpty();
+      runSql(session, "DROP TABLE drafts");
+      waitUntil(() -> cluster.countDataFiles() == 0);
+
+      runSql(session, "CREATE TABLE t AS SELECT 1 AS id");
+      List<Path> files =
+          List.of(
+              Path.of(runSql(session, "SELECT metadata_location FROM system.tables").getFirst()),
+              Path.of(runSql(session, "SELECT file_path FROM \"t$files\"").getFirst()));
+      runSql(session, "INSERT OVERWRITE t SELECT 2");
+      runSql(session, "CREATE OR REPLACE TABLE t AS SELECT 3 AS id");
+      for (Path file : files) {
+        Path hidden = Files.move(file, directory.resolve("hidden"));
+        assertSqlState(
+            session, "BACKUP TO '%s'".formatted(directory.resolve(file.getFileName())), "58030");
+        Files.move(hidden, file);
+      }
+      writeBackup(session);
+    }
+  }
+
+  @Test
+  void refusesALocationThatOverlapsTheWarehouseOrThatAnotherClusterIsWriting() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory.resolve("files"), 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      assertSqlState(session, "BACKUP TO '%s'".formatted(directory), "22023");
+      runSql(session, "BACKUP TO '%s'".formatted(directory.resolve("files")));
+
+      Path claims = Files.createDirectories(directory.resolve("backup/manifests/clusters"));
+      Files.createFile(claims.resolve(UUID.randomUUID().toString()));
+      assertSqlState(session, formatBackup(), "55006");
     }
   }
 

@@ -192,6 +192,11 @@ public final class MetadataTransaction implements MetadataView {
         0);
   }
 
+  /** Returns a snapshot for reading only, which has the writes of this transaction. */
+  public MetadataSnapshot previewCommit() {
+    return snapshot.applyWrites(snapshot.getIndex() + 1, buildCommand("").writes());
+  }
+
   private void addCondition(Keyspace<?> keyspace, @Nullable String key) {
     conditions.add(
         new MetadataCommand.Condition(

@@ -9,9 +9,11 @@ import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,19 @@ public record Garbage(
   /** Returns the blobs of {@code entries}, to delete as plain files if they are never logged. */
   public static List<String> listStoredLocations(List<Garbage> entries) {
     return entries.stream().map(Garbage::storedLocation).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns the entry for which this one stands; nothing if its blob has been deleted. */
+  public Optional<Garbage> loadEntry(BlobStore blobStore) throws IOException {
+    try {
+      return Optional.of(
+          storedLocation == null
+              ? this
+              : RecordCodec.decode(blobStore.readAll(storedLocation), Garbage.class));
+    } catch (NoSuchFileException _) {
+      // An earlier attempt finished, or the table's directory was deleted.
+      return Optional.empty();
+    }
   }
 
   private Garbage storeEntry(BlobStore blobStore, String location) {

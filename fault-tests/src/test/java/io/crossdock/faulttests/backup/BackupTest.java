@@ -100,11 +100,18 @@ class BackupTest {
           fixture.formatCreateSource(
               "monitored", "scans", "weight INTEGER", "group_id = 'monitor'"),
           "CREATE MATERIALIZED VIEW monitored_count AS SELECT count(*) FROM monitored");
+      fixture.createTopic("priced", 1);
+      fixture.executeSql(
+          "CREATE TABLE prices AS SELECT '1' AS code",
+          "CREATE SINK pricer WITH (connector = 'kafka', bootstrap_servers = '%s', topic = 'priced') AS SELECT weight FROM scans JOIN prices ON weight = code::int"
+              .formatted(fixture.getCluster().getEnvironment().get("KAFKA_BOOTSTRAP_SERVERS")),
+          "UPDATE prices SET code = '1x'");
       String event = "{'ts': '2026-03-15 10:00:00', 'weight': %d}";
       String query = "SELECT *, (SELECT sum(weight) FROM weights) FROM totals, doubled";
       fixture.sendEvents("scans", 0, event.formatted(1), event.formatted(10));
       fixture.waitForRows(query, "2|11|22|11");
       fixture.waitUntilCommitted("publisher", "monitored_count");
+      fixture.waitForRows("SELECT state FROM system.streams WHERE name = 'pricer'", "failed");
       fixture.executeSql(
           "CREATE JOB nightly AS CREATE TABLE counted AS SELECT count(DISTINCT md5(i::text)) AS value_count FROM generate_series(1, 2000000) t(i), weights",
           "BACKUP TO '%s'".formatted(backupDirectory),
@@ -126,9 +133,7 @@ class BackupTest {
                     "SELECT metadata_location FROM system.tables WHERE metadata_location IS NOT NULL"))
             .allMatch(location -> location.contains("online-restore"));
         assertThat(restored.queryRows("SELECT name FROM system.streams WHERE state = 'paused'"))
-            .singleElement()
-            .asString()
-            .endsWith("publisher");
+            .containsExactlyInAnyOrder("publisher", "pricer");
         TestCluster.waitUntil(
             "the view has caught up",
             () -> restored.queryRows("TABLE monitored_count").equals(List.of("4")));

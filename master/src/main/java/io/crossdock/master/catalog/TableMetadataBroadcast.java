@@ -1,6 +1,5 @@
 package io.crossdock.master.catalog;
 
-import java.time.Duration;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
@@ -8,6 +7,7 @@ import io.crossdock.rpc.Transport;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +32,11 @@ public final class TableMetadataBroadcast {
       BlobStore blobStore,
       Transport transport,
       Supplier<List<Connection>> peers,
-      InstantSource confirmedClock, Supplier<Duration> clockOffset) {
+      InstantSource confirmedClock,
+      Supplier<Duration> clockOffset) {
     TableStore store =
-        new TableStore(blobStore, files -> sendFiles(files, peers.get()), confirmedClock, clockOffset);
+        new TableStore(
+            blobStore, files -> sendFiles(files, peers.get()), confirmedClock, clockOffset);
     transport.registerHandler(
         CacheMetadataFile.class,
         (message, context) -> store.cacheMetadataFile(message.location(), context.getPayload()));

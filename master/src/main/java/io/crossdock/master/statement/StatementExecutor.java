@@ -252,6 +252,7 @@ public final class StatementExecutor {
                 context.log(),
                 context.pins(),
                 context.blobStore(),
+                context.tableStore(),
                 cancellation);
         scope.addNotice(
             "wrote %s; copied %d of its %d files (%d bytes)"

@@ -47,7 +47,11 @@ class TableMetadataBroadcastTest {
       Connection peer = sender.getConnection(receiver.getLocalAddress());
       TableStore writer =
           TableMetadataBroadcast.createTableStore(
-              writeOnlyStore, sender, () -> List.of(peer), InstantSource.system(), () -> Duration.ZERO);
+              writeOnlyStore,
+              sender,
+              () -> List.of(peer),
+              InstantSource.system(),
+              () -> Duration.ZERO);
       WrittenFile file =
           new WrittenFile(
               "s3://bucket/t/data/a.parquet", 1000, 100, List.of(), List.of(4L), List.of());

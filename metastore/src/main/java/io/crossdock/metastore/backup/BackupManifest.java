@@ -78,6 +78,17 @@ record BackupManifest(
     return manifestLocation.substring(0, manifestLocation.lastIndexOf(DIRECTORY)) + "/files/";
   }
 
+  /** Returns the directory with an empty file for the id of the cluster that uses the location. */
+  static String getClaimDirectory(String backupLocation) {
+    return getManifestDirectory(backupLocation) + "clusters/";
+  }
+
+  /** Returns the directories to which a backup writes. */
+  static List<String> listDirectories(String backupLocation) {
+    String manifestDirectory = getManifestDirectory(backupLocation);
+    return List.of(manifestDirectory, getFileDirectory(manifestDirectory));
+  }
+
   static String buildLocation(String backupLocation, long logIndex) {
     return String.format(
         Locale.ROOT, "%s%018d.backup", getManifestDirectory(backupLocation), logIndex);

@@ -14,6 +14,7 @@ import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.ScramVerifier;
 import io.crossdock.metastore.catalog.Secret;
+import io.crossdock.metastore.job.RestoreHold;
 import io.crossdock.plan.SecretCipher;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.VersionRange;

@@ -3,6 +3,7 @@ package io.crossdock.metastore.backup;
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.TableFileKind;
+import io.crossdock.catalog.TableStore;
 import io.crossdock.metadata.BackgroundUpdates;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.ClusterId;
@@ -10,12 +11,12 @@ import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MasterConfig;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.DurablePin;
+import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.MasterRegistration;
 import io.crossdock.metastore.backup.BackupManifest.CopiedFile;
-import io.crossdock.metastore.catalog.Relation;
-import io.crossdock.metastore.catalog.Relations;
-import io.crossdock.metastore.catalog.ReplacedTables;
+import io.crossdock.metastore.catalog.TemporarySchema;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.VersionRange;
@@ -35,11 +36,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One execution of BACKUP TO. A pin keeps the files of one metadata snapshot while they are copied.
@@ -47,6 +54,8 @@ import java.util.stream.Stream;
  * record must name a warehouse file by its whole location.
  */
 public final class BackupWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupWriter.class);
+
   /**
    * The state of processes and of the warehouse's owner, and that of files which are not copied.
    */
@@ -71,19 +80,25 @@ public final class BackupWriter {
       String manifestLocation, int fileCount, long copiedFileCount, long copiedBytes) {}
 
   private final BlobStore blobStore;
+  private final TableStore tableStore;
   private final Cancellation cancellation;
   private final List<String> roots;
   private final String manifestLocation;
   private final String fileDirectory;
-  private final Map<String, CopiedFile> earlierFiles = new HashMap<>();
+  private final Map<String, CopiedFile> earlierFiles = new ConcurrentHashMap<>();
   private final Map<String, CopiedFile> files = new ConcurrentHashMap<>();
 
   /** Whether {@link #earlierFiles} can be of another history, and have other contents. */
   private boolean verifiesEarlierFiles;
 
   private BackupWriter(
-      BlobStore blobStore, Cancellation cancellation, List<String> roots, String manifestLocation) {
+      BlobStore blobStore,
+      TableStore tableStore,
+      Cancellation cancellation,
+      List<String> roots,
+      String manifestLocation) {
     this.blobStore = blobStore;
+    this.tableStore = tableStore;
     this.cancellation = cancellation;
     this.roots = roots;
     this.manifestLocation = manifestLocation;
@@ -96,12 +111,17 @@ public final class BackupWriter {
       MetadataLog log,
       SnapshotPins pins,
       BlobStore blobStore,
+      TableStore tableStore,
       Cancellation cancellation) {
     if (!(location.startsWith("/") || BlobStores.isRemote(location))
-        || FileLocations.isInside(location, config.warehouseLocation())) {
+        || FileLocations.isInside(location, config.warehouseLocation())
+        || BackupManifest.listDirectories(location).stream()
+            .anyMatch(directory ->
+                FileLocations.isInside(directory, config.warehouseLocation())
+                    || FileLocations.isInside(config.warehouseLocation(), directory))) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE,
-          "the backup location '%s' must be an absolute path or an s3:// URL outside the warehouse"
+          "the backup location '%s' must be an absolute path or an s3:// URL outside the warehouse, and its directories files and manifests must not contain the warehouse"
               .formatted(location));
     }
     MasterRegistration master =
@@ -126,6 +146,7 @@ public final class BackupWriter {
       BackupWriter writer =
           new BackupWriter(
               blobStore,
+              tableStore,
               cancellation,
               listRoots(snapshot, config),
               BackupManifest.buildLocation(location, snapshot.getIndex()));
@@ -134,7 +155,7 @@ public final class BackupWriter {
         // A concurrent backup can have a later snapshot than this one.
         writer.loadEarlierFiles(earlierLocation.get(), log.readSnapshot());
       }
-      BackupManifest manifest = writer.copySnapshot(location, snapshot);
+      BackupManifest manifest = writer.copySnapshot(location, omitTemporaryTables(snapshot));
       if (!MasterRegistration.isCurrent(log.readSnapshot(), master.name(), master.incarnation())) {
         throw new QueryException(
             SqlState.SERIALIZATION_FAILURE,
@@ -158,15 +179,20 @@ public final class BackupWriter {
     }
   }
 
+  private static MetadataSnapshot omitTemporaryTables(MetadataSnapshot snapshot) {
+    MetadataTransaction transaction = new MetadataTransaction(snapshot);
+    snapshot
+        .list(TemporarySchema.KEYSPACE)
+        .values()
+        .forEach(schema -> schema.dropSchema(transaction));
+    return transaction.previewCommit();
+  }
+
   /** A table keeps the spelling that the warehouse had at its creation. */
   private static List<String> listRoots(MetadataSnapshot snapshot, MasterConfig config) {
-    Stream<Relation> replacedTables =
-        snapshot.list(ReplacedTables.KEYSPACE).values().stream()
-            .flatMap(tables -> tables.entries().stream())
-            .map(ReplacedTables.Entry::table);
     return Stream.concat(
             Stream.of(config.resolveInWarehouse("")),
-            Stream.concat(snapshot.list(Relations.KEYSPACE).values().stream(), replacedTables)
+            RequiredFiles.streamRelations(snapshot)
                 .flatMap(relation -> Stream.ofNullable(relation.directory()))
                 .map(directory -> directory.substring(0, directory.lastIndexOf('/') + 1)))
         .distinct()
@@ -180,9 +206,9 @@ public final class BackupWriter {
       Files.setPosixFilePermissions(
           Files.createDirectories(Path.of(location)), PosixFilePermissions.fromString("rwx------"));
     }
+    claimLocation(location, clusterId);
     Map<String, TableFileKind> currentVersions = new HashMap<>();
-    snapshot.list(Relations.KEYSPACE).values().stream()
-        .flatMap(relation -> Stream.ofNullable(relation.metadataLocation()))
+    RequiredFiles.streamTableVersions(snapshot)
         .forEach(version -> currentVersions.put(version, TableFileKind.METADATA));
     copyReachableFiles(currentVersions, true);
 
@@ -198,35 +224,90 @@ public final class BackupWriter {
                 .entries()
                 .forEach(entry -> references.putAll(listRecordReferences(entry.value()))));
     copyReachableFiles(references, false);
+    Optional<String> missingLocation =
+        RequiredFiles.streamFiles(snapshot, tableStore)
+            .filter(file ->
+                BackupManifest.findPath(roots, file)
+                    .filter(path -> !files.containsKey(path))
+                    .isPresent())
+            .findFirst();
+    if (missingLocation.isPresent()) {
+      throw new NoSuchFileException(missingLocation.get());
+    }
     return new BackupManifest(
         ClusterVersion.getVersion(snapshot),
         clusterId,
         roots,
-        keyspaces,
+        Stream.concat(keyspaces.stream(), exportGarbage(snapshot).stream()).toList(),
         List.copyOf(files.values()));
+  }
+
+  /**
+   * Returns the garbage among the copied files, which a job has pinned. It can have erased rows.
+   */
+  private List<MetadataSnapshot.StoredKeyspace> exportGarbage(MetadataSnapshot snapshot)
+      throws IOException {
+    NavigableSet<String> paths = new TreeSet<>(files.keySet());
+    Predicate<String> isCopied =
+        file -> BackupManifest.findPath(roots, file).filter(paths::contains).isPresent();
+    Predicate<String> hasCopiedFile =
+        directory ->
+            BackupManifest.findPath(roots, directory)
+                .filter(path -> !paths.subSet(path + '/', path + (char) ('/' + 1)).isEmpty())
+                .isPresent();
+    MetadataTransaction copied = new MetadataTransaction(MetadataSnapshot.EMPTY);
+    for (Garbage entry : snapshot.list(Garbage.KEYSPACE).values()) {
+      entry
+          .loadEntry(blobStore)
+          .ifPresent(garbage -> {
+            Garbage.addFiles(copied, garbage.files().stream().filter(isCopied).toList());
+            // A directory with retained files has no other file that a pin can refer to.
+            if (garbage.retainedFiles().isEmpty()) {
+              garbage.directories().stream()
+                  .filter(hasCopiedFile)
+                  .forEach(directory -> Garbage.addDirectory(copied, directory));
+            }
+          });
+    }
+    return copied.previewCommit().exportKeyspaces();
+  }
+
+  /**
+   * A cluster and its restored copy have the same file names. Each writes its claim before it lists
+   * the others, so their first backups cannot both use one location.
+   */
+  private void claimLocation(String location, ClusterId clusterId) throws IOException {
+    String directory = BackupManifest.getClaimDirectory(location);
+    String claim = directory + clusterId.value();
+    blobStore.writeAll(claim, new byte[0]);
+    for (BlobInfo other : blobStore.list(directory)) {
+      if (other.location().matches(".*/[0-9a-f-]{36}")
+          && !other.location().endsWith(clusterId.value())) {
+        blobStore.delete(claim);
+        throw createClusterConflict(location);
+      }
+    }
+  }
+
+  private static QueryException createClusterConflict(String location) {
+    return new QueryException(
+        SqlState.OBJECT_IN_USE,
+        "%s is a backup of another cluster; a restored cluster needs a new location too"
+            .formatted(location));
   }
 
   private void loadEarlierFiles(String earlierLocation, MetadataSnapshot snapshot)
       throws IOException {
     BackupManifest earlier = BackupManifest.readFrom(blobStore, earlierLocation);
     if (!earlier.clusterId().equals(ClusterId.findId(snapshot).orElseThrow())) {
-      throw new QueryException(
-          SqlState.OBJECT_IN_USE,
-          "%s is a backup of another cluster; a restored cluster needs a new location too"
-              .formatted(earlierLocation));
+      throw createClusterConflict(earlierLocation);
     }
     if (BackupManifest.parseLogIndex(earlierLocation) > snapshot.getIndex()
         || !BackupSeries.containsBackups(snapshot, earlier)) {
       throw createHistoryConflict(earlierLocation);
     }
     verifiesEarlierFiles = earlier.decodeEntries(BackupSeries.KEYSPACE).isEmpty();
-    Map<String, Long> storedSizes =
-        blobStore.list(fileDirectory).stream()
-            .collect(Collectors.toMap(BlobInfo::location, BlobInfo::sizeBytes));
-    earlier.files().stream()
-        .filter(
-            file -> storedSizes.getOrDefault(fileDirectory + file.path(), -1L) == file.sizeBytes())
-        .forEach(file -> earlierFiles.put(file.path(), file));
+    earlier.files().forEach(file -> earlierFiles.put(file.path(), file));
   }
 
   private static QueryException createHistoryConflict(String location) {
@@ -236,19 +317,38 @@ public final class BackupWriter {
             .formatted(location));
   }
 
-  private void verifyEarlierFile(CopiedFile earlier) throws IOException {
+  /** Returns the entry of the earlier manifest, unless its copy is missing or damaged. */
+  private @Nullable CopiedFile findReusableFile(String root, String path) throws IOException {
+    CopiedFile earlier = earlierFiles.get(path);
+    if (earlier == null) {
+      return null;
+    }
+    if (verifiesEarlierFiles && !hasContent(root, earlier)) {
+      throw createHistoryConflict(fileDirectory + path);
+    }
+    try {
+      if (hasContent(fileDirectory, earlier)) {
+        return earlier;
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Could not read {}{}: {}", fileDirectory, path, e.toString());
+    }
+    LOGGER.warn("Replacing the damaged copy {}{}", fileDirectory, path);
+    earlierFiles.remove(path);
+    return null;
+  }
+
+  private boolean hasContent(String directory, CopiedFile expected) throws IOException {
+    AtomicBoolean isEqual = new AtomicBoolean();
     FileCopies.transferFile(
         blobStore,
-        roots.getFirst(),
-        earlier.path(),
-        earlier.kind(),
+        directory,
+        expected.path(),
+        expected.kind(),
         OutputStream.nullOutputStream(),
         cancellation::throwIfCancelled,
-        current -> {
-          if (!current.equals(earlier)) {
-            throw createHistoryConflict(fileDirectory + earlier.path());
-          }
-        });
+        actual -> isEqual.set(actual.equals(expected)));
+    return isEqual.get();
   }
 
   /**
@@ -268,7 +368,7 @@ public final class BackupWriter {
           Optional<String> path = BackupManifest.findPath(roots, entry.getKey());
           try {
             if (path.isPresent()) {
-              references.putAll(copyFile(path.get(), entry.getValue(), isRequired));
+              references.putAll(copyFile(entry.getKey(), path.get(), entry.getValue(), isRequired));
             }
           } catch (NoSuchFileException e) {
             if (isRequired || blobStore.findInfo(entry.getKey()).isPresent()) {
@@ -283,9 +383,9 @@ public final class BackupWriter {
   }
 
   /** Returns the references of the file, unless it has been visited. */
-  private Map<String, TableFileKind> copyFile(String path, TableFileKind kind, boolean isRequired)
-      throws IOException {
-    String location = roots.getFirst() + path;
+  private Map<String, TableFileKind> copyFile(
+      String location, String path, TableFileKind kind, boolean isRequired) throws IOException {
+    String root = location.substring(0, location.length() - path.length());
     CopiedFile visited = files.get(path);
     // A record does not state the kind of a file, so a manifest can correct DATA later.
     if (visited == null
@@ -293,12 +393,12 @@ public final class BackupWriter {
         : visited.kind().compareTo(kind) >= 0) {
       return Map.of();
     }
-    CopiedFile file = visited == null ? earlierFiles.get(path) : visited;
+    CopiedFile file = visited == null ? findReusableFile(root, path) : visited;
     if (file == null) {
       try (BlobWriter writer = blobStore.createWriter(fileDirectory + path)) {
         FileCopies.transferFile(
             blobStore,
-            roots.getFirst(),
+            root,
             path,
             kind,
             writer,
@@ -309,9 +409,6 @@ public final class BackupWriter {
             });
       }
     } else {
-      if (visited == null && verifiesEarlierFiles) {
-        verifyEarlierFile(file);
-      }
       files.put(path, new CopiedFile(path, kind, file.sizeBytes(), file.checksum()));
     }
     if (BackupManifest.isStoredPlan(path)) {

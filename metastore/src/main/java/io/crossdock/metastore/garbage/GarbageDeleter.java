@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.garbage.PinnedVersions.Version;
-import io.crossdock.rpc.RecordCodec;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,9 +26,7 @@ record GarbageDeleter(
    */
   Optional<Garbage> deleteGarbage(Garbage garbage, boolean isLastPass) throws IOException {
     if (garbage.storedLocation() != null) {
-      return deleteStoredEntry(garbage.storedLocation(), isLastPass)
-          ? Optional.empty()
-          : Optional.of(garbage);
+      return deleteStoredEntry(garbage, isLastPass) ? Optional.empty() : Optional.of(garbage);
     }
     if (pinnedVersions.stream()
         .anyMatch(version -> garbage.directories().stream().anyMatch(version::isInDirectory))) {
@@ -67,19 +63,16 @@ record GarbageDeleter(
   }
 
   /** Returns whether nothing remains. */
-  private boolean deleteStoredEntry(String location, boolean isLastPass) throws IOException {
-    byte[] bytes;
-    try {
-      bytes = blobStore.readAll(location);
-    } catch (NoSuchFileException e) {
-      // An earlier attempt finished, or the table's directory was deleted.
+  private boolean deleteStoredEntry(Garbage reference, boolean isLastPass) throws IOException {
+    Optional<Garbage> stored = reference.loadEntry(blobStore);
+    if (stored.isEmpty()) {
       return true;
     }
-    if (deleteGarbage(RecordCodec.decode(bytes, Garbage.class), isLastPass).isPresent()) {
+    if (deleteGarbage(stored.get(), isLastPass).isPresent()) {
       return false;
     }
     if (isLastPass) {
-      blobStore.delete(location);
+      blobStore.delete(requireNonNull(reference.storedLocation()));
     }
     return true;
   }

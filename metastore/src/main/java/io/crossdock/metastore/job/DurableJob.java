@@ -326,9 +326,6 @@ public record DurableJob(
   /** Returns this job with the run that follows {@code finished} of {@code predecessor}. */
   private DurableJob withRunAfter(
       DurableJob predecessor, JobRun finished, MetadataView view, Instant now) {
-    if (isPaused || !predecessor.name.equals(predecessorName)) {
-      return this;
-    }
     Instant scheduledTime = finished.scheduledTime();
     // This runs in the commit of the predecessor, which a refused backfill must not fail.
     boolean isBackfill = finished.isBackfill() && acceptsBackfill(scheduledTime);
@@ -400,12 +397,24 @@ public record DurableJob(
       for (String successorName : listSuccessorNames(transaction)) {
         transaction
             .get(KEYSPACE, successorName)
-            .ifPresent(successor ->
-                transaction.put(
-                    KEYSPACE, successorName, successor.withRunAfter(this, run, transaction, now)));
+            .ifPresent(successor -> successor.queueRunAfter(this, run, transaction, now));
       }
     }
     return next;
+  }
+
+  /** Unlike PAUSE JOB, a restore only delays the runs. */
+  private void queueRunAfter(
+      DurableJob predecessor, JobRun finished, MetadataTransaction transaction, Instant now) {
+    boolean isHeld = RestoreHold.isHeld(transaction, jobId);
+    if ((isPaused && !isHeld) || !predecessor.name.equals(predecessorName)) {
+      return;
+    }
+    DurableJob next = withRunAfter(predecessor, finished, transaction, now);
+    transaction.put(KEYSPACE, name, next);
+    if (isHeld) {
+      RestoreHold.holdRuns(transaction, next);
+    }
   }
 
   /** Ends a statement of {@code run} other than its last, whose effect {@code transaction} has. */

@@ -9,6 +9,7 @@ import io.crossdock.protocol.stream.MessageBatch;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The messages of Kafka sinks that checkpoints have committed, until Kafka is known to have them.
@@ -29,6 +30,13 @@ public final class Outbox {
   /** Returns the oldest first. */
   public static List<MessageBatch> listBatches(MetadataSnapshot snapshot, String outputId) {
     return List.copyOf(StreamCatalog.listState(snapshot, BATCHES, outputId).values());
+  }
+
+  /** Returns the files of all sinks. */
+  public static Stream<String> streamFiles(MetadataView view) {
+    return view.list(BATCHES).values().stream()
+        .flatMap(batch -> batch.files().stream())
+        .map(file -> file.path());
   }
 
   /** Returns the checkpoint of the last removed batch, or 0. */

@@ -1,7 +1,5 @@
 package io.crossdock.metastore.transaction;
 
-import java.util.stream.Stream;
-import java.util.function.UnaryOperator;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -41,6 +39,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,10 @@ public final class SqlTransaction {
   private static final int MAX_FILES_PER_LOG_ENTRY = 5000;
   private static final Duration COMMIT_TICKET_TIMEOUT = Duration.ofMinutes(1);
 
-  /** How long a client can delay the Sync after a single statement, before its version is dated again. */
+  /**
+   * How long a client can delay the Sync after a single statement, before its version is dated
+   * again.
+   */
   private static final Duration MAX_UNDATED_AGE = Duration.ofMillis(250);
 
   /**
@@ -487,9 +490,15 @@ public final class SqlTransaction {
                 || fixedSnapshot != null
                 || log.getLocalSnapshot().getIndex() - getView().getSnapshot().getIndex()
                     > MAX_VIEW_AGE;
-        commitAttempt(needsNewView ? nextAttempt.get() : dating.apply(getView()), nextAttempt, cancellation);
+        commitAttempt(
+            needsNewView ? nextAttempt.get() : dating.apply(getView()), nextAttempt, cancellation);
       }
-      startCleanup(List.of(), Stream.concat(fileWrites.listSupersededFiles().stream(), commitDates.listSupersededFiles().stream()).toList());
+      startCleanup(
+          List.of(),
+          Stream.concat(
+                  fileWrites.listSupersededFiles().stream(),
+                  commitDates.listSupersededFiles().stream())
+              .toList());
     }
     releaseSnapshot();
     jobs.forEach(job -> job.finish(null));

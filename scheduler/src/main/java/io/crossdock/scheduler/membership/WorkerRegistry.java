@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.membership;
 
-import java.util.concurrent.TimeUnit;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.WorkerInfo;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;

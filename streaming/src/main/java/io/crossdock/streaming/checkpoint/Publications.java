@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
-import io.crossdock.metastore.backup.RestoreHold;
+import io.crossdock.metastore.job.RestoreHold;
 import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.OutputSpec;

@@ -1,7 +1,7 @@
 package io.crossdock.streaming.offset;
 
 import io.crossdock.metadata.MetadataView;
-import io.crossdock.metastore.backup.RestoreHold;
+import io.crossdock.metastore.job.RestoreHold;
 import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.plan.stream.SourceOffsets;

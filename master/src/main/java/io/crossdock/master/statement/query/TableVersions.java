@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.query;
 
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.ConcurrentCalls;
@@ -19,6 +18,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.LongValue;
 import io.crossdock.vector.SqlState;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -118,7 +118,8 @@ public final class TableVersions {
     Duration offset = scope.services().context().tableStore().getClockOffset();
     StatementScope clockScope =
         scope.withTimes(scope.startTime().plus(offset), scope.statementTime().plus(offset));
-    PlanNode plan = PlannedQuery.planQuery(new ParsedQuery(sql), List.of(), clockScope).logical().root();
+    PlanNode plan =
+        PlannedQuery.planQuery(new ParsedQuery(sql), List.of(), clockScope).logical().root();
     if (!LocalEvaluator.canEvaluate(plan)) {
       throw QueryException.createUnsupported("AS OF with an expression that is not constant");
     }

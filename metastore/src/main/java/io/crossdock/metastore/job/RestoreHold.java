@@ -1,10 +1,8 @@
-package io.crossdock.metastore.backup;
+package io.crossdock.metastore.job;
 
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
-import io.crossdock.metastore.job.DurableJob;
-import io.crossdock.metastore.job.JobRun;
 import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.StartupOptions;
 import io.crossdock.metastore.stream.StreamCatalog;
@@ -24,7 +22,8 @@ import java.util.stream.Stream;
  * JOB: the unfinished runs of a job, the committed messages of a Kafka sink, or the offsets for a
  * source's consumer group. The original cluster may still use those targets.
  *
- * @param lastRunNumber the last run that a job had at the restore; 0 for a sink or a source
+ * @param lastRunNumber the last run that a job had at the restore, or that its predecessor has
+ *     queued since; 0 for a sink or a source
  */
 public record RestoreHold(long lastRunNumber) {
   /** By the id of the job, the output or the source. */
@@ -46,19 +45,19 @@ public record RestoreHold(long lastRunNumber) {
     transaction.remove(KEYSPACE, id);
   }
 
-  static void releaseAllHolds(MetadataTransaction transaction) {
+  public static void releaseAllHolds(MetadataTransaction transaction) {
     transaction.list(KEYSPACE).keySet().forEach(id -> releaseHold(transaction, id));
   }
 
   /** Returns the changes that pause and hold the writers in the restored {@code view}. */
-  static List<Consumer<MetadataTransaction>> listChanges(MetadataView view, Instant now) {
+  public static List<Consumer<MetadataTransaction>> listChanges(MetadataView view, Instant now) {
     List<Consumer<MetadataTransaction>> changes = new ArrayList<>();
     view.list(DurableJob.KEYSPACE).values().stream()
         .filter(RestoreHold::canStartExport)
         .forEach(job -> changes.add(transaction -> holdJob(transaction, job, now)));
     view.list(StreamCatalog.OUTPUTS)
         .forEach((key, output) -> {
-          if (output.spec().topic() != null && output.status() != StreamOutput.Status.FAILED) {
+          if (output.spec().topic() != null) {
             changes.add(transaction -> holdSink(transaction, key, output));
           }
         });
@@ -94,13 +93,23 @@ public record RestoreHold(long lastRunNumber) {
     DurableJob paused = job.withTrigger(job.schedule(), job.predecessorName(), true, now);
     // The runs of missed due times must not count as a definition that exceeds the quota.
     transaction.putEncoded(DurableJob.KEYSPACE.name(), job.name(), RecordCodec.encode(paused));
-    if (!paused.getUnfinishedRuns().isEmpty()) {
-      transaction.put(KEYSPACE, job.jobId(), new RestoreHold(paused.runs().getLast().runNumber()));
+    if (!job.isPaused() || !paused.getUnfinishedRuns().isEmpty()) {
+      holdRuns(transaction, paused);
     }
+  }
+
+  /** Holds the runs that {@code job} has so far. */
+  static void holdRuns(MetadataTransaction transaction, DurableJob job) {
+    transaction.put(
+        KEYSPACE,
+        job.jobId(),
+        new RestoreHold(job.runs().isEmpty() ? 0 : job.runs().getLast().runNumber()));
   }
 
   private static void holdSink(MetadataTransaction transaction, String key, StreamOutput sink) {
     transaction.put(StreamCatalog.OUTPUTS, key, sink.withStatus(StreamOutput.Status.PAUSED, null));
+    // A change of the joined table would resume a failed sink.
+    transaction.remove(StreamCatalog.FAILED_JOINS, sink.getId());
     if (!Outbox.listBatches(transaction.getSnapshot(), sink.getId()).isEmpty()) {
       transaction.put(KEYSPACE, sink.getId(), new RestoreHold(0));
     }
