@@ -1,6 +1,7 @@
 package io.crossdock.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
@@ -10,7 +11,7 @@ import io.crossdock.plan.stream.TopicTarget;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -48,6 +49,9 @@ public final class TopicPublisher implements AutoCloseable {
   public record Progress(long checkpointId, String batchName, long messageCount) {
     static final Progress NONE = new Progress(0, "", Long.MAX_VALUE);
 
+    /** Replaces the progress of a sink that another one has continued. No batch matches it. */
+    static final Progress CONTINUED = new Progress(-1, "continued", Long.MAX_VALUE);
+
     static Progress parseRecord(byte[] value) {
       List<String> parts = Splitter.on(' ').splitToList(new String(value, UTF_8));
       return new Progress(Long.parseLong(parts.get(0)), parts.get(1), Long.parseLong(parts.get(2)));
@@ -60,16 +64,15 @@ public final class TopicPublisher implements AutoCloseable {
 
   private final TopicTarget target;
   private final String topic;
-  private final byte[] progressKey;
   private final KafkaProducer<byte[], byte[]> producer;
   private final SendWindow window = new SendWindow();
   private boolean isInTransaction;
+  private boolean hasOwnProgress;
 
   /** {@code target} has decrypted options. */
   public TopicPublisher(TopicTarget target) {
     this.target = target;
     topic = KafkaSettings.getTopic(target.connection());
-    progressKey = target.transactionalId().getBytes(UTF_8);
     Map<String, Object> properties = createProducerProperties(target);
     properties.put("transactional.id", target.transactionalId());
     properties.put("batch.size", Math.min(256 << 10, target.maxMessageBytes()));
@@ -90,7 +93,7 @@ public final class TopicPublisher implements AutoCloseable {
 
   /**
    * Fences all earlier publishers of the sink, ends their transaction, and returns what they have
-   * committed.
+   * committed. Throws 55000 if a predecessor has published more than this cluster knows.
    */
   public Progress takeOver() {
     producer.initTransactions();
@@ -99,14 +102,20 @@ public final class TopicPublisher implements AutoCloseable {
     try (KafkaConsumer<byte[], byte[]> consumer = createConsumer()) {
       consumer.assign(List.of(partition));
       consumer.seekToBeginning(List.of(partition));
-      Progress progress = Progress.NONE;
+      Map<String, Progress> progressById = new HashMap<>();
+      progressById.put(target.transactionalId(), Progress.NONE);
+      target
+          .predecessors()
+          .forEach(sink -> progressById.put(sink.transactionalId(), Progress.NONE));
       long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
       while (consumer.position(partition, TIMEOUT) < endOffset) {
         for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
           deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-          if (Arrays.equals(record.key(), progressKey)) {
-            progress =
-                record.value() == null ? Progress.NONE : Progress.parseRecord(record.value());
+          if (record.key() != null) {
+            progressById.computeIfPresent(
+                new String(record.key(), UTF_8),
+                (_, _) ->
+                    record.value() == null ? Progress.NONE : Progress.parseRecord(record.value()));
           }
         }
         if (System.nanoTime() - deadlineNanos > 0) {
@@ -115,7 +124,27 @@ public final class TopicPublisher implements AutoCloseable {
                   .formatted(target.progressTopic()));
         }
       }
+      Progress progress = requireNonNull(progressById.get(target.transactionalId()));
+      hasOwnProgress = !progress.equals(Progress.NONE);
+      if (!hasOwnProgress) {
+        target
+            .predecessors()
+            .forEach(sink ->
+                checkPredecessor(sink, requireNonNull(progressById.get(sink.transactionalId()))));
+      }
       return progress;
+    }
+  }
+
+  /** A predecessor has no record if it had another progress topic or Kafka cluster. */
+  private void checkPredecessor(TopicTarget.Predecessor sink, Progress progress) {
+    if (!progress.equals(Progress.NONE)
+        && (progress.checkpointId() != sink.publishedId()
+            || progress.messageCount() != Long.MAX_VALUE)) {
+      throw new QueryException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s: it resumes a sink that ended with checkpoint %d, but topic \"%s\" shows that another copy of the cluster has continued that one; RESUME JOB ... SKIP MISSING OFFSETS accepts repeated messages"
+              .formatted(TopicTarget.PROGRESS_ERROR, sink.publishedId(), target.progressTopic()));
     }
   }
 
@@ -131,9 +160,15 @@ public final class TopicPublisher implements AutoCloseable {
 
   /** Commits the messages since the previous call, together with {@code progress}. */
   public void commitMessages(Progress progress) {
-    sendRecord(
-        new ProducerRecord<>(target.progressTopic(), 0, progressKey, progress.formatRecord()));
+    if (!hasOwnProgress) {
+      // A restored copy of a predecessor must not publish this sink's events again.
+      target
+          .predecessors()
+          .forEach(sink -> sendProgress(sink.transactionalId(), Progress.CONTINUED));
+    }
+    sendProgress(target.transactionalId(), progress);
     producer.commitTransaction();
+    hasOwnProgress = true;
     window.clearQueue();
     isInTransaction = false;
   }
@@ -167,6 +202,12 @@ public final class TopicPublisher implements AutoCloseable {
     } finally {
       producer.close(Duration.ZERO);
     }
+  }
+
+  private void sendProgress(String transactionalId, Progress progress) {
+    sendRecord(
+        new ProducerRecord<>(
+            target.progressTopic(), 0, transactionalId.getBytes(UTF_8), progress.formatRecord()));
   }
 
   private void sendRecord(ProducerRecord<byte[], byte[]> record) {

@@ -218,6 +218,33 @@ class KafkaSinkLifecycleTest {
             "null {'v':1}", "null {'v':-1}", "null {'v':2}", "null {'v':-2}");
   }
 
+  /** The test writes the progress record that the original of a restored cluster would leave. */
+  @Test
+  void resumedSinkAndItsPredecessorShareTheirProgress() throws Exception {
+    fixture.createSource("ticks", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "relayed", 1);
+    String resume = topic.formatCreateSink("SELECT v FROM ticks", RESUME);
+    fixture.executeSql(topic.formatCreateSink("SELECT v FROM ticks"));
+    fixture.sendValues("ticks", 1);
+    assertThat(topic.readMessages()).hasSize(1);
+    fixture.executeSql("DROP SINK relayed", resume);
+    fixture.sendValues("ticks", 2);
+    assertThat(topic.readMessages()).hasSize(2);
+    List<ConsumerRecord<String, String>> progress = topic.readProgressRecords();
+    assertThat(progress)
+        .filteredOn(record -> record.key().equals(progress.getFirst().key()))
+        .last()
+        .satisfies(record -> assertThat(record.value()).contains("continued"));
+
+    fixture.executeSql("DROP SINK relayed", resume, "DROP SINK relayed", resume);
+    fixture.sendChange(
+        "crossdock-progress-relayed", 0, progress.getLast().key(), "1000000 other 1");
+    fixture.sendValues("ticks", 3);
+    assertThat(fixture.waitForFailure("relayed")).contains("another copy of the cluster");
+    fixture.executeSql("RESUME JOB relayed SKIP MISSING OFFSETS");
+    assertThat(topic.readMessages()).hasSize(3);
+  }
+
   private static void recreateTopic(String topic) throws Exception {
     fixture.getAdmin().deleteTopics(List.of(topic)).all().get();
     TestCluster.waitUntil(

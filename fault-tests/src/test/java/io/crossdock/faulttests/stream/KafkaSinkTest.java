@@ -155,6 +155,25 @@ class KafkaSinkTest {
     fixture.executeSql("DROP SOURCE tariffs CASCADE");
   }
 
+  /** An earlier release's sink can give equal keys different texts. */
+  @Test
+  void publishesTheTombstonesOfACheckpointFirst() throws Exception {
+    fixture.createSource("levels", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "lowest_level", 1);
+    fixture.executeSql(
+        topic.formatCreateSink(
+            "SELECT min(v) AS v FROM levels HAVING count(*) > 0",
+            "envelope = 'upsert'",
+            "key = 'v'"));
+    for (int level : new int[] {9, 1}) {
+      fixture.sendValues("levels", level);
+      fixture.waitUntilCommitted("lowest_level");
+    }
+    assertThat(topic.readMessages())
+        .containsExactly("{'v':9} {'v':9}", "{'v':9} null", "{'v':1} {'v':1}");
+    fixture.executeSql("DROP SOURCE levels CASCADE");
+  }
+
   @Test
   void refusesInvalidStatements() throws Exception {
     fixture.createSource("checked", 1, "v INTEGER");

@@ -67,6 +67,17 @@ final class SinkTopic {
 
   /** Returns the messages that the topic has now. */
   List<ConsumerRecord<String, String>> readPublishedRecords() throws Exception {
+    return readTopic(name);
+  }
+
+  /** Omits the tombstones that confirm the end offset. */
+  List<ConsumerRecord<String, String>> readProgressRecords() throws Exception {
+    return readTopic("crossdock-progress-" + name).stream()
+        .filter(record -> record.value() != null)
+        .toList();
+  }
+
+  private List<ConsumerRecord<String, String>> readTopic(String topic) throws Exception {
     try (KafkaConsumer<String, String> consumer =
         new KafkaConsumer<>(
             Map.of(
@@ -79,8 +90,8 @@ final class SinkTopic {
             new StringDeserializer(),
             new StringDeserializer())) {
       List<TopicPartition> partitions =
-          consumer.partitionsFor(name).stream()
-              .map(info -> new TopicPartition(name, info.partition()))
+          consumer.partitionsFor(topic).stream()
+              .map(info -> new TopicPartition(topic, info.partition()))
               .toList();
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);

@@ -54,6 +54,7 @@ public record DroppedSink(
    * @param tableIdsByName the tables that a sink without sources read, also through views; empty if
    *     they are unknown
    * @param kafkaClusterId see {@link TopicTarget#findClusterId}
+   * @param publishers the {@link TopicTarget#predecessors} of a Kafka sink that resumes this one
    */
   public record Details(
       String outputId,
@@ -63,10 +64,12 @@ public record DroppedSink(
       boolean isResumable,
       Expression condition,
       Map<String, String> tableIdsByName,
-      @Nullable String kafkaClusterId) {
+      @Nullable String kafkaClusterId,
+      List<TopicTarget.Predecessor> publishers) {
     public Details {
-      // A stored record can lack this component.
+      // A stored record can lack these components.
       tableIdsByName = requireNonNullElse(tableIdsByName, Map.of());
+      publishers = requireNonNullElse(publishers, List.of());
     }
   }
 

@@ -1,5 +1,7 @@
 package io.crossdock.plan.stream;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +21,18 @@ import org.jspecify.annotations.Nullable;
  *     progressTopic}
  * @param isWeighted whether the plan can retract a message, so that each checkpoint publishes the
  *     net change of each key
+ * @param predecessors the dropped sinks that this one resumes; since version 5
  */
 public record TopicTarget(
     SourceDefinition connection,
     String progressTopic,
     String transactionalId,
     boolean isWeighted,
-    int maxMessageBytes) {
+    int maxMessageBytes,
+    List<Predecessor> predecessors) {
+  /** A dropped sink, with the last checkpoint that it published, or 0. */
+  public record Predecessor(String transactionalId, long publishedId) {}
+
   /** Starts the error of a sink whose progress record contradicts the log. */
   public static final String PROGRESS_ERROR = "the progress record is not that of the sink";
 
@@ -37,13 +45,18 @@ public record TopicTarget(
           new TableColumn(2, "value", DataType.TEXT, true, List.of()),
           new TableColumn(3, "weight", DataType.BIGINT, true, List.of()));
 
+  public TopicTarget {
+    // A stored record can lack this component.
+    predecessors = requireNonNullElse(predecessors, List.of());
+  }
+
   public List<TableColumn> listColumns() {
     return isWeighted ? COLUMNS : COLUMNS.subList(0, 2);
   }
 
   public TopicTarget withConnection(SourceDefinition newConnection) {
     return new TopicTarget(
-        newConnection, progressTopic, transactionalId, isWeighted, maxMessageBytes);
+        newConnection, progressTopic, transactionalId, isWeighted, maxMessageBytes, predecessors);
   }
 
   /** Returns the id of the Kafka cluster at the sink's creation; null for an earlier release. */
@@ -57,9 +70,28 @@ public record TopicTarget(
     return withConnection(connection.withOptions(options));
   }
 
+  public TopicTarget withPredecessors(List<Predecessor> newPredecessors) {
+    return new TopicTarget(
+        connection, progressTopic, transactionalId, isWeighted, maxMessageBytes, newPredecessors);
+  }
+
+  /** Returns the predecessors of a sink that resumes this one after {@code publishedId}. */
+  public List<Predecessor> listPredecessorsAfterDrop(long publishedId) {
+    // Only a publication records in Kafka that the earlier sinks were continued.
+    return Stream.concat(
+            publishedId == 0 ? predecessors.stream() : Stream.empty(),
+            Stream.of(new Predecessor(transactionalId, publishedId)))
+        .toList();
+  }
+
   /** Returns a target for which Kafka has no progress record. */
   public TopicTarget withNewTransactionalId() {
     return new TopicTarget(
-        connection, progressTopic, "crossdock-" + UUID.randomUUID(), isWeighted, maxMessageBytes);
+        connection,
+        progressTopic,
+        "crossdock-" + UUID.randomUUID(),
+        isWeighted,
+        maxMessageBytes,
+        List.of());
   }
 }

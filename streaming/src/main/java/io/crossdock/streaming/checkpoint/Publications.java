@@ -2,6 +2,7 @@ package io.crossdock.streaming.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.job.RestoreHold;
@@ -14,6 +15,7 @@ import io.crossdock.protocol.stream.MessageBatch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
+import io.crossdock.rpc.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -95,7 +97,13 @@ final class Publications {
               .map(file -> FileSplit.ofFile(file.path(), file.sizeBytes(), file.rowCount(), null))
               .toList();
       if (!files.isEmpty()) {
-        Outbox.addBatch(transaction, outputId, new MessageBatch(checkpoint.getId(), files));
+        Outbox.addBatch(
+            transaction,
+            outputId,
+            new MessageBatch(
+                checkpoint.getId(),
+                files,
+                ClusterVersion.getVersion(transaction.getSnapshot()) >= VersionRange.VERSION_5));
       }
     });
   }

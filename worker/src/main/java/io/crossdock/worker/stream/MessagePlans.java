@@ -10,6 +10,7 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.SortKey;
 import io.crossdock.plan.stream.TopicTarget;
+import io.crossdock.protocol.stream.MessageBatch;
 import io.crossdock.vector.DataType;
 import java.util.List;
 
@@ -20,7 +21,7 @@ import java.util.List;
 final class MessagePlans {
   private MessagePlans() {}
 
-  static PlanNode createPlan(TopicTarget topic) {
+  static PlanNode createPlan(TopicTarget topic, MessageBatch batch) {
     IdAllocator ids = new IdAllocator();
     PlanNode scan =
         PlanNode.TableScan.of(
@@ -30,7 +31,29 @@ final class MessagePlans {
                 .map(column ->
                     new PlanNode.ScanColumn(ids.createColumn(column.name(), column.type()), column))
                 .toList());
-    return topic.isWeighted() ? consolidateChanges(scan, ids) : scan;
+    if (!topic.isWeighted()) {
+      return scan;
+    }
+    PlanNode changes = consolidateChanges(scan, ids);
+    return batch.startsWithTombstones()
+        ? sortTombstonesFirst(changes, ids)
+        : new PlanNode.Sort(
+            changes, List.of(SortKey.ofAscending(changes.getOutputColumns().getFirst())));
+  }
+
+  /** A tombstone must not follow the row of an equal key with another text, such as 7.0 for 7. */
+  private static PlanNode sortTombstonesFirst(PlanNode changes, IdAllocator ids) {
+    Column key = changes.getOutputColumns().getFirst();
+    Column value = changes.getOutputColumns().getLast();
+    Column hasRow = ids.createColumn("has_row", DataType.BOOLEAN);
+    return new PlanNode.Sort(
+        new PlanNode.Project(
+            changes,
+            List.of(
+                new PlanNode.Assignment(key, key),
+                new PlanNode.Assignment(value, value),
+                new PlanNode.Assignment(hasRow, new Expression.Not(new Expression.IsNull(value))))),
+        List.of(SortKey.ofAscending(hasRow), SortKey.ofAscending(key)));
   }
 
   /** Returns one row for each key with a net change: its new value, or NULL if it has none. */
@@ -64,9 +87,7 @@ final class MessagePlans {
                         Expression.Literal.ofNull(DataType.TEXT)))));
     AggregateCall newValue =
         AggregateCall.of(ids.createColumn("new_value", DataType.TEXT), "max", List.of(addedValue));
-    return new PlanNode.Sort(
-        new PlanNode.Aggregate(
-            netChanges, List.of(key), List.of(newValue), PlanNode.AggregateStep.SINGLE),
-        List.of(SortKey.ofAscending(key)));
+    return new PlanNode.Aggregate(
+        netChanges, List.of(key), List.of(newValue), PlanNode.AggregateStep.SINGLE);
   }
 }

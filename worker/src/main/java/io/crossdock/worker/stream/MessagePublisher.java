@@ -142,7 +142,7 @@ final class MessagePublisher implements AutoCloseable {
       MessageBatch batch,
       long publishedCount)
       throws InterruptedException, ExecutionException, TimeoutException {
-    PlanNode plan = MessagePlans.createPlan(command.topic());
+    PlanNode plan = MessagePlans.createPlan(command.topic(), batch);
     try (TaskContext context = job.createContext(WorkloadClass.STREAM, command.context());
         SharedJoinBuilds builds = new SharedJoinBuilds(context::createReservation);
         SourceOperator messages =

@@ -7,6 +7,7 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.stream.DroppedSink;
+import io.crossdock.metastore.stream.Outbox;
 import io.crossdock.metastore.stream.RelationIndex;
 import io.crossdock.metastore.stream.SinkFilter;
 import io.crossdock.metastore.stream.SinkTargets;
@@ -140,7 +141,11 @@ final class DroppedSinkRecorder {
               inputs.isEmpty()
                   ? listBaseTables(transaction, sink.spec().plan(), sink.joinedTableIds())
                   : Map.of(),
-              topic == null ? null : topic.findClusterId());
+              topic == null ? null : topic.findClusterId(),
+              topic == null
+                  ? List.of()
+                  : topic.listPredecessorsAfterDrop(
+                      Outbox.getPublishedId(transaction.getSnapshot(), sink.getId())));
       ranges.put(
           ranges.isEmpty() ? key : key + "/" + ranges.size(),
           new DroppedSink(

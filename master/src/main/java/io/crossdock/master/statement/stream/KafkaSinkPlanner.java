@@ -203,7 +203,7 @@ final class KafkaSinkPlanner {
           "%s '%s' is not an integer from 1 to %d"
               .formatted(MAX_MESSAGE_BYTES, options.get(MAX_MESSAGE_BYTES), MESSAGE_BYTES_LIMIT));
     }
-    return new TopicTarget(connection, progressTopic, "", !plan.isAppendOnly(), maxBytes)
+    return new TopicTarget(connection, progressTopic, "", !plan.isAppendOnly(), maxBytes, List.of())
         .withNewTransactionalId();
   }
 }

@@ -165,8 +165,9 @@ final class OutputCreator {
   StreamOutput createSink(QualifiedName name, Statement.CreateSink statement, Relation table) {
     StreamPlan plan = planSink(statement, table);
     String outputId = staged.getNewObjectId();
-    Relation errorTable =
-        startSink(outputId, name, plan, new SinkTarget.Table(table), statement.options());
+    SinkTarget target = new SinkTarget.Table(table);
+    List<DroppedSink> predecessors = startSink(outputId, name, plan, target, statement.options());
+    Relation errorTable = acquireErrorTable(outputId, name, plan, target, predecessors);
     return createOutput(
         outputId, name, plan, table, errorTable, getKeyGroupCount(Map.of(), plan), Map.of());
   }
@@ -187,8 +188,18 @@ final class OutputCreator {
     }
     TopicTarget topic = staged.prepareSink(planner.createTarget(plan));
     String outputId = staged.getNewObjectId();
-    Relation errorTable =
-        startSink(outputId, name, plan, new SinkTarget.Topic(topic), statement.options());
+    SinkTarget topicTarget = new SinkTarget.Topic(topic);
+    List<DroppedSink> predecessors =
+        startSink(outputId, name, plan, topicTarget, statement.options());
+    Relation errorTable = acquireErrorTable(outputId, name, plan, topicTarget, predecessors);
+    if (!StreamOptions.allowsDuplicates(statement.options())) {
+      topic =
+          topic.withPredecessors(
+              predecessors.stream()
+                  .flatMap(dropped -> requireNonNull(dropped.details()).publishers().stream())
+                  .distinct()
+                  .toList());
+    }
     StreamOutput sink =
         createOutput(
             outputId,
@@ -201,22 +212,30 @@ final class OutputCreator {
     return sink.withSpec(sink.spec().withTopic(topic));
   }
 
-  /** Returns the sink's error table, which is that of the dropped sink that it resumes, if any. */
-  private Relation startSink(
+  /** Returns the dropped sinks that the new one resumes. */
+  private List<DroppedSink> startSink(
       String outputId,
       QualifiedName name,
       StreamPlan plan,
       SinkTarget target,
       Map<String, String> options) {
-    List<DroppedSink> predecessors =
-        history.startSink(
-            outputId,
-            name.name(),
-            plan,
-            listInputs(outputId, plan),
-            Maps.transformValues(listJoinedTables(plan), Relation::id),
-            target,
-            options);
+    return history.startSink(
+        outputId,
+        name.name(),
+        plan,
+        listInputs(outputId, plan),
+        Maps.transformValues(listJoinedTables(plan), Relation::id),
+        target,
+        options);
+  }
+
+  /** Returns the sink's error table, which is that of the dropped sink that it resumes, if any. */
+  private Relation acquireErrorTable(
+      String outputId,
+      QualifiedName name,
+      StreamPlan plan,
+      SinkTarget target,
+      List<DroppedSink> predecessors) {
     DroppedErrorTables errorTables = new DroppedErrorTables(master.tableStore(), transaction);
     return errorTables
         .findTable(predecessors, requireNonNull(name.schema()), ownerName)

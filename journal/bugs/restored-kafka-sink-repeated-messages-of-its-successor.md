@@ -1,0 +1,11 @@
+# A restored Kafka sink repeated the messages of its successor
+
+**Who found it.** An independent model-run test of histories at ea623adf.
+
+**How it showed.** A sink was dropped and resumed after a backup, or after its restore. The restored cluster published 100 of 200 events again, without an error.
+
+**Cause.** A resumed sink has a new transactional id, and a publisher read only the progress record of its own.
+
+**Fix.** A resumed sink stores the ids and last checkpoints of its predecessors. Its first transaction requires that their records are unchanged, and marks them as continued. Sharing one id would compare the checkpoint ids of different jobs.
+
+**Test.** `KafkaSinkLifecycleTest.resumedSinkAndItsPredecessorShareTheirProgress`.
