@@ -8,4 +8,4 @@
 
 **Fix.** The end offset comes from the leader that the replicas confirm. See [stale leaders](../stall-after-broker-pause.md).
 
-**Test.** `StreamOffsetsTest.skipDoesNotRewindToEndOfStaleLeader`.
+**Test.** `StreamOffsetsTest.skipDoesNotRewindToEndOfStaleLeader` and `staleLeaderAloneGivesNoEndOffset`.

@@ -83,6 +83,8 @@ public final class StubKafkaBroker implements AutoCloseable {
   private volatile int epochStartOffset = Integer.MAX_VALUE;
   private volatile int maxEndOffset = Integer.MAX_VALUE;
   private final AtomicInteger unknownEpochCount = new AtomicInteger();
+  private volatile boolean isSilent;
+  private volatile Runnable offsetRequestAction = () -> {};
   private final AtomicInteger fetchCount = new AtomicInteger();
 
   public StubKafkaBroker() throws IOException {
@@ -158,6 +160,16 @@ public final class StubKafkaBroker implements AutoCloseable {
     fetchAction.set(action);
   }
 
+  /** Runs {@code action} after each reply to a request for offsets has been computed. */
+  public void runAfterEachOffsetRequest(Runnable action) {
+    offsetRequestAction = action;
+  }
+
+  /** While it is silent, the broker closes each connection instead of replying. */
+  public void setSilent(boolean newIsSilent) {
+    isSilent = newIsSilent;
+  }
+
   public void truncateLog(int endOffset) {
     records.subList(endOffset, records.size()).clear();
   }
@@ -212,6 +224,9 @@ public final class StubKafkaBroker implements AutoCloseable {
       DataInputStream input = new DataInputStream(client.getInputStream());
       while (!serverSocket.isClosed()) {
         ByteBuffer request = ByteBuffer.wrap(input.readNBytes(input.readInt()));
+        if (isSilent) {
+          return;
+        }
         RequestHeader header = RequestHeader.parse(request);
         ResponseHeader replyHeader = header.toResponseHeader();
         ByteBuffer reply =
@@ -233,7 +248,11 @@ public final class StubKafkaBroker implements AutoCloseable {
     return switch (header.apiKey()) {
       case API_VERSIONS -> listApiVersions();
       case METADATA -> describeCluster();
-      case LIST_OFFSETS -> listOffsets(new ListOffsetsRequestData(body, header.apiVersion()));
+      case LIST_OFFSETS -> {
+        ApiMessage offsets = listOffsets(new ListOffsetsRequestData(body, header.apiVersion()));
+        offsetRequestAction.run();
+        yield offsets;
+      }
       case OFFSET_FOR_LEADER_EPOCH ->
           findEpochEnd(new OffsetForLeaderEpochRequestData(body, header.apiVersion()));
       case DESCRIBE_CONFIGS -> describeConfigs();

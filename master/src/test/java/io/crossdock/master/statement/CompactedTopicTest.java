@@ -64,6 +64,13 @@ class CompactedTopicTest {
     assertThat(runSql(session, "SELECT v FROM items")).containsExactlyInAnyOrder("10", "21");
   }
 
+  /** The scheduler then discards what the consumers of a lost scan have computed. */
+  @Test
+  void scanThatCanExtendIsIndeterminate() {
+    assertThat(runSql(session, "EXPLAIN SELECT v, count(*) FROM items GROUP BY v"))
+        .anyMatch(line -> line.contains("(indeterminate)"));
+  }
+
   @Test
   void viewFailsIfTombstoneCanHaveExpired() {
     broker.setTombstoneRetentionMillis(0);

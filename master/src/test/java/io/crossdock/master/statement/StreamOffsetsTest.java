@@ -6,13 +6,18 @@ import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.streaming.offset.AdminClients;
+import io.crossdock.streaming.offset.StartupOffsets;
+import io.crossdock.streaming.offset.TopicInspector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
@@ -21,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -115,6 +121,37 @@ class StreamOffsetsTest {
       runSql(session, "PAUSE JOB ingest; RESUME JOB ingest SKIP MISSING OFFSETS");
       appendAndAssertHistory(3, "1", "2", "3");
     }
+  }
+
+  @Test
+  void staleLeaderAloneGivesNoEndOffset() throws IOException {
+    broker.setLeader(1);
+    createSource("earliest");
+    SourceDefinition source =
+        Iterables.getOnlyElement(cluster.getLog("master-1").readSnapshot().list(SOURCES).values());
+    try (StubKafkaBroker leader = broker.startNextLeader();
+        AdminClients clients = new AdminClients(new SecretCipher("secret"))) {
+      leader.appendEvents(1);
+      leader.setSilent(true);
+      // A statement would wait for several attempts.
+      assertThatThrownBy(
+              () -> StartupOffsets.readQueryRanges(source, new TopicInspector(clients, 1)))
+          .isInstanceOfSatisfying(
+              QueryException.class, e -> assertThat(e.getSqlState()).isEqualTo(SqlState.IO_ERROR));
+    }
+  }
+
+  @Test
+  void scansOfOneStatementReadTheSameOffsets() {
+    createSource("earliest");
+    AtomicInteger lastId = new AtomicInteger(1);
+    broker.appendEvents(1);
+    broker.runAfterEachOffsetRequest(() -> broker.appendEvents(lastId.incrementAndGet()));
+    assertThat(
+            runSql(
+                session,
+                "SELECT (SELECT count(*) FROM events WHERE id > 0) = (SELECT max(id) FROM events)::bigint"))
+        .containsExactly("t");
   }
 
   @Test

@@ -3,15 +3,19 @@ package io.crossdock.master.statement.query;
 import io.crossdock.catalog.InputFormat;
 import io.crossdock.catalog.ParquetFileSet;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.plan.Split;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.storage.BlobInfo;
+import io.crossdock.streaming.StreamService;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Lists each file pattern of one statement once, so that all its scans, including the copies that
- * the optimizer makes, read the same files while other files arrive.
+ * the optimizer makes, read the same files while other files arrive. So it does with the offset
+ * ranges of each Kafka source.
  */
 public final class FileListings {
   private record TextPattern(String pattern, InputFormat format) {}
@@ -19,6 +23,7 @@ public final class FileListings {
   private final TableStore store;
   private final Map<String, ParquetFileSet> parquetFiles = new ConcurrentHashMap<>();
   private final Map<TextPattern, List<BlobInfo>> textFiles = new ConcurrentHashMap<>();
+  private final Map<SourceDefinition, List<Split>> sourceSplits = new ConcurrentHashMap<>();
 
   FileListings(TableStore store) {
     this.store = store;
@@ -26,6 +31,10 @@ public final class FileListings {
 
   ParquetFileSet openParquetFiles(String pattern) {
     return parquetFiles.computeIfAbsent(pattern, store::openParquetFiles);
+  }
+
+  List<Split> planSourceSplits(SourceDefinition source, StreamService streams) {
+    return sourceSplits.computeIfAbsent(source, streams::planSourceSplits);
   }
 
   List<BlobInfo> findTextFiles(String pattern, TextFormat format) {

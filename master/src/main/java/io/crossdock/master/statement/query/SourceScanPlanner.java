@@ -124,7 +124,7 @@ record SourceScanPlanner(
           listings.openParquetFiles(pattern).planSplits(scan);
       case ScanSource.TextFiles text ->
           planTextSplits(text).stream().<Split>map(Split.File::new).toList();
-      case ScanSource.Kafka kafka -> streams.planSourceSplits(kafka.definition());
+      case ScanSource.Kafka kafka -> listings.planSourceSplits(kafka.definition(), streams);
       case ScanSource.Series series -> {
         long splitRows =
             Math.max(

@@ -22,6 +22,8 @@ import io.crossdock.plan.PlanNode.UnionAll;
 import io.crossdock.plan.PlanNode.Unnest;
 import io.crossdock.plan.PlanNode.Values;
 import io.crossdock.plan.PlanNode.Window;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SourceDefinition;
 import java.util.List;
 
 /**
@@ -39,6 +41,10 @@ public final class Determinism {
           case Aggregate aggregate ->
               aggregate.calls().stream()
                   .anyMatch(call -> !AggregateRegistry.resolve(call).isMergeable());
+          // The scan of a compacted partition extends to its end at that time.
+          case TableScan scan ->
+              scan.source() instanceof ScanSource.Kafka(SourceDefinition source)
+                  && !source.primaryKey().isEmpty();
           default -> hasVolatileCall(node);
         };
     return isIndeterminate || node.getInputs().stream().anyMatch(Determinism::isIndeterminate);
