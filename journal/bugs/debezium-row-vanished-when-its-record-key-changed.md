@@ -11,6 +11,13 @@ Another comparison in the plan or in `KeyedUpsert` would have reordered stored c
 
 Changes without record keys can tie too. A source of cluster version 5 orders those by Debezium's `lsn` or `pos`, in the hidden column `$position`; they miss the fast path of `PlainChanges`.
 
-**Still open.** With `LogAppendTime`, two brokers can give the deletion a later timestamp than the insertion.
+**`LogAppendTime`.** Two brokers can give the deletion a later timestamp than the insertion. For such records, `ChangeOrder` takes the envelope's time, and then its log position. Records with `CreateTime` keep their order and their fast path.
 
-**Test.** `ChangeSourceTest.rowOutlastsTheDeletionUnderItsEarlierRecordKey`.
+| Rejected option | Problem |
+| --- | --- |
+| The log position first | It restarts with a MySQL file or a new database, and an incremental snapshot has none. It decides alone only if an envelope has an `lsn` and no time |
+| A deletion affects only its own partition | A row would return after its topic gains partitions |
+
+A tombstone has no envelope, and takes the time of the deletion at the previous offset. If compaction or a restart hides that, it counts as a minute older than its record.
+
+**Test.** `ChangeSourceTest.rowOutlastsTheDeletionUnderItsEarlierRecordKey` and `changesThatAreAppendedLaterKeepTheirOrder`.

@@ -99,6 +99,11 @@ public final class RecordCursor implements AutoCloseable {
     return offset;
   }
 
+  /** Returns true if the broker has set the record's timestamp. */
+  public boolean hasLogAppendTime() {
+    return hasLogAppendTime;
+  }
+
   /** Returns -1 if the record has no timestamp. */
   public long getTimestampMillis() {
     return timestampMillis;

@@ -40,7 +40,10 @@ public record SourceDefinition(
    */
   public static final String ORIGIN_COLUMNS = "origin_columns";
 
-  /** The position in the database's log of a Debezium change without a record key, or else 0. */
+  /**
+   * Increases with the position in the database's log of a Debezium change that has no record key
+   * or has LogAppendTime; otherwise 0.
+   */
   public static final DataType.Field POSITION = new DataType.Field("$position", DataType.BIGINT);
 
   /**

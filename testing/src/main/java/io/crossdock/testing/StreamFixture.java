@@ -28,6 +28,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -143,8 +144,8 @@ public final class StreamFixture implements AutoCloseable {
     sendRecord(new ProducerRecord<>(topic, partition, encodeJson(key), encodeJson(value)));
   }
 
-  public void sendRecord(ProducerRecord<byte[], byte[]> record) throws Exception {
-    producer.send(record).get();
+  public RecordMetadata sendRecord(ProducerRecord<byte[], byte[]> record) throws Exception {
+    return producer.send(record).get();
   }
 
   public static byte @Nullable [] encodeJson(@Nullable String json) {

@@ -25,7 +25,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Converts any JSON value to any SQL type. A string is read as the type's text input. A number with
@@ -33,6 +36,10 @@ import java.util.Map;
  * TIMESTAMP with a zone offset is converted to UTC.
  */
 final class JsonValueConverter {
+  /** ISO 8601 has a year 0, which is 1 BC, and gives a sign to the years outside 0 to 9999. */
+  private static final Pattern EXPANDED_ISO_DATE =
+      Pattern.compile("([+-][0-9]{4,9}|0[0-9]{3})(-[0-9]{2}-[0-9]{2}(?:T[0-9:.Z+-]*)?)");
+
   private static final byte[] JSON_NULL = "null".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] JSON_NULL_MARKER =
       ('"' + JsonDecoder.JSON_NULL_MARKER.replace("\0", "\\u0000") + '"')
@@ -85,17 +92,29 @@ final class JsonValueConverter {
   }
 
   private void appendText(byte[] data, int length, FlatVector output) {
-    boolean isIsoDate = length > 7 && data[4] == '-' && data[7] == '-' && data[0] > ' ';
+    boolean isIsoDate = length > 7 && data[4] == '-' && data[7] == '-' && data[0] > '0';
     if (!isIsoDate && DateFormat.isDateType(output.getType())) {
       byte[] date =
-          options
-              .dates()
-              .normalizeDate(new String(data, 0, length, StandardCharsets.UTF_8).strip())
+          normalizeDate(new String(data, 0, length, StandardCharsets.UTF_8).strip())
               .getBytes(StandardCharsets.UTF_8);
       appendLiteral(date, date.length, output);
     } else {
       appendLiteral(data, length, output);
     }
+  }
+
+  private String normalizeDate(String date) {
+    Matcher expanded = EXPANDED_ISO_DATE.matcher(date);
+    if (!expanded.matches()) {
+      return options.dates().normalizeDate(date);
+    }
+    int year = Integer.parseInt(expanded.group(1));
+    return String.format(
+        Locale.ROOT,
+        "%04d%s%s",
+        year > 0 ? year : 1 - year,
+        expanded.group(2),
+        year > 0 ? "" : " BC");
   }
 
   private void appendLiteral(byte[] data, int length, FlatVector output) {

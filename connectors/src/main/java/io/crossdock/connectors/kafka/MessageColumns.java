@@ -1,7 +1,9 @@
 package io.crossdock.connectors.kafka;
 
 import io.crossdock.connectors.json.JsonDecoder;
+import io.crossdock.connectors.schema.LocalTimestamps;
 import io.crossdock.connectors.schema.MessageJson;
+import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
@@ -20,6 +22,7 @@ final class MessageColumns {
   private final List<String> columnNames;
   private final DataType rowType;
   private final JsonDecoder decoder;
+  private final LocalTimestamps localTimestamps;
   private final MessageJson formatter = new MessageJson();
   private final BytesVector messages = new BytesVector(DataType.BYTEA);
   private final int[] rowIndexes = new int[RowBatch.MAX_ROW_COUNT];
@@ -33,6 +36,7 @@ final class MessageColumns {
     List<String> names = columns.stream().map(DataType.Field::name).toList();
     columnNames = names.stream().filter(isKept).toList();
     rowType = DataType.ofRow(columns);
+    localTimestamps = new LocalTimestamps(columns, EventFormat.parseOptions(source.options()));
     String timeName = source.eventTimeColumn();
     decoder =
         JsonDecoder.forSource(
@@ -75,10 +79,15 @@ final class MessageColumns {
 
   /** Like {@link #setJson}, for a {@linkplain MessageJson message value}. */
   void setValue(int recordIndex, Object value, MessageJson.Dialect dialect) {
-    if (!(value instanceof Map)) {
+    if (!(value instanceof Map<?, ?> row)) {
       throw MessageJson.createInvalid("the row is not an object or record with fields");
     }
-    setJson(recordIndex, formatter.formatValue(value, rowType, dialect));
+    setJson(
+        recordIndex,
+        formatter.formatValue(
+            dialect.isDebezium() && !dialect.hasSchema() ? localTimestamps.convertRow(row) : row,
+            rowType,
+            dialect));
   }
 
   void setError(int recordIndex, QueryException error) {

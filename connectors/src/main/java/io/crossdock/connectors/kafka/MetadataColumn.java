@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a {@code METADATA} column from the records of {@code topic}. */
 record MetadataColumn(DataType.Field column, RecordField field, boolean isRequired, String topic) {
   /** The start of the year 10000. */
-  private static final long END_MILLIS = 253_402_300_800_000L;
+  static final long END_MILLIS = 253_402_300_800_000L;
 
   /** Returns why the column makes a record invalid, or null. */
   @Nullable String findError(RecordChunk chunk, int recordIndex) {

@@ -50,6 +50,7 @@ public final class RecordChunk {
   private final long[] offsets = new long[RowBatch.MAX_ROW_COUNT];
   private final int[] leaderEpochs = new int[RowBatch.MAX_ROW_COUNT];
   private final long[] timestamps = new long[RowBatch.MAX_ROW_COUNT];
+  private final boolean[] hasLogAppendTimes = new boolean[RowBatch.MAX_ROW_COUNT];
   private final List<byte @Nullable []> keys = new ArrayList<>();
   private final List<Map<String, byte @Nullable []>> headers = new ArrayList<>();
   private Layout layout = new Layout(false, false, 0, SourceEncoding.parseOptions(Map.of()), null);
@@ -120,6 +121,10 @@ public final class RecordChunk {
     return timestamps[recordIndex];
   }
 
+  boolean hasLogAppendTime(int recordIndex) {
+    return hasLogAppendTimes[recordIndex];
+  }
+
   /** Returns the topic's partition count when the chunk was read, or 0 if it is unknown. */
   int getPartitionCount() {
     return partitionCount;
@@ -186,6 +191,7 @@ public final class RecordChunk {
     next.payloads.clear();
     next.layout = layout;
     next.partitionId = partitionId;
+    next.partitionCount = partitionCount;
     next.nextPosition = nextPosition;
     next.endOffset = endOffset;
     next.stopOffset = stopOffset;
@@ -195,6 +201,7 @@ public final class RecordChunk {
       next.offsets[i - firstIndex] = offsets[i];
       next.leaderEpochs[i - firstIndex] = leaderEpochs[i];
       next.timestamps[i - firstIndex] = timestamps[i];
+      next.hasLogAppendTimes[i - firstIndex] = hasLogAppendTimes[i];
       next.payloads.appendRow(payloads, i);
       if (layout.hasKeys()) {
         next.keys.add(keys.get(i));
@@ -227,6 +234,7 @@ public final class RecordChunk {
     offsets[payloads.getSize()] = record.getOffset();
     leaderEpochs[payloads.getSize()] = record.getLeaderEpoch();
     timestamps[payloads.getSize()] = record.getTimestampMillis();
+    hasLogAppendTimes[payloads.getSize()] = record.hasLogAppendTime();
     if (layout.hasKeys()) {
       byte[] key = record.copyKey();
       metadataBytes += key == null ? 0 : key.length;

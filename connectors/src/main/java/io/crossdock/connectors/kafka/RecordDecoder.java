@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -227,11 +226,14 @@ public final class RecordDecoder {
       return (chunk, recordIndex, _, output) -> metadata.appendValue(chunk, recordIndex, output);
     }
     if (!isDeclared && column.equals(SourceDefinition.TIMESTAMP)) {
-      return this::appendChangeTime;
+      return (chunk, recordIndex, isDeletion, output) ->
+          messages
+              .getChangeOrder()
+              .appendTimestamp(chunk, recordIndex, isDeletion, (LongVector) output);
     }
     if (!isDeclared && column.equals(SourceDefinition.POSITION)) {
-      return (_, recordIndex, _, output) ->
-          ((LongVector) output).appendLong(messages.getLogPosition(recordIndex));
+      return (_, recordIndex, isDeletion, output) ->
+          messages.getChangeOrder().appendPosition(recordIndex, isDeletion, (LongVector) output);
     }
     if (!isDeclared && column.equals(SourceDefinition.PARTITIONING)) {
       // It depends on the row's primary key, so appendRow computes it after the other columns.
@@ -257,25 +259,6 @@ public final class RecordDecoder {
         messages.getOldKeys().appendValue(recordIndex, keyIndex, output);
       }
     };
-  }
-
-  /**
-   * A record's timestamp has milliseconds, and the microseconds order the changes within one. A row
-   * that moves to another record key is deleted under the old one first. Without record keys, a
-   * deletion is no such move, and follows the row that it deletes, unless log positions decide.
-   */
-  private void appendChangeTime(
-      RecordChunk chunk, int recordIndex, boolean isDeletion, FlatVector output) {
-    if (!MetadataColumn.hasTimestamp(chunk, recordIndex)) {
-      output.appendNull();
-      return;
-    }
-    int rank =
-        !isDeletion || messages.getLogPosition(recordIndex) != 0
-            ? 1
-            : chunk.getKey(recordIndex) == null ? 2 : 0;
-    ((LongVector) output)
-        .appendLong(TimeUnit.MILLISECONDS.toMicros(chunk.getTimestampMillis(recordIndex)) + rank);
   }
 
   private MetadataColumn createMetadataColumn(DataType.Field column, RecordField field) {

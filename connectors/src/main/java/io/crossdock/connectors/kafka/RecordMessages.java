@@ -9,12 +9,12 @@ import io.crossdock.connectors.schema.MessageJson.Dialect;
 import io.crossdock.connectors.schema.PlainChanges;
 import io.crossdock.connectors.schema.SchemaRegistry;
 import io.crossdock.connectors.schema.UnsupportedChangeException;
+import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.SourceEncoding;
 import io.crossdock.plan.SourceEncoding.Envelope;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
-import io.crossdock.vector.RowBatch;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Splits each record of a chunk into its key, its new row and its old row, by the source's format
@@ -37,16 +38,8 @@ final class RecordMessages {
   /** The schema's names and defaults can make a converted message far larger than its record. */
   private static final int MAX_CONVERTED_BYTES = 16 << 20;
 
-  /**
-   * The fields of Debezium's {@code source} that have the log position: PostgreSQL's and MySQL's.
-   */
-  private static final List<DataType.Field> POSITION_FIELDS =
-      List.of(
-          new DataType.Field("lsn", DataType.BIGINT), new DataType.Field("pos", DataType.BIGINT));
-
   private final Envelope envelope;
-  private final boolean hasOriginColumns;
-  private final long[] logPositions = new long[RowBatch.MAX_ROW_COUNT];
+  private final ChangeOrder changeOrder;
   private final boolean hasSingleKeyColumn;
   private final MessageColumns newRows;
   private final MessageColumns keys;
@@ -61,7 +54,7 @@ final class RecordMessages {
 
   RecordMessages(SourceDefinition source, List<String> columnNames) {
     envelope = SourceEncoding.parseOptions(source.options()).envelope();
-    hasOriginColumns = source.hasOriginColumns();
+    changeOrder = new ChangeOrder(source);
     hasSingleKeyColumn = source.primaryKey().size() == 1;
     List<DataType.Field> columns =
         source.columns().stream()
@@ -74,7 +67,7 @@ final class RecordMessages {
             source,
             columns,
             name -> columnNames.contains(name) || source.primaryKey().contains(name));
-    plainChanges = new PlainChanges(columns);
+    plainChanges = new PlainChanges(columns, EventFormat.parseOptions(source.options()));
     keys = new MessageColumns(source, keyColumns, _ -> true);
     oldKeys = new MessageColumns(source, keyColumns, _ -> true);
     keySelection = FieldSelection.forType(keys.getRowType());
@@ -82,11 +75,13 @@ final class RecordMessages {
         FieldSelection.forType(
             envelope == Envelope.DEBEZIUM
                 ? DataType.ofRow(
-                    List.of(
-                        new DataType.Field("op", DataType.TEXT),
-                        new DataType.Field("source", DataType.ofRow(POSITION_FIELDS)),
-                        new DataType.Field("before", oldKeys.getRowType()),
-                        new DataType.Field("after", newRows.getRowType())))
+                    Stream.concat(
+                            ChangeOrder.ENVELOPE_FIELDS.stream(),
+                            Stream.of(
+                                new DataType.Field("op", DataType.TEXT),
+                                new DataType.Field("before", oldKeys.getRowType()),
+                                new DataType.Field("after", newRows.getRowType())))
+                        .toList())
                 : newRows.getRowType());
   }
 
@@ -105,9 +100,8 @@ final class RecordMessages {
     return oldKeys;
   }
 
-  /** See {@link SourceDefinition#POSITION}. */
-  long getLogPosition(int recordIndex) {
-    return logPositions[recordIndex];
+  ChangeOrder getChangeOrder() {
+    return changeOrder;
   }
 
   /** Debezium's tombstone repeats the deletion that precedes it. */
@@ -134,7 +128,7 @@ final class RecordMessages {
         chunk.deferRecords(i);
         break;
       }
-      logPositions[i] = 0;
+      changeOrder.readRecord(chunk, i);
       try {
         readValue(chunk, i);
       } catch (QueryException e) {
@@ -166,17 +160,21 @@ final class RecordMessages {
   }
 
   private void readValue(RecordChunk chunk, int recordIndex) {
-    boolean needsPosition = hasOriginColumns && chunk.getKey(recordIndex) == null;
     Object value = null;
     if (!chunk.getPayloads().isNull(recordIndex)) {
       byte[] message = chunk.getPayloads().getBytes(recordIndex);
       SchemaRegistry registry = chunk.getRegistry();
-      if (registry == null && envelope == Envelope.UPSERT && !valueJson.isWrapped(message)) {
+      if (registry == null
+          && envelope == Envelope.UPSERT
+          && !valueJson.isWrapped(message)
+          && !PlainChanges.mayHavePlaceholder(message)) {
         newRows.setJson(recordIndex, message);
         return;
       }
       PlainChanges.Change change =
-          registry == null && envelope == Envelope.DEBEZIUM && !needsPosition
+          registry == null
+                  && envelope == Envelope.DEBEZIUM
+                  && !changeOrder.needsEnvelope(chunk, recordIndex)
               ? plainChanges.findChange(message)
               : null;
       if (change != null) {
@@ -194,25 +192,18 @@ final class RecordMessages {
 
     if (value == null) {
       tombstones.set(recordIndex);
+      if (envelope == Envelope.DEBEZIUM) {
+        changeOrder.readTombstone(chunk, recordIndex);
+      }
     } else if (envelope != Envelope.DEBEZIUM) {
       newRows.setValue(recordIndex, value, selectDialect(chunk, valueJson));
     } else if (value instanceof Map<?, ?> change && change.get("op") instanceof String operation) {
-      logPositions[recordIndex] = needsPosition ? findLogPosition(change) : 0;
+      changeOrder.readChange(chunk, recordIndex, change, operation.equals("d"));
       readChange(recordIndex, operation, change, selectDialect(chunk, valueJson));
     } else {
       throw MessageJson.createInvalid(
           "the value is not a Debezium envelope, because it has no field \"op\"");
     }
-  }
-
-  private static long findLogPosition(Map<?, ?> change) {
-    for (DataType.Field field : POSITION_FIELDS) {
-      if (change.get("source") instanceof Map<?, ?> origin
-          && origin.get(field.name()) instanceof Number position) {
-        return position instanceof Long || position instanceof Integer ? position.longValue() : 0;
-      }
-    }
-    return 0;
   }
 
   private void readChange(int recordIndex, String operation, Map<?, ?> change, Dialect dialect) {

@@ -2,6 +2,7 @@ package io.crossdock.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.crossdock.connectors.schema.SchemaRegistry;
 import io.crossdock.kafka.BatchCollector;
 import io.crossdock.kafka.KafkaClients;
@@ -21,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -43,6 +45,9 @@ final class TopicFetcher implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
   private static final long PROGRESS_REPORT_NANOS = Duration.ofMillis(500).toNanos();
   private static final Duration STALE_LEADER_BACKOFF = Duration.ofMillis(500);
+
+  /** A replica of the registry can lack a schema that was registered this recently. */
+  private static final Duration REGISTRY_REPLICATION_DELAY = Duration.ofSeconds(5);
 
   /**
    * A reader fails with the retriable 58030 after this many, so that a stall has a visible cause.
@@ -73,6 +78,8 @@ final class TopicFetcher implements AutoCloseable {
   private final Map<Integer, Long> stopOffsets;
   // The partitions that have had a gap since their stop offset was set.
   private final Set<TopicPartition> compactedPartitions = new HashSet<>();
+  // The partitions whose next fetch repeats one that has waited for the registry.
+  private final Set<TopicPartition> partitionsAfterRegistryWait = new HashSet<>();
   private final MetadataObserver metadataObserver = new MetadataObserver();
 
   private final TopicWatcher watcher;
@@ -139,13 +146,29 @@ final class TopicFetcher implements AutoCloseable {
         }
       }
 
+      Map<TopicPartition, List<RecordBatch>> batches =
+          Maps.toMap(records.nextOffsets().keySet(), collector::takeBatches);
+      for (Map.Entry<TopicPartition, List<RecordBatch>> entry : batches.entrySet()) {
+        if (registry != null && !loadSchemas(registry, entry.getKey(), entry.getValue())) {
+          Thread.sleep(REGISTRY_REPLICATION_DELAY);
+          partitionsAfterRegistryWait.addAll(batches.keySet());
+          replaceConsumer();
+          return;
+        }
+      }
+      batches.forEach((partition, fetched) -> {
+        if (!fetched.isEmpty()) {
+          partitionsAfterRegistryWait.remove(partition);
+        }
+      });
+
       for (Map.Entry<TopicPartition, OffsetAndMetadata> entry : records.nextOffsets().entrySet()) {
         OffsetAndMetadata next = entry.getValue();
         // A partition whose reply has no batch is listed too, without a leader epoch.
         LogPosition previous = requireNonNull(positions.get(entry.getKey()));
         publishRecords(
             entry.getKey(),
-            collector.takeBatches(entry.getKey()),
+            requireNonNull(batches.get(entry.getKey())),
             next.offset() == previous.nextOffset()
                 ? previous
                 : new LogPosition(next.offset(), next.leaderEpoch().orElse(-1)));
@@ -201,23 +224,60 @@ final class TopicFetcher implements AutoCloseable {
     replaceConsumer();
   }
 
-  /** This thread can wait for the registry, which the decoder's thread cannot. */
-  private void loadSchemas(SchemaRegistry registry, FetchedRecords records)
+  /**
+   * Returns false if the fetch must be repeated after {@link #REGISTRY_REPLICATION_DELAY}, which
+   * also shows the records that follow. This thread can wait for the registry, which the decoder's
+   * thread cannot.
+   */
+  private boolean loadSchemas(
+      SchemaRegistry registry, TopicPartition partition, List<RecordBatch> batches)
       throws InterruptedException {
     boolean decodesKeys = !source.metadataColumns().keySet().containsAll(source.primaryKey());
+    String topicId = String.valueOf(watcher.getTopicId());
     Set<Integer> schemaIds = new HashSet<>();
-    long newestMillis = 0;
+    visitRecords(
+        partition,
+        batches,
+        record -> {
+          schemaIds.add(SchemaRegistry.findSchemaId(record.getValue()));
+          if (decodesKeys) {
+            schemaIds.add(SchemaRegistry.findSchemaId(record.getKey()));
+          }
+        });
+    Set<Integer> missingIds = registry.loadSchemas(topicId, schemaIds);
+    if (missingIds.isEmpty()) {
+      return true;
+    }
+    long newestMillis = batches.stream().mapToLong(RecordBatch::maxTimestamp).max().orElse(0);
+    if (!partitionsAfterRegistryWait.contains(partition)
+        && System.currentTimeMillis() - newestMillis < REGISTRY_REPLICATION_DELAY.toMillis()) {
+      return false;
+    }
+    visitRecords(
+        partition,
+        batches,
+        record -> {
+          int schemaId = SchemaRegistry.findSchemaId(record.getValue());
+          if (missingIds.contains(schemaId)) {
+            registry.checkUnknownId(topicId, schemaId, partition.partition(), record.getOffset());
+          }
+        });
+    return true;
+  }
+
+  /** Visits the unpublished records before the stop offset. */
+  private void visitRecords(
+      TopicPartition partition, List<RecordBatch> batches, Consumer<RecordCursor> visitor) {
+    long firstOffset = requireNonNull(positions.get(partition)).nextOffset();
+    long stopOffset = stopOffsets.getOrDefault(partition.partition(), Long.MAX_VALUE);
     try (RecordCursor cursor = new RecordCursor()) {
-      cursor.setBatches(records.batches());
-      while (records.readRecord(cursor)) {
-        schemaIds.add(SchemaRegistry.findSchemaId(cursor.getValue()));
-        if (decodesKeys) {
-          schemaIds.add(SchemaRegistry.findSchemaId(cursor.getKey()));
+      cursor.setBatches(batches);
+      while (cursor.readRecord() && cursor.getOffset() < stopOffset) {
+        if (cursor.getOffset() >= firstOffset) {
+          visitor.accept(cursor);
         }
-        newestMillis = Math.max(newestMillis, cursor.getTimestampMillis());
       }
     }
-    registry.loadSchemas(schemaIds, Duration.ofMillis(System.currentTimeMillis() - newestMillis));
   }
 
   boolean hasReachedStopOffsets() {
@@ -303,9 +363,6 @@ final class TopicFetcher implements AutoCloseable {
             compacted);
     if (next.nextOffset() > previous.nextOffset()) {
       tuner.recordProgress(partition);
-    }
-    if (registry != null && !batches.isEmpty()) {
-      loadSchemas(registry, records);
     }
     queue.publishRecords(records);
     positions.put(partition, position);

@@ -2,6 +2,7 @@ package io.crossdock.connectors.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import io.crossdock.plan.SourceEncoding;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -43,6 +44,10 @@ final class DebeziumValues {
                   .allMatch(i -> equalsInteger(elements.get(i), UNAVAILABLE_BYTES[i]));
       case null, default -> false;
     };
+  }
+
+  static boolean containsPlaceholderText(byte[] message) {
+    return Bytes.indexOf(message, UNAVAILABLE_BYTES) >= 0;
   }
 
   static void checkAvailable(@Nullable Object value) {

@@ -62,17 +62,22 @@ public final class MessageJson {
    * How a message encodes the values that have no logical type.
    *
    * @param isDebezium whether a value has the encoding that Debezium uses for its column's type
+   * @param isChange whether the message changes a stored row, like Debezium's flattened ones
    * @param hasBase64Decimals whether a string can be an undecoded decimal
    * @param binaryMode null if the source does not declare Debezium's encoding of bytes
    */
   public record Dialect(
       boolean isDebezium,
+      boolean isChange,
+      boolean hasSchema,
       boolean hasBase64Decimals,
       SourceEncoding.@Nullable BinaryMode binaryMode) {
     public static Dialect forMessage(SourceEncoding encoding, boolean hasSchema) {
       boolean isDebezium = encoding.envelope() == SourceEncoding.Envelope.DEBEZIUM;
       return new Dialect(
           isDebezium,
+          encoding.envelope() != SourceEncoding.Envelope.NONE,
+          hasSchema,
           isDebezium && !hasSchema && !encoding.hasTextDecimals(),
           encoding.binaryMode());
     }
@@ -134,7 +139,7 @@ public final class MessageJson {
       throw ValueBudget.createTooLarge(MAX_JSON_MEBIBYTES, "as JSON");
     }
     boolean isDebezium = dialect.isDebezium();
-    if (isDebezium) {
+    if (dialect.isChange()) {
       DebeziumValues.checkAvailable(value);
     }
     if (dialect.hasBase64Decimals() && type.isNumber() && value instanceof String text) {

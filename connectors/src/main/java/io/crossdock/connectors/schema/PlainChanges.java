@@ -1,6 +1,7 @@
 package io.crossdock.connectors.schema;
 
 import io.crossdock.connectors.json.FieldNames;
+import io.crossdock.plan.EventFormat;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.TypeKind;
@@ -20,7 +21,8 @@ public final class PlainChanges {
 
   private final List<DataType.Field> columns;
   private final FieldNames names;
-  private final boolean hasDateColumn;
+  private final LocalTimestamps localTimestamps;
+  private final boolean convertsNumbers;
   private final JsonScanner scanner = new JsonScanner();
   private final TextBuffer text = new TextBuffer();
 
@@ -28,10 +30,18 @@ public final class PlainChanges {
   @SuppressWarnings("ArrayRecordComponent")
   public record Change(byte @Nullable [] oldRow, byte[] newRow) {}
 
-  public PlainChanges(List<DataType.Field> columns) {
+  public PlainChanges(List<DataType.Field> columns, EventFormat format) {
     this.columns = columns;
     names = new FieldNames(columns);
-    hasDateColumn = columns.stream().anyMatch(column -> column.type().kind() == TypeKind.DATE);
+    localTimestamps = new LocalTimestamps(columns, format);
+    convertsNumbers =
+        localTimestamps.hasLocalColumn()
+            || columns.stream().anyMatch(column -> column.type().kind() == TypeKind.DATE);
+  }
+
+  /** Returns true if the JSON of a flattened row can have the placeholder of a TOAST value. */
+  public static boolean mayHavePlaceholder(byte[] message) {
+    return DebeziumValues.containsPlaceholderText(message);
   }
 
   /** Returns null unless {@code message} is a valid insertion or update without a wrapper. */
@@ -105,7 +115,7 @@ public final class PlainChanges {
     int start = scanner.getPosition();
     scanner.skipValue();
     boolean isKeyword = token == 'n' || token == 't' || token == 'f';
-    if (isKeyword || (!hasDateColumn && isCanonicalNumber(start))) {
+    if (isKeyword || (!convertsNumbers && isCanonicalNumber(start))) {
       return true;
     }
     int index = names.findField(text.toString());
@@ -114,7 +124,9 @@ public final class PlainChanges {
     }
     DataType type = columns.get(index).type();
     if (token != '"') {
-      return type.kind() != TypeKind.DATE && isCanonicalNumber(start);
+      return type.kind() != TypeKind.DATE
+          && !localTimestamps.isLocalColumn(index)
+          && isCanonicalNumber(start);
     }
     scanner.setPosition(start);
     scanner.readString(text);

@@ -19,13 +19,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -46,9 +46,6 @@ public final class SchemaRegistry {
   public static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
-
-  /** A replica of the registry can lack a schema that was registered this recently. */
-  private static final Duration REPLICATION_DELAY = Duration.ofSeconds(5);
 
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
   private static final int MAX_REFERENCE_COUNT = 256;
@@ -86,31 +83,42 @@ public final class SchemaRegistry {
   }
 
   /**
-   * Loads those of {@code schemaIds} that exist. Blocks.
+   * Loads those of {@code schemaIds} that exist, and returns the others. Blocks.
    *
-   * @param recordAge that of the newest record with one of the ids
    * @throws QueryException with SQLSTATE 58000 unless the registry returns each schema, or is the
    *     topic's registry and has none
    */
-  public void loadSchemas(Set<Integer> schemaIds, Duration recordAge) throws InterruptedException {
-    List<Integer> missingIds = new ArrayList<>();
+  public Set<Integer> loadSchemas(String topicId, Set<Integer> schemaIds)
+      throws InterruptedException {
+    Set<Integer> missingIds = new TreeSet<>();
     for (int schemaId : schemaIds) {
-      if (schemaId > 0 && !schemasById.containsKey(schemaId) && !tryLoadSchema(schemaId)) {
+      if (schemaId > 0 && !schemasById.containsKey(schemaId) && !tryLoadSchema(topicId, schemaId)) {
         missingIds.add(schemaId);
       }
     }
-    if (missingIds.isEmpty()) {
-      return;
+    if (!missingIds.isEmpty()) {
+      checkIdentity(missingIds.iterator().next());
     }
-    checkIdentity(missingIds.getFirst());
-    Duration delay =
-        recordAge.isNegative() ? REPLICATION_DELAY : REPLICATION_DELAY.minus(recordAge);
-    if (delay.isPositive()) {
-      Thread.sleep(delay);
-      for (int schemaId : missingIds) {
-        tryLoadSchema(schemaId);
-      }
+    return missingIds;
+  }
+
+  /**
+   * Throws 58000 if the value of another record had the same missing id. Damage does not repeat an
+   * id, so such records are valid in another registry.
+   */
+  public void checkUnknownId(String topicId, int schemaId, int partitionId, long offset) {
+    if (!new SchemaHistory(url, topicId).recordUnknownId(schemaId, partitionId, offset)
+        && !skipsUnknownSchemas()) {
+      throw createLoadFailure(
+          schemaId,
+          new IOException(
+              "the registry lacks it, but several records have it. If it is the right registry, set %s = 'skip' on the source to omit them"
+                  .formatted(SourceEncoding.ON_UNSUPPORTED_CHANGE)));
     }
+  }
+
+  private boolean skipsUnknownSchemas() {
+    return SourceEncoding.parseOptions(source.options()).skipsUnsupportedChanges();
   }
 
   /**
@@ -133,8 +141,7 @@ public final class SchemaRegistry {
                   .body()
                   .path("schema")
                   .equals(lastLoaded.body().path("schema"));
-      if (!isConfirmed
-          && !SourceEncoding.parseOptions(source.options()).skipsUnsupportedChanges()) {
+      if (!isConfirmed && !skipsUnknownSchemas()) {
         throw new IOException(
             "the registry lacks it and the other schemas of topic \"%s\". If it is the right registry, set %s = 'skip' on the source to omit the record"
                 .formatted(topic, SourceEncoding.ON_UNSUPPORTED_CHANGE));
@@ -177,15 +184,15 @@ public final class SchemaRegistry {
   }
 
   /** Returns false if the registry has no such schema. */
-  private boolean tryLoadSchema(int schemaId) throws InterruptedException {
+  private boolean tryLoadSchema(String topicId, int schemaId) throws InterruptedException {
     try {
-      return tryRequestSchema(schemaId);
+      return tryRequestSchema(topicId, schemaId);
     } catch (IOException | DescriptorValidationException | RuntimeException e) {
       throw createLoadFailure(schemaId, e);
     }
   }
 
-  private boolean tryRequestSchema(int schemaId)
+  private boolean tryRequestSchema(String topicId, int schemaId)
       throws IOException, InterruptedException, DescriptorValidationException {
     Response response = sendRequest("/schemas/ids/" + schemaId);
     if (response.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
@@ -194,6 +201,11 @@ public final class SchemaRegistry {
     }
     Map<String, String> textsByName = new LinkedHashMap<>();
     collectTexts("schema " + schemaId, response.requireBody(), new HashSet<>(), textsByName);
+    if (!new SchemaHistory(url, topicId)
+        .recordSchema(schemaId, response.body().path("schema").asString())) {
+      throw new IOException(
+          "the registry returned another schema for this id before. If it is the right registry now, restart the workers");
+    }
     String type =
         response.body().hasNonNull("schemaType")
             ? response.body().path("schemaType").asString()

@@ -24,6 +24,9 @@ record TemporalValue(Kind kind, long count, ChronoUnit unit) {
   /** Debezium writes PostgreSQL's infinite timestamps as values near the limits of a long. */
   private static final long MIN_INFINITE_COUNT = 9_223_372_036_800_000_000L;
 
+  /** Debezium's day count of PostgreSQL's infinite date. That of -infinity is the next one. */
+  private static final long INFINITE_DAY_COUNT = LocalDate.of(-5_877_611, 6, 21).toEpochDay();
+
   enum Kind {
     DATE,
     TIME,
@@ -31,6 +34,10 @@ record TemporalValue(Kind kind, long count, ChronoUnit unit) {
     /** A date and time without a zone, counted as if it were in UTC. */
     LOCAL_TIMESTAMP,
     DURATION
+  }
+
+  private static String formatInfinity(boolean isPositive) {
+    return isPositive ? "infinity" : "-infinity";
   }
 
   static TemporalValue ofDate(long dayCount) {
@@ -66,10 +73,13 @@ record TemporalValue(Kind kind, long count, ChronoUnit unit) {
   String formatLiteral(DataType type) {
     try {
       return switch (kind) {
-        case DATE -> LocalDate.ofEpochDay(count).toString();
+        case DATE ->
+            count == INFINITE_DAY_COUNT || count == INFINITE_DAY_COUNT + 1
+                ? formatInfinity(count == INFINITE_DAY_COUNT)
+                : LocalDate.ofEpochDay(count).toString();
         case TIMESTAMP, LOCAL_TIMESTAMP -> {
           if (count >= MIN_INFINITE_COUNT || count <= -MIN_INFINITE_COUNT) {
-            yield count > 0 ? "infinity" : "-infinity";
+            yield formatInfinity(count > 0);
           }
           String text = Instant.EPOCH.plus(count, unit).toString();
           yield kind == Kind.LOCAL_TIMESTAMP && type.kind() == TypeKind.TIMESTAMPTZ

@@ -13,6 +13,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -56,6 +57,44 @@ class RecordDecoderTest {
                 .contains("REPLICA IDENTITY FULL"));
   }
 
+  @Test
+  void placeholderOfAFlattenedRowIsFatal() {
+    for (String wrapper : List.of("%s", "{'schema': null, 'payload': %s}")) {
+      String row = "{'v': '%s', 'undeclared': '%s'}";
+      assertThat(
+              decodeRecord(
+                  DataType.TEXT, "upsert", wrapper.formatted(row.formatted(PLACEHOLDER, "a"))))
+          .startsWith("fatal")
+          .contains("REPLICA IDENTITY FULL");
+      assertThat(
+              decodeRecord(
+                  DataType.TEXT, "upsert", wrapper.formatted(row.formatted("a", PLACEHOLDER))))
+          .isEqualTo("a");
+    }
+  }
+
+  @Test
+  void readsDistantDatesAndNamesInfiniteOnes() {
+    assertThat(
+            Stream.of("-719163", "-719529", "2932897")
+                .map(count -> decodeValue(DataType.DATE, count)))
+        .containsExactly("0001-12-31 BC", "0002-12-31 BC", "10000-01-01");
+    assertThat(
+            Stream.of(
+                    "'+10000-01-01T00:00:00Z'",
+                    "'-0001-12-31T00:00:00.000001Z'",
+                    "'0099-01-02T03:04:05'")
+                .map(json -> decodeValue(DataType.TIMESTAMP, json)))
+        .containsExactly(
+            "10000-01-01 00:00:00", "0002-12-31 00:00:00.000001 BC", "0099-01-02 03:04:05");
+    assertThat(decodeValue(DataType.DATE, "-2147472692"))
+        .startsWith("invalid")
+        .contains("'infinity'");
+    assertThat(decodeValue(DataType.DATE, "-2147472691"))
+        .startsWith("invalid")
+        .contains("'-infinity'");
+  }
+
   /** A message with a wrapper is always converted. */
   @Test
   void plainChangeEqualsConvertedChange() {
@@ -92,22 +131,25 @@ class RecordDecoderTest {
   }
 
   private static String decodeValue(DataType type, String json, String wrapper) {
+    String change =
+        "{'op': 'u', 'after': {'v': %s, 'undeclared': '%s'}}".formatted(json, PLACEHOLDER);
+    return decodeRecord(type, "debezium", wrapper.formatted(change));
+  }
+
+  private static String decodeRecord(DataType type, String envelope, String value) {
     SourceDefinition source =
         new SourceDefinition(
             "s",
             List.of(new DataType.Field("id", DataType.BIGINT), new DataType.Field("v", type)),
             null,
             0,
-            Map.of("topic", "t", "envelope", "debezium"),
+            Map.of("topic", "t", "envelope", envelope),
             List.of(),
             Map.of(),
             List.of("id"));
-    String change =
-        "{'op': 'u', 'after': {'v': %s, 'undeclared': '%s'}}".formatted(json, PLACEHOLDER);
     RecordChunk chunk = new RecordChunk();
     SimpleRecord record =
-        new SimpleRecord(
-            "1".getBytes(UTF_8), wrapper.formatted(change).replace('\'', '"').getBytes(UTF_8));
+        new SimpleRecord("1".getBytes(UTF_8), value.replace('\'', '"').getBytes(UTF_8));
     try (RecordCursor cursor = new RecordCursor()) {
       FetchedRecords records =
           new FetchedRecords(

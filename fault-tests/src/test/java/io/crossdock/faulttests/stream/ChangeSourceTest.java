@@ -2,7 +2,6 @@ package io.crossdock.faulttests.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
@@ -203,18 +202,50 @@ class ChangeSourceTest {
     source.assertRows("*", "0|1", "1|0", "20|0");
   }
 
-  /** With LogAppendTime, the brokers of the two partitions set the timestamps. */
+  /** With LogAppendTime, the order of the appends is not that of the changes. */
   @Test
-  @ExpectedFailure("late_deletions, with the errors")
-  void rowOutlastsADeletionThatIsAppendedLater() throws Exception {
+  void changesThatAreAppendedLaterKeepTheirOrder() throws Exception {
     MirroredSource source =
-        new MirroredSource(fixture, "late_deletions", "id INTEGER PRIMARY KEY", DEBEZIUM);
-    long millis = System.currentTimeMillis();
-    source.sendChange(
-        0, millis + 1, "{'hub': 0}", "{'op': 'd', 'before': {'id': 1}, 'source': {'lsn': 7}}");
-    source.sendChange(
-        1, millis, "{'hub': 1}", "{'op': 'c', 'after': {'id': 1}, 'source': {'lsn': 7}}");
-    source.assertRows("*", "1");
+        new MirroredSource(fixture, "appends", "id INTEGER PRIMARY KEY, hub INTEGER", DEBEZIUM);
+    source.enableLogAppendTime();
+    List<String> origins =
+        List.of(
+            "'source': {'lsn': %d}",
+            "'source': {'ts_ms': 177356880000%d}", "'ts_ms': 177356880000%d, 'source': {'lsn': 1}");
+    int id = 0;
+    for (String origin : origins) {
+      // An update of the record key, whose deletion and tombstone are appended last.
+      appendChange(1, ++id, "c", origin.formatted(7));
+      appendChange(0, id, "d", origin.formatted(7));
+      // A deletion that is appended before the row that it deletes.
+      appendChange(0, ++id, "d", origin.formatted(8));
+      appendChange(1, id, "c", origin.formatted(7));
+      // Two updates that are appended in reverse order.
+      appendChange(0, ++id, "u", origin.formatted(8));
+      appendChange(1, id, "u", origin.formatted(7));
+    }
+    // Neither change has an origin, and compaction has left only the tombstone of the second row.
+    appendChange(1, 10, "c", "'source': null");
+    appendChange(0, 10, "d", "'source': null");
+    appendChange(1, 11, "c", "'ts_ms': " + System.currentTimeMillis());
+    fixture.sendChange("appends", 0, "{'hub': 0, 'id': 11}", null);
+    source.assertRows("*", "1|1", "3|0", "4|1", "6|0", "7|1", "9|0", "10|1", "11|1");
+    source.assertErrors();
+  }
+
+  /** Appends a change in a later millisecond than the previous one. The hub is the partition. */
+  private static void appendChange(int hub, int id, String operation, String origin)
+      throws Exception {
+    Thread.sleep(2);
+    String row = "{'hub': %d, 'id': %d}".formatted(hub, id);
+    boolean isDeletion = operation.equals("d");
+    String change =
+        "{'op': '%s', '%s': %s, %s}"
+            .formatted(operation, isDeletion ? "before" : "after", row, origin);
+    fixture.sendChange("appends", hub, row, change);
+    if (isDeletion) {
+      fixture.sendChange("appends", hub, row, null);
+    }
   }
 
   @Test
@@ -241,27 +272,35 @@ class ChangeSourceTest {
         "SET TimeZone = 'Europe/Berlin'; %s; RESET TimeZone"
             .formatted(
                 fixture.formatCreateSource(
-                    "zoned", "zoned", "id INTEGER PRIMARY KEY, at TIMESTAMPTZ", DEBEZIUM)),
+                    "zoned",
+                    "zoned",
+                    "id INTEGER PRIMARY KEY, at TIMESTAMPTZ",
+                    DEBEZIUM,
+                    "\"timestamp_unit.at\" = 'milliseconds'")),
         "CREATE MATERIALIZED VIEW zoned_view AS TABLE zoned");
     String change = "{'op': 'c', 'after': {'at': '%s'}}";
     fixture.sendChange("zoned", 0, "1", change.formatted("1970-01-01T02:00:00"));
     fixture.sendChange("zoned", 0, "2", change.formatted("1970-01-01T02:00:00Z"));
-    fixture.sendChange(
-        "zoned",
-        0,
-        "3",
+    fixture.sendChange("zoned", 0, "3", "{'op': 'c', 'after': {'at': 7200000}}");
+    String wrappedChange =
         """
         {'schema': {'type': 'struct', 'optional': false, 'fields': [{'field': 'after', 'type': 'struct', 'fields': [
-          {'field': 'at', 'type': 'int64', 'name': 'io.debezium.time.Timestamp'}]}]},
+          {'field': 'at', 'type': 'int64'%s}]}]},
          'payload': {'op': 'c', 'after': {'at': 7200000}}}
-        """);
+        """;
+    fixture.sendChange(
+        "zoned", 0, "4", wrappedChange.formatted(", 'name': 'io.debezium.time.Timestamp'"));
+    // The schema shows that the database's column is an integer.
+    fixture.sendChange("zoned", 0, "5", wrappedChange.formatted(""));
     fixture.waitUntilCommitted("zoned_view");
     for (String relation : List.of("zoned", "zoned_view")) {
       fixture.assertRows(
           "SELECT id, extract(epoch FROM at)::integer FROM " + relation,
           "1|3600",
           "2|7200",
-          "3|3600");
+          "3|3600",
+          "4|3600",
+          "5|7200");
     }
   }
 

@@ -3,8 +3,13 @@ package io.crossdock.faulttests.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 
 /** A topic with two partitions, its source, and a view of all rows of the source. */
@@ -36,6 +41,23 @@ final class MirroredSource {
             timestampMillis,
             StreamFixture.encodeJson(key),
             StreamFixture.encodeJson(value)));
+  }
+
+  /** Lets the broker set the timestamps of all later records. */
+  void enableLogAppendTime() throws Exception {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    ConfigEntry entry = new ConfigEntry("message.timestamp.type", "LogAppendTime");
+    fixture
+        .getAdmin()
+        .incrementalAlterConfigs(
+            Map.of(topic, List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
+        .all()
+        .get();
+    // A Debezium source ignores a tombstone without a key.
+    ProducerRecord<byte[], byte[]> probe = new ProducerRecord<>(name, 0, 1L, null, (byte[]) null);
+    TestCluster.waitUntil(
+        "the broker sets the timestamps of " + name,
+        () -> fixture.sendRecord(probe).timestamp() > 1);
   }
 
   void sendBytes(byte @Nullable [] key, byte @Nullable [] value) throws Exception {

@@ -1,6 +1,7 @@
 package io.crossdock.faulttests.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -57,6 +58,12 @@ final class MockSchemaRegistry implements AutoCloseable {
       bodiesByPath.put(path, JsonMapper.shared().writeValueAsString(body));
     }
     return lastSchemaId;
+  }
+
+  /** Makes the registry return the schema of {@code otherId} for {@code schemaId}. */
+  void replaceSchema(int schemaId, int otherId) {
+    bodiesByPath.put(
+        "/schemas/ids/" + schemaId, requireNonNull(bodiesByPath.get("/schemas/ids/" + otherId)));
   }
 
   void setFault(@Nullable Fault newFault) {

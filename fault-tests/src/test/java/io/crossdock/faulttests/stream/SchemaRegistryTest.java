@@ -287,6 +287,7 @@ class SchemaRegistryTest {
     source.assertErrors("has no schema 999");
   }
 
+  /** One such record cannot be told from a damaged one, which must not stop its readers. */
   @Test
   @ExpectedFailure("the error of a query through another registry")
   void anotherRegistryWithTheSubjectOfTheTopicInvalidatesNoRecord() throws Exception {
@@ -297,6 +298,38 @@ class SchemaRegistryTest {
     assertThat(catchThrowable(() -> fixture.queryRows("TABLE events")))
         .as("the error of a query through another registry")
         .isNotNull();
+  }
+
+  @Test
+  void repeatedUnknownIdStallsUntilTheRegistryHasIt() throws Exception {
+    MirroredSource source = createSource("copied", "id BIGINT", "format = 'avro'");
+    int knownId = registry.registerSchema("copied-value", "AVRO", ID_RECORD);
+    source.sendBytes(null, encodeAvro(knownId, ID_RECORD, "{'id': 1}"));
+    source.assertRows("id", "1");
+    source.sendBytes(null, encodeAvro(777, ID_RECORD, "{'id': 2}"));
+    source.sendBytes(null, encodeAvro(777, ID_RECORD, "{'id': 3}"));
+    fixture.assertRefused("TABLE copied", "58000");
+    fixture.waitForRows(
+        "SELECT error LIKE '%cannot load schema 777%' FROM system.jobs WHERE name = 'copied_view'",
+        "t");
+    registry.replaceSchema(777, knownId);
+    source.assertRows("id", "1", "2", "3");
+    source.assertErrors();
+  }
+
+  @Test
+  void anotherSchemaWithAKnownIdFailsTheQuery() throws Exception {
+    MirroredSource source = createSource("reused", "id BIGINT", "format = 'avro'");
+    int schemaId = registry.registerSchema("reused-value", "AVRO", ID_RECORD);
+    source.sendBytes(null, encodeAvro(schemaId, ID_RECORD, "{'id': 1}"));
+    source.assertRows("id", "1");
+    int copyId = registry.registerSchema("copy-value", "AVRO", ID_RECORD);
+    registry.replaceSchema(
+        schemaId,
+        registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'")));
+    fixture.assertRefused("TABLE reused", "58000");
+    registry.replaceSchema(schemaId, copyId);
+    source.assertRows("id", "1");
   }
 
   @Test

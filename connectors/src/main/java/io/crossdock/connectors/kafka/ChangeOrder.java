@@ -1,0 +1,148 @@
+package io.crossdock.connectors.kafka;
+
+import io.crossdock.plan.SourceDefinition;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes {@link SourceDefinition#TIMESTAMP} and {@link SourceDefinition#POSITION}, which order
+ * the changes of different partitions, for the records of a chunk. With LogAppendTime, a record's
+ * timestamp depends on its broker, so a Debezium change has the time of its envelope. Not
+ * thread-safe. See journal/bugs/debezium-row-vanished-when-its-record-key-changed.md.
+ */
+final class ChangeOrder {
+  /** The fields of Debezium's envelope that {@link #readChange} reads. */
+  static final List<DataType.Field> ENVELOPE_FIELDS =
+      List.of(
+          new DataType.Field("ts_ms", DataType.BIGINT),
+          new DataType.Field(
+              "source",
+              DataType.ofRow(
+                  List.of(
+                      new DataType.Field("ts_ms", DataType.BIGINT),
+                      new DataType.Field("lsn", DataType.BIGINT),
+                      new DataType.Field("pos", DataType.BIGINT)))));
+
+  /** The assumed bound on how much later than its change a broker appends a deletion. */
+  private static final long MAX_APPEND_DELAY_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
+  private static final long NO_TIME = -1;
+
+  private record Deletion(long offset, int keyHash, long timeMillis, long logPosition) {}
+
+  private final boolean hasOriginColumns;
+  private final long[] timesMillis = new long[RowBatch.MAX_ROW_COUNT];
+  private final long[] logPositions = new long[RowBatch.MAX_ROW_COUNT];
+  private final Map<Integer, Deletion> lastDeletionsByPartition = new HashMap<>();
+
+  ChangeOrder(SourceDefinition source) {
+    hasOriginColumns = source.hasOriginColumns();
+  }
+
+  /** Orders a record by its timestamp, unless one of the other read methods follows. */
+  void readRecord(RecordChunk chunk, int recordIndex) {
+    timesMillis[recordIndex] =
+        MetadataColumn.hasTimestamp(chunk, recordIndex)
+            ? chunk.getTimestampMillis(recordIndex)
+            : NO_TIME;
+    logPositions[recordIndex] = 0;
+  }
+
+  /** Returns true if {@link #readChange} has an effect on the record. */
+  boolean needsEnvelope(RecordChunk chunk, int recordIndex) {
+    return chunk.hasLogAppendTime(recordIndex)
+        || (hasOriginColumns && chunk.getKey(recordIndex) == null);
+  }
+
+  void readChange(RecordChunk chunk, int recordIndex, Map<?, ?> envelope, boolean isDeletion) {
+    if (!needsEnvelope(chunk, recordIndex)) {
+      return;
+    }
+    Map<?, ?> origin = envelope.get("source") instanceof Map<?, ?> fields ? fields : Map.of();
+    // PostgreSQL's position always increases, whereas MySQL's restarts with each file.
+    long sequenceNumber = hasOriginColumns ? readPositive(origin.get("lsn")) : 0;
+    logPositions[recordIndex] =
+        sequenceNumber > 0 || !hasOriginColumns ? sequenceNumber : readPositive(origin.get("pos"));
+    if (!chunk.hasLogAppendTime(recordIndex)) {
+      return;
+    }
+    long connectorMillis = readPositive(envelope.get("ts_ms"));
+    long millis = connectorMillis > 0 ? connectorMillis : readPositive(origin.get("ts_ms"));
+    if (millis > 0 && millis < MetadataColumn.END_MILLIS) {
+      timesMillis[recordIndex] = millis;
+    } else if (sequenceNumber > 0) {
+      timesMillis[recordIndex] = NO_TIME;
+    } else if (isDeletion) {
+      backdateDeletion(chunk, recordIndex);
+    }
+    if (isDeletion) {
+      lastDeletionsByPartition.put(
+          chunk.getPartitionId(),
+          new Deletion(
+              chunk.getOffset(recordIndex),
+              Arrays.hashCode(chunk.getKey(recordIndex)),
+              timesMillis[recordIndex],
+              logPositions[recordIndex]));
+    }
+  }
+
+  /** Debezium's tombstone follows its deletion, which compaction or a restart can hide. */
+  void readTombstone(RecordChunk chunk, int recordIndex) {
+    if (!chunk.hasLogAppendTime(recordIndex)) {
+      return;
+    }
+    Deletion deletion = lastDeletionsByPartition.get(chunk.getPartitionId());
+    if (deletion != null
+        && deletion.offset() + 1 == chunk.getOffset(recordIndex)
+        && deletion.keyHash() == Arrays.hashCode(chunk.getKey(recordIndex))) {
+      timesMillis[recordIndex] = deletion.timeMillis();
+      logPositions[recordIndex] = deletion.logPosition();
+    } else {
+      backdateDeletion(chunk, recordIndex);
+    }
+  }
+
+  /**
+   * The microseconds order the changes within a millisecond. A row that moves to another record key
+   * is deleted under the old one first. Without record keys, a deletion is no such move, and
+   * follows the row that it deletes, unless log positions decide.
+   */
+  void appendTimestamp(RecordChunk chunk, int recordIndex, boolean isDeletion, LongVector output) {
+    if (timesMillis[recordIndex] == NO_TIME) {
+      output.appendNull();
+      return;
+    }
+    int rank =
+        !isDeletion || logPositions[recordIndex] != 0
+            ? 1
+            : chunk.getKey(recordIndex) == null ? 2 : 0;
+    output.appendLong(TimeUnit.MILLISECONDS.toMicros(timesMillis[recordIndex]) + rank);
+  }
+
+  /** The deletion and the insertion of one update have the same log position. */
+  void appendPosition(int recordIndex, boolean isDeletion, LongVector output) {
+    long position = logPositions[recordIndex];
+    output.appendLong(position == 0 ? 0 : 2 * position + (isDeletion ? 0 : 1));
+  }
+
+  /** Lets the insertion of a row that moves to another record key follow its deletion. */
+  private void backdateDeletion(RecordChunk chunk, int recordIndex) {
+    if (chunk.getKey(recordIndex) != null && timesMillis[recordIndex] > MAX_APPEND_DELAY_MILLIS) {
+      timesMillis[recordIndex] -= MAX_APPEND_DELAY_MILLIS;
+    }
+  }
+
+  /** Returns 0 unless {@code value} is a positive integer. */
+  private static long readPositive(@Nullable Object value) {
+    return value instanceof Long || value instanceof Integer
+        ? Math.max(0, ((Number) value).longValue())
+        : 0;
+  }
+}
