@@ -8,4 +8,7 @@
 
 **Fix.** `AdoptedFileVersions` also verifies the selected files of a registered table that are outside its directory. Cost: a lookup per such file and scan, and one read of its footer per master.
 
-**Test.** `ImportedFileTest.refusesOverwrittenFileWithoutChecksumThatExceedsItsBounds`.
+A change within the size, row count and bounds still passed. `RegisteredChecksums` now rewrites the manifests at the registration with each footer's checksum.
+Cost: a second snapshot, and a read of each footer also for a table without partitions. A table that was registered earlier has no checksums until it is registered again.
+
+**Test.** `ImportedFileTest.refusesOverwrittenFileWithoutChecksumThatExceedsItsBounds` and `refusesRegisteredFileThatChangedWithinItsBoundsUntilItIsRestored`.

@@ -22,7 +22,7 @@ Footers still missed text that differs after 12 bytes, buckets of text, and file
 whose footer does not confirm its partition. An earlier registration is also recognized by a manifest outside the table's directory.
 
 The bucket of a file with field ids was exempt, because an Iceberg writer derived it from the rows. Its bounds alone do not reveal the ids 1, 3 and 4 in the first of two buckets, although
-3 belongs to the second. Such files are now read too, until 100 million values have been compared. That covers smaller tables, and a writer with another hash function in any table.
-Without a limit, one master would read the key column of the whole table. Beyond it, buckets are trusted like the bounds in a footer.
+3 belongs to the second. Such files are now read too. A limit of 100 million values let a later file in the wrong bucket pass, and is removed.
+Cost: one master reads the key column of the whole table at the registration, four files at a time.
 
-**Test.** `ExistingDataTest.refusesAFileThatContradictsItsPartition`, `refusesAFileWithFieldIdsThatContradictsItsBucket` and `ImportedFileTest.doesNotPruneAnUnverifiedFileThatContradictsItsPartition`.
+**Test.** `ExistingDataTest.refusesAFileThatContradictsItsPartition`, `refusesAFileWithFieldIdsThatContradictsItsBucket`, `ImportedFileTest.verifiesBucketsOfAllFilesOfALargeTable` and `doesNotPruneAnUnverifiedFileThatContradictsItsPartition`.

@@ -9,4 +9,6 @@
 **Fix.** The vote is deleted. Each value with two times of one form after a space is an error in an inferred column.
 Cost: `2026-03-15 10:00-05:00` needs `columns`; a `T` or seconds make it an instant. `FileDetectionTest` expected that spelling to be read, and now expects the error.
 
-**Test.** `FileLoadTest.ambiguousZoneOffsetIsAnErrorInAnyRowOfAnInferredColumn`.
+The fix also refused PostgreSQL's own output for early times, such as `1850-03-15 03:00:00-04:56:02`. Up to 1972, an offset with seconds is now an offset.
+
+**Test.** `CsvInferenceTest.historicalOffsetIsNoTimeRange` and `FileLoadTest.ambiguousZoneOffsetIsAnErrorInAnyRowOfAnInferredColumn`.

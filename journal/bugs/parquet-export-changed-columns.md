@@ -7,6 +7,11 @@
 **Cause.** The export had the layout of a table's data file, without the table properties that explain it.
 
 **Fix.** `RecordedTypes` stores `INTERVAL`, `JSON`, `JSONB` and `SMALLINT` in the footer's key-value metadata. Parquet's own INTERVAL was rejected, because it has no sign and no microseconds.
-A `NUMERIC` without a precision is only a `decimal(38, 20)`. Cost: a value with more fraction digits is 22003, and other programs still see an interval as bytes.
+Cost: other programs still see an interval as bytes.
 
-**Test.** `FileLoadTest.parquetExportReadsBackWithItsColumnsAndValues`.
+**Regressions of that fix.** A directory with exports of both releases was 42804, and so was `add_files` of exported JSON into `TEXT`. `ParquetTypes` now unites JSON with text as text, and 16 fixed bytes with an interval.
+Writing a `NUMERIC` only as `decimal(38, 20)` made `1/30000.0` fail with 22003. Rounding would lose digits, and a scale that fits the data needs a second pass.
+So the export writes the exact copy again, but its footer lists it only if a value was rounded, and `read_parquet` returns it in place of the decimal, also for earlier exports.
+Cost: the unused chunks stay in the file. During a rolling upgrade, a worker of 5caccb41 returns the rounded decimal, as that release did.
+
+**Test.** `FileLoadTest.parquetExportReadsBackWithItsColumnsAndValues`, `parquetExportKeepsAllFractionDigits`, `exportsWithAndWithoutRecordedTypesAreReadTogether` and `exportedJsonIsAddedToTextColumn`.

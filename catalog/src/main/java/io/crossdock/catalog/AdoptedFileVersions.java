@@ -33,7 +33,7 @@ final class AdoptedFileVersions {
    */
   private static final int CONTENT_VERSION_ID = 1_000_000_000;
 
-  private static final int FOOTER_CHECKSUM_ID = CONTENT_VERSION_ID + 1;
+  static final int FOOTER_CHECKSUM_ID = CONTENT_VERSION_ID + 1;
   private static final int MAX_CACHED_FILE_COUNT = 100_000;
 
   /** Set by a registration that has compared every file with its partition. */

@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -33,15 +33,16 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects an overwritten file whose manifest entry has no checksum, if the entry's metrics would
- * prune rows that the file now has. Throws XX001 if its partition would.
+ * Detects an overwritten file that is not from add_files, by the checksum of its registration or
+ * because the entry's metrics would prune rows that the file now has. Throws XX001 if its partition
+ * would.
  */
 final class FooterComparison {
   /** Writers truncate the bounds of footers and manifests to different lengths beyond this. */
   private static final int COMPARED_PREFIX_BYTES = 12;
 
-  /** No footer confirms a bucket, so without a limit one master would read a whole key column. */
-  private static final long MAX_DERIVED_BUCKET_VALUES = 100_000_000;
+  /** Each concurrent comparison of rows holds one column chunk in memory. */
+  private static final int MAX_CONCURRENT_CHUNKS = 4;
 
   private final IcebergTable table;
   private final BlobStore blobStore;
@@ -64,13 +65,11 @@ final class FooterComparison {
       List<DataFile> files = new ArrayList<>();
       if (manifest.loadEntries(List.of()).dataFiles().stream()
           .anyMatch(file -> blobsByLocation.containsKey(file.location()))) {
-        manifest.visitFilesWithMetrics(
-            fields,
-            file -> {
-              if (blobsByLocation.containsKey(file.location())) {
-                files.add(file.copy());
-              }
-            });
+        manifest.visitCompleteFiles(file -> {
+          if (blobsByLocation.containsKey(file.location())) {
+            files.add(file.copy());
+          }
+        });
       }
       int changedIndex =
           ConcurrentCalls.mapAll(
@@ -96,36 +95,30 @@ final class FooterComparison {
     if (table.getMetadata().specs().stream().noneMatch(PartitionSpec::isPartitioned)) {
       return;
     }
-    // The footers are read concurrently, but the chunks one at a time, which bounds the memory.
-    List<DataFile> files =
-        table.streamDataFiles().filter(file -> file.partition().size() > 0).toList();
-    AtomicLong derivedValueCount = new AtomicLong();
-    List<List<PartitionColumn>> checkedColumns =
+    Semaphore chunkPermits = new Semaphore(MAX_CONCURRENT_CHUNKS);
+    var _ =
         ConcurrentCalls.mapAll(
-            files,
+            table.streamDataFiles().filter(file -> file.partition().size() > 0).toList(),
             file -> {
-              if (!isSelected.test(file)) {
-                return List.of();
+              if (isSelected.test(file)) {
+                checkPartition(file, chunkPermits);
               }
-              ParquetFooter footer = readFooter(file);
-              // A scan reports the differences that hasChanged returns.
-              var _ = hasChanged(file, footer);
-              return listUnconfirmedColumns(file, footer).stream()
-                  .filter(column ->
-                      !column.isDerivedBucket(footer)
-                          || derivedValueCount.getAndAdd(file.recordCount())
-                              < MAX_DERIVED_BUCKET_VALUES)
-                  .toList();
+              return file;
             });
-    for (int i = 0; i < files.size(); i++) {
-      if (!checkedColumns.get(i).isEmpty()) {
-        DataFile file = files.get(i);
-        ParquetFooter footer = readFooter(file);
-        for (PartitionColumn column : checkedColumns.get(i)) {
-          if (!column.matchesRows(blobStore, file.location(), footer)) {
-            throw createPartitionError(column.source(), file);
-          }
+  }
+
+  private void checkPartition(DataFile file, Semaphore chunkPermits) {
+    ParquetFooter footer = readFooter(file);
+    // A scan reports the differences that hasChanged returns.
+    var _ = hasChanged(file, footer);
+    for (PartitionColumn column : listUnconfirmedColumns(file, footer)) {
+      chunkPermits.acquireUninterruptibly();
+      try {
+        if (!column.matchesRows(blobStore, file.location(), footer)) {
+          throw createPartitionError(column.source(), file);
         }
+      } finally {
+        chunkPermits.release();
       }
     }
   }
@@ -193,8 +186,8 @@ final class FooterComparison {
         return true;
       }
     }
-    return footer.rowGroups().stream().mapToLong(RowGroupMetadata::rowCount).sum()
-        != file.recordCount();
+    return footer.rowCount() != file.recordCount()
+        || RegisteredChecksums.contradictsFooter(file, footer);
   }
 
   /** Tests the transforms by which {@link FileSelector} prunes. */

@@ -12,34 +12,37 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Writes rows as one Parquet file, with the types that a table would store but no extra column. */
+/**
+ * Writes rows as one Parquet file, with the types that a table would store. The exact copies of
+ * {@link StoredNumerics} are columns of the file only if a decimal has rounded a value.
+ */
 public final class ParquetExport {
   private final ParquetEncoder encoder;
   private final OutputStream output;
+  private boolean hasRoundedValue;
 
   public ParquetExport(List<TableColumn> columns, OutputStream output) {
     Map<String, String> properties = new HashMap<>();
-    List<TableColumn> storedColumns =
-        columns.stream()
-            .map(column ->
-                TableColumn.of(column.name(), StoredNumerics.getStoredType(column.type())))
-            .toList();
     encoder =
         new ParquetEncoder(
             IcebergTypes.toColumns(
-                IcebergTypes.createSchema(storedColumns, properties).columns(), properties),
+                IcebergTypes.createSchema(columns, properties).columns(), properties),
             WriteTarget.Compression.ZSTD);
     encoder.recordSqlTypes();
     this.output = output;
   }
 
   public void writeBatch(RowBatch batch) throws IOException {
-    encoder.appendBatch(StoredNumerics.convertWithoutRounding(batch));
+    hasRoundedValue = hasRoundedValue || StoredNumerics.hasRoundedValue(batch);
+    encoder.appendBatch(batch);
     flushOutput();
   }
 
   /** Returns the row count. */
   public long finishFile() throws IOException {
+    if (!hasRoundedValue) {
+      encoder.omitExactCopies();
+    }
     encoder.finishFile();
     flushOutput();
     return encoder.getRowCount();

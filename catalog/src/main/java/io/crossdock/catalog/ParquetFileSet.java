@@ -106,8 +106,19 @@ public final class ParquetFileSet {
           SqlState.DUPLICATE_COLUMN,
           "file %s has two columns of the same name".formatted(file.info().location()));
     }
+    Map<ParquetField, ParquetField> exactCopies = new HashMap<>();
+    for (ParquetField field : fields) {
+      ParquetField exactCopy = ParquetFooter.findExactCopy(fields, field.fieldId());
+      if (exactCopy != null && !exactCopy.equals(field)) {
+        exactCopies.put(field, exactCopy);
+      }
+    }
     return fields.stream()
-        .map(field -> new DataType.Field(field.name(), ParquetTypes.getDeclaredType(field)))
+        .filter(field -> !exactCopies.containsValue(field))
+        .map(field ->
+            new DataType.Field(
+                field.name(),
+                ParquetTypes.getDeclaredType(field, exactCopies.getOrDefault(field, field))))
         .toList();
   }
 

@@ -16,13 +16,28 @@ import org.apache.parquet.format.Type;
 
 /** Compares the types that several files, or a file and a table, have for one column. */
 final class ParquetTypes {
+  private static final int INTERVAL_BYTES = 16;
+
   private ParquetTypes() {}
 
-  /** Returns the type of {@code field}, with UNKNOWN for each leaf of Parquet's NULL type. */
-  static DataType getDeclaredType(ParquetField field) {
-    return field.isAlwaysNull()
-        ? DataType.UNKNOWN
-        : replaceChildren(field.type(), i -> getDeclaredType(field.children().get(i)));
+  /**
+   * Returns the type of {@code field}, with UNKNOWN for each leaf of Parquet's NULL type.
+   *
+   * @param exactCopy the field's copy of {@link StoredNumerics}, or else the field itself
+   */
+  static DataType getDeclaredType(ParquetField field, ParquetField exactCopy) {
+    if (field.isAlwaysNull()) {
+      return DataType.UNKNOWN;
+    } else if (field.type().equals(StoredNumerics.DECIMAL_TYPE)
+        && exactCopy.type().equals(DataType.TEXT)) {
+      return DataType.NUMERIC;
+    }
+    List<ParquetField> copies =
+        exactCopy.children().size() == field.children().size()
+            ? exactCopy.children()
+            : field.children();
+    return replaceChildren(
+        field.type(), i -> getDeclaredType(field.children().get(i), copies.get(i)));
   }
 
   /** Replaces UNKNOWN with INTEGER, in which Parquet's NULL type is stored. */
@@ -51,6 +66,11 @@ final class ParquetTypes {
       return first;
     } else if (first.isNumber() && second.isNumber()) {
       return uniteNumbers(first, second);
+    } else if (first.isJson() && (second.isJson() || second.equals(DataType.TEXT))) {
+      // A scan converts no text, so the less strict type wins. Earlier exports have JSON as TEXT.
+      return second.isJson() ? DataType.JSON : second;
+    } else if (first.kind() == TypeKind.BYTEA && second.kind() == TypeKind.INTERVAL) {
+      return second;
     } else if (first.kind() != second.kind()) {
       return first;
     } else if (first.kind() == TypeKind.ROW) {
@@ -83,6 +103,8 @@ final class ParquetTypes {
   private static DataType uniteNumbers(DataType first, DataType second) {
     if (first.isFloatingPoint() || second.isFloatingPoint()) {
       return DataType.DOUBLE;
+    } else if (first.isUnconstrainedNumeric() || second.isUnconstrainedNumeric()) {
+      return DataType.NUMERIC;
     } else if (first.isInteger() && second.isInteger()) {
       return first.kind().compareTo(second.kind()) > 0 ? first : second;
     }
@@ -110,7 +132,8 @@ final class ParquetTypes {
 
   private static boolean isCompatible(ParquetField field, TableColumn column, boolean isImport) {
     if (field.leaf() != null) {
-      return isCompatibleLeaf(field.leaf(), column.type(), isImport);
+      return isCompatibleLeaf(field.leaf(), column.type(), isImport)
+          || (!isImport && isStoredForm(field, column.type()));
     } else if (field.type().kind() != column.type().kind()) {
       return false;
     }
@@ -130,10 +153,23 @@ final class ParquetTypes {
     return unmatched.isEmpty();
   }
 
+  /** Returns whether the leaf {@code field} is how a table or an export stores {@code target}. */
+  private static boolean isStoredForm(ParquetField field, DataType target) {
+    DataType source = field.type();
+    if (target.isUnconstrainedNumeric()) {
+      return source.kind() == TypeKind.NUMERIC
+          || (source.equals(DataType.TEXT) && StoredNumerics.isExactFieldId(field.fieldId()));
+    }
+    return target.kind() == TypeKind.INTERVAL
+        && source.kind() == TypeKind.BYTEA
+        && field.requireLeaf().typeLength() == INTERVAL_BYTES;
+  }
+
   private static boolean isCompatibleLeaf(LeafColumn leaf, DataType target, boolean isImport) {
     DataType source = leaf.type();
     if (source.equalsIgnoringTextVariants(target)
         || (source.isJson() && target.isJson() && !isImport)
+        || (source.isJson() && target.equals(DataType.TEXT))
         || leaf.representation() == Representation.ALWAYS_NULL) {
       return true;
     } else if (leaf.storageType() == Type.INT96) {

@@ -37,12 +37,6 @@ record PartitionColumn(
         .allMatch(bounds -> containsBounds(partition, bounds));
   }
 
-  /** A writer that stores field ids has derived the bucket from the rows. */
-  boolean isDerivedBucket(ParquetFooter footer) {
-    return FileSelector.getBucketCount(field, source) > 0
-        && footer.fields().stream().anyMatch(other -> other.fieldId() == source.fieldId());
-  }
-
   /** Reads the column, and returns whether each value belongs to the partition. */
   boolean matchesRows(BlobStore blobStore, String location, ParquetFooter footer) {
     return ColumnChunks.matchesAllValues(

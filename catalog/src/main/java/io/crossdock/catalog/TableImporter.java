@@ -77,6 +77,7 @@ final class TableImporter {
                 .discardChanges()
                 .build());
     staged.removeProperties(name -> name.startsWith(TableHistory.PROPERTY_PREFIX));
+    RegisteredChecksums.recordChecksums(staged, blobStore);
     PositionDeletes.convertFiles(foreign, staged, blobStore);
     ColumnTotals.recomputeTotals(staged);
     return staged;

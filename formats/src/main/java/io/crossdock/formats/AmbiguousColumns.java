@@ -43,6 +43,11 @@ final class AmbiguousColumns {
           "(?i)[\\s,](?:%1$s%2$s%1$s|%1$s:\\d\\d%2$s%1$s:\\d\\d|\\d{4}%2$s\\d{4})|:\\d\\d%2$s[\\d:]++\\s*+[ap]m\\b"
               .formatted("\\d?\\d:\\d\\d", "\\s*+(?:[ap]m\\s*+)?-\\s*+"));
 
+  /** PostgreSQL prints an offset with seconds, which no zone has had since 1972. */
+  private static final Pattern HISTORICAL_INSTANT =
+      Pattern.compile(
+          "(?:0\\d{3}|1[0-8]\\d\\d|19[0-6]\\d|197[0-2])-\\d\\d-\\d\\d [\\d:]{8}-\\d\\d:\\d\\d:(?!00)\\d\\d(?: BC)?");
+
   record Value(long line, String text) {}
 
   private AmbiguousColumns() {}
@@ -100,7 +105,8 @@ final class AmbiguousColumns {
           SqlState.INVALID_TEXT_REPRESENTATION,
           "\"%s\" can be east or west of Greenwich; remove GMT or UTC before the offset, or set the option columns to read text"
               .formatted(value));
-    } else if (TIME_RANGE.matcher(value).find()) {
+    } else if (TIME_RANGE.matcher(value).find()
+        && !HISTORICAL_INSTANT.matcher(value.strip()).matches()) {
       throw new QueryException(
           SqlState.INVALID_TEXT_REPRESENTATION,
           "\"%s\" can have a time range or a zone offset; set the option columns".formatted(value));

@@ -139,14 +139,15 @@ final class ColumnInference {
 
   /**
    * Returns false if the parser of {@code type} would drop a part of {@code value}: the time of a
-   * date, or the zone of a timestamp.
+   * date, or the zone of a timestamp. The reader reports an invalid value.
    */
   static boolean isReadableAs(String value, DataType type) {
     return switch (type.kind()) {
-      case DATE -> PLAIN_DATE.matcher(value).matches() || findNarrowestDateType(value).equals(type);
+      case DATE ->
+          PLAIN_DATE.matcher(value).matches() || findNarrowestDateType(value, type).equals(type);
       case TIMESTAMP ->
           PLAIN_TIMESTAMP.matcher(value).matches()
-              || !findNarrowestDateType(value).equals(DataType.TIMESTAMPTZ);
+              || !findNarrowestDateType(value, type).equals(DataType.TIMESTAMPTZ);
       default -> true;
     };
   }
@@ -156,16 +157,18 @@ final class ColumnInference {
       return DataType.TEXT;
     }
     return mergeTypes(
-        findNarrowestDateType(value), value.contains(":") ? DataType.TIMESTAMP : DataType.DATE);
+        findNarrowestDateType(value, DataType.TEXT),
+        value.contains(":") ? DataType.TIMESTAMP : DataType.DATE);
   }
 
-  private static DataType findNarrowestDateType(String value) {
+  /** Returns {@code invalidType} for a value such as a date that other text follows. */
+  private static DataType findNarrowestDateType(String text, DataType invalidType) {
+    String value = DateFormat.normalizeSpaces(text);
     Matcher date = DateFormat.YEAR_LAST_DATE.matcher(value.strip());
     try {
       return ValueText.findNarrowestDateType(date.matches() ? "1/1/2000" + date.group(5) : value);
     } catch (QueryException _) {
-      // The reader reports the invalid value with its line.
-      return DataType.DATE;
+      return invalidType;
     }
   }
 

@@ -33,6 +33,12 @@ public final class DateFormat {
               + "(?<first>\\d{1,2})(?<separator>[./-]|[\\s,]++) ?(?<second>\\d{1,2})"
               + "(?:\\k<separator> ?|[\\s,]++)(?<year>\\d++)(?<suffix>(?!:).*)");
 
+  /** Beside the name of a month, three numbers are a day, a year and a time. */
+  private static final Pattern MONTH_NAME =
+      Pattern.compile(
+          "(?i)(?<![a-z_/])(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?"
+              + "|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|(?:nov|dec)(?:ember)?)(?![a-z_/])");
+
   /** The parser of SQL literals rejects a longer value. */
   private static final int MAX_LENGTH = 128;
 
@@ -64,7 +70,13 @@ public final class DateFormat {
   static Optional<Matcher> matchDate(String value) {
     return value.length() > MAX_LENGTH
         ? Optional.empty()
-        : Optional.of(ORDERED_DATE.matcher(value)).filter(Matcher::matches);
+        : Optional.of(ORDERED_DATE.matcher(value))
+            .filter(date -> date.matches() && !MONTH_NAME.matcher(value).find());
+  }
+
+  /** Java, browsers and ICU write a narrow no-break space before AM and PM. */
+  static String normalizeSpaces(String value) {
+    return value.replace('\u202f', ' ').replace('\u00a0', ' ');
   }
 
   /** Returns the order of the first of {@code dates} that shows one. */
@@ -104,8 +116,9 @@ public final class DateFormat {
     return findOrder(date, isCopy).orElse(dateOrder);
   }
 
-  /** Returns any other spelling unchanged. */
-  public String normalizeDate(String value) {
+  /** Changes only the spaces of any other spelling. */
+  public String normalizeDate(String text) {
+    String value = normalizeSpaces(text);
     Matcher date = matchDate(value).orElse(null);
     if (date == null) {
       return value;
@@ -113,7 +126,10 @@ public final class DateFormat {
     DateOrder order = selectOrder(date);
     boolean needsOrder =
         Integer.parseInt(date.group("first")) != Integer.parseInt(date.group("second"));
-    if ((order == null && needsOrder) || (date.group("year").length() <= 2 && !hasOption)) {
+    // A two-digit year can be first, unless a second field above 12 has shown the order.
+    boolean canStartWithYear =
+        date.group("year").length() <= 2 && !hasOption && order != DateOrder.MDY;
+    if ((order == null && needsOrder) || canStartWithYear) {
       throw new QueryException(
           SqlState.INVALID_DATETIME_FORMAT,
           "the order of the fields of \"%s\" is ambiguous; set the option date_order to 'dmy' or 'mdy'"

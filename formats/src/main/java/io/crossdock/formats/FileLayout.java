@@ -4,10 +4,14 @@ import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.Header;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.text.NestedText;
 import java.io.IOException;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -263,6 +267,37 @@ record FileLayout(
         .mapToObj(this::listSampleValues)
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** Returns the sample's dates and timestamps, followed by those within arrays and rows. */
+  List<String> listSampleDates(List<TableColumn> columns) {
+    List<String> dates = new ArrayList<>(listSampleValues(columns, DateFormat::isDateType));
+    for (int index = 0; index < columns.size(); index++) {
+      DataType type = columns.get(index).type();
+      if (type.isNested() && type.containsType(DateFormat::isDateType)) {
+        listSampleValues(index).forEach(value -> collectNestedDates(value, type, dates));
+      }
+    }
+    return dates;
+  }
+
+  private static void collectNestedDates(String value, DataType type, List<String> dates) {
+    try {
+      NestedText.appendParsed(
+          value,
+          ZoneOffset.UTC,
+          (item, itemType) -> {
+            if (!DateFormat.isDateType(itemType)) {
+              return item;
+            }
+            dates.add(item.strip());
+            // The date cannot be parsed before its order is known.
+            return "2000-01-01";
+          },
+          FlatVector.create(type));
+    } catch (QueryException _) {
+      // The reader reports the invalid value with its line.
+    }
   }
 
   /** Returns the header's name of a column, or one such as column1 if it has none. */

@@ -55,7 +55,7 @@ public final class InputSampler {
   }
 
   private boolean isFormatUndecided(DataType type) {
-    return DateFormat.isDateType(type)
+    return type.containsType(DateFormat::isDateType)
         ? dateOrder == null && !hasDatesWithoutOrder
         : decimalSeparator == null && type.isNumber() && !type.isInteger();
   }
@@ -78,7 +78,7 @@ public final class InputSampler {
       if (decimalSeparator == null) {
         decimalSeparator = ValueFormat.findSeparator(layout, getColumns());
       }
-      dates = layout.listSampleValues(getColumns(), DateFormat::isDateType);
+      dates = layout.listSampleDates(getColumns());
     }
     if (dateOrder == null) {
       dateOrder = DateFormat.findOrder(dates, format.isCopy());

@@ -34,6 +34,8 @@ final class ValueFormat {
   private static final Pattern ZERO_FRACTION = Pattern.compile("[.,]00?$");
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
 
+  private static final Pattern INTEGER_PAIR = Pattern.compile("\\d+,(?:0|[1-9]\\d*)");
+
   private static final Pattern OTHER_DATE =
       Pattern.compile(
           "(?i)(?:\\d{4}([./-])\\d{1,2}\\1\\d{1,2}|\\d{1,2}[ -][a-z]{3,9}[ -]\\d{2,4}|[a-z]{3,9} \\d{1,2},? \\d{4})(?:[ T,].*)?");
@@ -53,6 +55,8 @@ final class ValueFormat {
   /** The columns to which {@code fileSeparator} does not apply. */
   private final Set<String> undecidedColumnNames;
 
+  private final boolean hasCommaDelimiter;
+
   ValueFormat(TextFormat format, FileLayout layout, List<TableColumn> columns) {
     fileSeparator =
         format.decimalSeparator() != null
@@ -61,6 +65,7 @@ final class ValueFormat {
     inputSeparator =
         Objects.requireNonNullElse(
             format.sample() == null ? fileSeparator : format.sample().decimalSeparator(), ".");
+    hasCommaDelimiter = layout.delimiter().equals(",");
     isPointAssumed = !layout.delimiter().equals(";");
     plainNumberCharacters =
         CharMatcher.anyOf(
@@ -68,7 +73,7 @@ final class ValueFormat {
                     ? "+-0123456789."
                     : "+-0123456789")
             .precomputed();
-    dates = new DateFormat(format, layout.listSampleValues(columns, DateFormat::isDateType));
+    dates = new DateFormat(format, layout.listSampleDates(columns));
     undecidedColumnNames =
         format.hasInferredColumns()
                 && format.decimalSeparator() == null
@@ -80,21 +85,24 @@ final class ValueFormat {
 
   /**
    * An inferred column of values such as 3,4 can have lists, so they show a decimal comma only for
-   * that column. A value such as 1.234,5 shows it for all.
+   * that column. A value such as 1.234,5 or 1,05, shows it for all.
    */
   private static Set<String> listUndecidedColumnNames(
       FileLayout layout, List<TableColumn> columns) {
     if (layout.listSampleValues(columns, ValueFormat::isNumberType).stream()
-        .anyMatch(value -> value.contains(".") && findSeparator(value).isPresent())) {
+        .anyMatch(value -> showsDecimalComma(value) && !INTEGER_PAIR.matcher(value).matches())) {
       return Set.of();
     }
     return IntStream.range(0, columns.size())
-        .filter(i -> isNumberType(columns.get(i).type()))
         .filter(i ->
-            layout.listSampleValues(i).stream()
-                .noneMatch(value -> value.contains(",") && findSeparator(value).isPresent()))
+            isNumberType(columns.get(i).type())
+                && layout.listSampleValues(i).stream().noneMatch(ValueFormat::showsDecimalComma))
         .mapToObj(i -> columns.get(i).name())
         .collect(Collectors.toSet());
+  }
+
+  private static boolean showsDecimalComma(String value) {
+    return findSeparator(value).equals(Optional.of(","));
   }
 
   private static Pattern compileNumber(char decimal, char grouping) {
@@ -125,7 +133,8 @@ final class ValueFormat {
     return isMatch(GROUPED_INTEGER, number) ? SIGN_OR_DIGIT.retainFrom(number) : number;
   }
 
-  static boolean isDate(String value) {
+  static boolean isDate(String text) {
+    String value = DateFormat.normalizeSpaces(text);
     if (isMatch(DateFormat.YEAR_LAST_DATE, value)) {
       return true;
     } else if (!isMatch(OTHER_DATE, value)) {
@@ -186,7 +195,9 @@ final class ValueFormat {
     if (plainNumberCharacters.matchesAllOf(value) || !isNumber(value)) {
       return value;
     }
-    boolean isUndecided = undecidedColumnNames.contains(column.name());
+    // Where it is no delimiter, a comma has one meaning in all numbers.
+    boolean isUndecided =
+        undecidedColumnNames.contains(column.name()) && (hasCommaDelimiter || value.contains("."));
     String separator = findSeparator(value).orElse(isUndecided ? null : fileSeparator);
     if (separator == null
         && (value.contains(",") || (value.contains(".") && (isUndecided || !isPointAssumed)))) {

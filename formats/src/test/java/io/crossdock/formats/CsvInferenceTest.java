@@ -153,6 +153,33 @@ class CsvInferenceTest {
     assertThat(readRows("id,weight\n1,\"0,5\"\n2,\"1,250\"\n")).containsExactly("1|0.5", "2|1.25");
   }
 
+  @Test
+  void decimalCommaThatIsNoListDecidesForAllColumns() throws IOException {
+    assertThat(readRows("cost\tweight\n1,5\t1,250\n")).containsExactly("1.5|1.25");
+    assertThat(readRows("cost,weight\n\"1,05\",\"1,250\"\n")).containsExactly("1.05|1.25");
+    assertThat(readRows("cost,weight\n\"-0,5\",\"1,250\"\n")).containsExactly("-0.5|1.25");
+  }
+
+  /** PostgreSQL prints the local mean time of a zone with seconds. */
+  @Test
+  void historicalOffsetIsNoTimeRange() throws IOException {
+    assertThat(readRows("due\n1850-03-15 03:00:00-04:56:02\n"))
+        .containsExactly("1850-03-15 07:56:02+00");
+    assertThatThrownBy(() -> readRows("due\n2026-03-15 03:00:00-04:56:02\n"))
+        .hasMessageContaining("time range");
+  }
+
+  @Test
+  void textAfterDateDecidesItsType() throws IOException {
+    for (String text : List.of("10.03.2026 - 12.03.2026", "10/03/2026 called the driver")) {
+      assertThat(readRows("id,note\n1," + text)).containsExactly("1|" + text);
+    }
+    for (String date : List.of("3/15/2026", "2026-03-15", "15 Mar 2026")) {
+      assertThat(readRows("id,due\n1,%s 1:30\u202fPM\n".formatted(date)))
+          .containsExactly("1|2026-03-15 13:30:00");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {",", ".", " ", "'", "\u2019", "\u00a0", "\u202f"})
   void groupedIntegerIsExactOrAnError(String separator) throws IOException {

@@ -146,6 +146,7 @@ final class ScanFile {
           footer.fields().stream()
               .filter(stored ->
                   stored.fieldId() == source.fieldId()
+                      && stored.fieldId() != TableColumn.NO_FIELD_ID
                       && stored.type().equals(StoredNumerics.DECIMAL_TYPE))
               .findFirst()
               .orElse(null);

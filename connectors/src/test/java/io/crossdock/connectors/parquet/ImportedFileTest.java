@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.catalog.ParquetExport;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
@@ -15,17 +16,24 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.ScalarValue.LongValue;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
@@ -222,6 +230,54 @@ class ImportedFileTest {
 
     assertThat(writeFile("a.parquet", "SELECT 2 AS net_price")).hasSize(sizeBytes);
     assertThatThrownBy(() -> readTable(location)).hasMessageContaining("has changed");
+  }
+
+  @Test
+  void refusesRegisteredFileThatChangedWithinItsBoundsUntilItIsRestored() throws Exception {
+    Path file = writeFile("a.parquet", "SELECT 1 AS net_price");
+    byte[] content = Files.readAllBytes(file);
+    String location = registerFile(file, List.of(), "");
+
+    assertThat(writeFile("a.parquet", "SELECT 2 AS net_price")).hasSize(content.length);
+    assertThatThrownBy(() -> readTable(location)).hasMessageContaining("has changed");
+    Files.write(file, content);
+    assertThat(readTable(location)).containsExactly(List.of(new LongValue(1)));
+  }
+
+  /** Of two buckets, the ids 1 and 4 belong to the first, and 3 to the second. */
+  @Test
+  void verifiesBucketsOfAllFilesOfALargeTable() throws Exception {
+    List<WrittenFile> files = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      Path file = directory.resolve("%02d.parquet".formatted(index));
+      try (OutputStream output = Files.newOutputStream(file)) {
+        ParquetExport export =
+            new ParquetExport(List.of(TableColumn.of("id", DataType.BIGINT)), output);
+        FlatVector ids = FlatVector.create(DataType.BIGINT);
+        LongStream.of(1, index < 19 ? 1 : 3, 4).forEach(((LongVector) ids)::appendLong);
+        export.writeBatch(new RowBatch(List.of(ids), 3));
+        export.finishFile();
+      }
+      // Registration takes the number of values from the manifest.
+      files.add(
+          new WrittenFile(
+              file.toString(),
+              Files.size(file),
+              100_000_000,
+              List.of(new LongValue(0)),
+              List.of(),
+              List.of()));
+    }
+    String foreign =
+        store.prepareCommit(
+            store.createTable(
+                createRootDirectory(),
+                List.of(TableColumn.of("id", DataType.BIGINT)),
+                Map.of("partitioning", "bucket(id, 2)")),
+            TableChange.ofAppend(files));
+    Path metadataFile = Files.copy(Path.of(foreign), directory.resolve("v1.metadata.json"));
+    assertThatThrownBy(() -> store.registerTable(createRootDirectory(), metadataFile.toString()))
+        .hasMessageContainingAll("19.parquet", "partition");
   }
 
   private String registerFile(
@@ -436,8 +492,11 @@ class ImportedFileTest {
   void verifiesEarlierRegistrationWithoutNameMapping() throws Exception {
     String location = registerInPartition(writeFile("a.parquet", "SELECT 1 AS day"), 1);
     Path file = writeFile("a.parquet", "SELECT 7 AS day");
+    TableMetadata registered = TableMetadataParser.fromJson(Files.readString(Path.of(location)));
+    // An earlier release kept the original's manifests, which the first snapshot has.
     TableMetadata metadata =
-        TableMetadata.buildFrom(TableMetadataParser.fromJson(Files.readString(Path.of(location))))
+        TableMetadata.buildFrom(registered)
+            .setBranchSnapshot(registered.currentSnapshot().parentId(), SnapshotRef.MAIN_BRANCH)
             .removeProperties(
                 Set.of(TableProperties.DEFAULT_NAME_MAPPING, "crossdock.partitions-verified"))
             .build();

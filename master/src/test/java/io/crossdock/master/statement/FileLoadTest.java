@@ -1,6 +1,7 @@
 package io.crossdock.master.statement;
 
 import static io.crossdock.master.InProcessCluster.runSql;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -171,9 +172,86 @@ final class FileLoadTest {
                 "SELECT pg_typeof(b)::text, pg_typeof(s)::text FROM read_parquet('%s') WHERE duration = INTERVAL '-28 days 0.000003 s' AND duration < INTERVAL '0'"
                     .formatted(file)))
         .containsExactly("jsonb|smallint");
-    assertRefused(
-        "COPY (SELECT 1e-25::numeric * avg(1) AS n) TO '%s' (FORMAT parquet)".formatted(file),
-        "20 fraction digits");
+  }
+
+  @Test
+  void parquetExportKeepsAllFractionDigits() throws IOException {
+    Path exportDirectory = Files.createDirectory(directory.resolve("ratios"));
+    String copy =
+        "COPY (SELECT i AS id, 1 / %1$s AS ratio, ARRAY[ROW(i, 1 / %1$s)::row(a int, b numeric)] AS parts FROM generate_series(1, 1) t(i)) TO '%2$s' (FORMAT parquet)";
+    runSql(session, copy.formatted("(i * 30000.0)", exportDirectory.resolve("a.parquet")));
+    runSql(session, copy.formatted("(i * 4.0)", exportDirectory.resolve("b.parquet")));
+    String source = "read_parquet('%s')".formatted(exportDirectory);
+    assertThat(
+            runSql(
+                session,
+                "SELECT ratio = 1 / 30000.0, (parts[1]).b = ratio FROM %s f (id, ratio, parts) ORDER BY ratio"
+                    .formatted(source)))
+        .containsExactly("t|t", "f|t");
+    runSql(session, "CREATE TABLE ratios (id int, ratio numeric, parts row(a int, b numeric)[])");
+    runSql(
+        session, "INSERT INTO ratios SELECT * FROM %s WHERE ratio = 1 / 30000.0".formatted(source));
+    assertThat(runSql(session, "SELECT ratio::text FROM ratios"))
+        .containsExactly("0.000033333333333333333333");
+    assertThat(Files.readString(exportDirectory.resolve("b.parquet"), ISO_8859_1))
+        .doesNotContain("_exact_");
+  }
+
+  /** A table's data file has the layout of an export of 5caccb41, which records no SQL type. */
+  @Test
+  void exportsWithAndWithoutRecordedTypesAreReadTogether() throws IOException {
+    String query =
+        "SELECT %d AS id, '[1]'::jsonb AS b, ARRAY['{}'::json] AS j, INTERVAL '-1 day' AS wait";
+    runSql(session, "CREATE TABLE earlier_export AS " + query.formatted(1));
+    Path earlierFile =
+        Path.of(runSql(session, "SELECT file_path FROM \"earlier_export$files\"").getFirst());
+    for (String newName : List.of("a", "c")) {
+      Path exportDirectory = Files.createDirectory(directory.resolve("releases-" + newName));
+      Files.copy(earlierFile, exportDirectory.resolve("b.parquet"));
+      runSql(
+          session,
+          "COPY (%s) TO '%s/%s.parquet' (FORMAT parquet)"
+              .formatted(query.formatted(2), exportDirectory, newName));
+      assertThat(
+              runSql(
+                  session,
+                  "SELECT id, b, j[1], wait::text FROM read_parquet('%s') WHERE b = '[1]' AND wait < INTERVAL '0' ORDER BY id"
+                      .formatted(exportDirectory)))
+          .containsExactly("1|[1]|{}|-1 days", "2|[1]|{}|-1 days");
+    }
+  }
+
+  @Test
+  void exportedJsonIsAddedToTextColumn() {
+    Path file = directory.resolve("payloads.parquet");
+    runSql(
+        session,
+        "COPY (SELECT '[1]'::jsonb AS payload, 7::smallint AS size) TO '%s' (FORMAT parquet)"
+            .formatted(file));
+    runSql(session, "CREATE TABLE payloads (payload text, size int)");
+    runSql(session, "CALL system.add_files('payloads', '%s')".formatted(file));
+    assertThat(runSql(session, "SELECT * FROM payloads WHERE payload = '[1]'"))
+        .containsExactly("[1]|7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          date[]      | {03/04/2026,03/15/2026} | {2026-03-04,2026-03-15}
+          date[]      | {03/04/2026,15/03/2026} | {2026-04-03,2026-03-15}
+          timestamp   | Mar 15 26 103000        | 2026-03-15 10:30:00
+          timestamp   | Sun 03/15/26 10:30      | 2026-03-15 10:30:00
+          timestamp   | 3/15/2026 1:30\u202fPM  | 2026-03-15 13:30:00
+          """)
+  void unambiguousDateNeedsNoOption(String type, String value, String expected) throws IOException {
+    assertThat(
+            runSql(
+                session,
+                "SELECT due::text FROM read_csv('%s', columns => 'due %s')"
+                    .formatted(writeFile("due\n\"%s\"\n".formatted(value)), type)))
+        .containsExactly(expected);
   }
 
   @Test

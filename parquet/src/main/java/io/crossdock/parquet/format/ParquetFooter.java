@@ -206,12 +206,29 @@ public record ParquetFooter(
    * Returns the field that stores {@code column}: by id if both sides have ids, otherwise by name.
    */
   public static @Nullable ParquetField findField(List<ParquetField> fields, TableColumn column) {
+    if (column.fieldId() != TableColumn.NO_FIELD_ID) {
+      ParquetField exactCopy = findExactCopy(fields, column.fieldId());
+      return exactCopy != null ? exactCopy : findPrimaryField(fields, column);
+    }
+    ParquetField field = findPrimaryField(fields, column);
+    return field != null && StoredNumerics.needsExactCopy(column.type())
+        ? Objects.requireNonNullElse(findExactCopy(fields, field.fieldId()), field)
+        : field;
+  }
+
+  /** Returns the field that has the exact values of another. See {@link StoredNumerics}. */
+  public static @Nullable ParquetField findExactCopy(List<ParquetField> fields, int fieldId) {
     for (ParquetField field : fields) {
-      if (column.fieldId() != TableColumn.NO_FIELD_ID
-          && field.fieldId() == StoredNumerics.getExactFieldId(column.fieldId())) {
+      if (StoredNumerics.isExactFieldId(field.fieldId())
+          && field.fieldId() == StoredNumerics.getExactFieldId(fieldId)) {
         return field;
       }
     }
+    return null;
+  }
+
+  private static @Nullable ParquetField findPrimaryField(
+      List<ParquetField> fields, TableColumn column) {
     for (ParquetField field : fields) {
       boolean hasIds =
           column.fieldId() != TableColumn.NO_FIELD_ID && field.fieldId() != TableColumn.NO_FIELD_ID;

@@ -33,7 +33,6 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +52,7 @@ public final class ParquetEncoder {
   private record ChunkIndexes(
       ColumnChunk chunk, @Nullable ColumnIndex columnIndex, OffsetIndex offsetIndex) {}
 
-  private final List<SchemaElement> schema;
+  private final List<TableColumn> fileColumns;
   private final List<ParquetField> fields;
   private final List<DataType> leafTypes;
   private final int columnCount;
@@ -66,16 +65,17 @@ public final class ParquetEncoder {
   private final List<ChunkIndexes> indexes = new ArrayList<>();
   private List<ByteSink> output = new ArrayList<>();
   private @Nullable List<KeyValue> recordedTypes;
+  private boolean omitsExactCopies;
   private long outputBytes;
   private long rowCount;
   private int rowGroupRowCount;
 
   public ParquetEncoder(List<TableColumn> columns, Compression compression) {
-    SchemaBuilder builder = new SchemaBuilder(StoredNumerics.listFileColumns(columns));
+    fileColumns = StoredNumerics.listFileColumns(columns);
+    SchemaBuilder builder = new SchemaBuilder(fileColumns);
     columnCount = columns.size();
-    schema = builder.getElements();
     leafTypes = builder.getLeaves().stream().map(SchemaBuilder.Leaf::type).toList();
-    fields = SchemaParser.parseSchema(schema, List.of(), "");
+    fields = SchemaParser.parseSchema(builder.getElements(), List.of(), "");
     CompressionCodec codec =
         switch (compression) {
           case NONE -> CompressionCodec.UNCOMPRESSED;
@@ -111,6 +111,11 @@ public final class ParquetEncoder {
             .mapToObj(i -> RecordedTypes.createEntry(i, leafTypes.get(i)))
             .flatMap(Optional::stream)
             .toList();
+  }
+
+  /** Makes the footer omit the exact copies of {@link StoredNumerics}, whose chunks stay unused. */
+  public void omitExactCopies() {
+    omitsExactCopies = true;
   }
 
   /** Called before the first row of a file that no lookup by value reads. */
@@ -253,22 +258,40 @@ public final class ParquetEncoder {
   public void finishFile() {
     encodePendingRows();
     flushRowGroup();
+    SchemaBuilder schema =
+        new SchemaBuilder(omitsExactCopies ? fileColumns.subList(0, columnCount) : fileColumns);
+    int leafCount = schema.getLeaves().size();
+    if (leafCount < leafWriters.size()) {
+      retainLeadingChunks(leafCount);
+    }
     ByteSink tail = new ByteSink();
     try {
       writePageIndexes(tail);
       FileMetaData metadata =
-          new FileMetaData(2, schema, rowCount, rowGroups)
+          new FileMetaData(2, schema.getElements(), rowCount, rowGroups)
               .setCreated_by(CREATED_BY)
               .setKey_value_metadata(recordedTypes)
               .setColumn_orders(
-                  Collections.nCopies(
-                      leafWriters.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+                  Collections.nCopies(leafCount, ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
       MetadataChecksums.writeFooter(metadata, tail);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
     tail.write(ParquetFooter.MAGIC.getBytes(StandardCharsets.US_ASCII));
     addOutput(tail);
+  }
+
+  private void retainLeadingChunks(int leafCount) {
+    for (int index = rowGroups.size() - 1; index >= 0; index--) {
+      RowGroup rowGroup = rowGroups.get(index);
+      for (ColumnChunk chunk : rowGroup.columns.subList(leafCount, leafWriters.size())) {
+        rowGroup.total_byte_size -= chunk.meta_data.total_uncompressed_size;
+        rowGroup.total_compressed_size -= chunk.meta_data.total_compressed_size;
+      }
+      rowGroup.setColumns(rowGroup.columns.subList(0, leafCount));
+      int firstIndex = index * leafWriters.size();
+      indexes.subList(firstIndex + leafCount, firstIndex + leafWriters.size()).clear();
+    }
   }
 
   private void writePageIndexes(ByteSink tail) throws IOException {

@@ -6,13 +6,11 @@ import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowVector;
-import io.crossdock.vector.SqlState;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +39,32 @@ public final class StoredNumerics {
     return fieldId | EXACT_FIELD_BIT;
   }
 
+  public static boolean isExactFieldId(int fieldId) {
+    return fieldId > 0 && (fieldId & EXACT_FIELD_BIT) != 0;
+  }
+
+  /** Returns whether {@link #DECIMAL_TYPE} would round a value of {@code batch}. */
+  public static boolean hasRoundedValue(RowBatch batch) {
+    return batch.columns().stream()
+        .filter(column -> needsExactCopy(column.getType()))
+        .anyMatch(column ->
+            IntStream.range(0, batch.rowCount())
+                .anyMatch(row -> isRounded(column.getBase(), column.getBaseIndex(row))));
+  }
+
+  private static boolean isRounded(FlatVector values, int row) {
+    if (values.isNull(row)) {
+      return false;
+    } else if (values instanceof ArrayVector arrays) {
+      return IntStream.range(0, arrays.getLengths()[row])
+          .anyMatch(i -> isRounded(arrays.getElements(), arrays.getStarts()[row] + i));
+    } else if (values instanceof RowVector rows) {
+      return rows.getFields().stream().anyMatch(field -> isRounded(field, row));
+    }
+    return values.getType().isUnconstrainedNumeric()
+        && Decimals.toBigDecimal(values, row).stripTrailingZeros().scale() > DECIMAL_TYPE.scale();
+  }
+
   /** Returns the fields of a data file: the table's columns, and then the exact copies. */
   public static List<TableColumn> listFileColumns(List<TableColumn> columns) {
     return Stream.concat(
@@ -60,7 +84,7 @@ public final class StoredNumerics {
       ColumnVector column = batch.getColumn(i);
       if (needsExactCopy(column.getType())) {
         vectors.set(i, convertToDecimals(column, batch.rowCount()));
-        vectors.add(convertVector(column, batch.rowCount(), DataType.TEXT, false));
+        vectors.add(convertVector(column, batch.rowCount(), DataType.TEXT));
       }
     }
     return new RowBatch(vectors, batch.rowCount());
@@ -68,19 +92,7 @@ public final class StoredNumerics {
 
   /** Rounds to {@link #DECIMAL_TYPE}, or fails with 22003. */
   public static FlatVector convertToDecimals(ColumnVector input, int rowCount) {
-    return convertVector(input, rowCount, DECIMAL_TYPE, true);
-  }
-
-  /**
-   * Converts to the types of {@link #getStoredType}, or fails with 22003 if a value would change.
-   */
-  public static RowBatch convertWithoutRounding(RowBatch batch) {
-    List<ColumnVector> vectors = new ArrayList<>(batch.columns());
-    vectors.replaceAll(column ->
-        needsExactCopy(column.getType())
-            ? convertVector(column, batch.rowCount(), DECIMAL_TYPE, false)
-            : column);
-    return new RowBatch(vectors, batch.rowCount());
+    return convertVector(input, rowCount, DECIMAL_TYPE);
   }
 
   private static TableColumn convertColumn(TableColumn column, String name, DataType numberType) {
@@ -98,31 +110,25 @@ public final class StoredNumerics {
     return type.replaceType(DataType.NUMERIC, numberType);
   }
 
-  private static FlatVector convertVector(
-      ColumnVector input, int rowCount, DataType numberType, boolean allowsRounding) {
+  private static FlatVector convertVector(ColumnVector input, int rowCount, DataType numberType) {
     FlatVector output = FlatVector.create(convertType(input.getType(), numberType));
     for (int row = 0; row < rowCount; row++) {
-      appendValue(input.getBase(), input.getBaseIndex(row), output, allowsRounding);
+      appendValue(input.getBase(), input.getBaseIndex(row), output);
     }
     return output;
   }
 
-  private static void appendValue(
-      FlatVector input, int row, FlatVector output, boolean allowsRounding) {
+  private static void appendValue(FlatVector input, int row, FlatVector output) {
     if (input.isNull(row)) {
       output.appendNull();
     } else if (input instanceof ArrayVector source && output instanceof ArrayVector target) {
       target.appendView(target.getElements().getSize(), source.getLengths()[row]);
       for (int i = 0; i < source.getLengths()[row]; i++) {
-        appendValue(
-            source.getElements(),
-            source.getStarts()[row] + i,
-            target.getElements(),
-            allowsRounding);
+        appendValue(source.getElements(), source.getStarts()[row] + i, target.getElements());
       }
     } else if (input instanceof RowVector source && output instanceof RowVector target) {
       for (int i = 0; i < source.getFields().size(); i++) {
-        appendValue(source.getFields().get(i), row, target.getFields().get(i), allowsRounding);
+        appendValue(source.getFields().get(i), row, target.getFields().get(i));
       }
       target.resize(target.getSize() + 1);
     } else if (!input.getType().isUnconstrainedNumeric()) {
@@ -130,14 +136,7 @@ public final class StoredNumerics {
     } else if (output instanceof BytesVector text) {
       text.appendString(Decimals.toBigDecimal(input, row).toPlainString());
     } else {
-      BigDecimal value = Decimals.toBigDecimal(input, row);
-      if (!allowsRounding && value.stripTrailingZeros().scale() > DECIMAL_TYPE.scale()) {
-        throw new QueryException(
-            SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-            "a NUMERIC without a precision is written with %d fraction digits, but a value has more; round it, or cast it to NUMERIC(p, s)"
-                .formatted(DECIMAL_TYPE.scale()));
-      }
-      Decimals.appendBigDecimal(output, value);
+      Decimals.appendBigDecimal(output, Decimals.toBigDecimal(input, row));
     }
   }
 }
