@@ -300,6 +300,26 @@ class AggregateReuseTest {
     waitUntil(() -> getCacheBytes("worker-1") + getCacheBytes("worker-2") == 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE events, docks",
+        "TRUNCATE events, docks; CALL system.expire_snapshots('events'); CALL system.expire_snapshots('docks')"
+      })
+  void deletionRemovesColumnsStatesAndHashTables(String statements) {
+    runSql(
+        session,
+        "CREATE TABLE docks AS SELECT i AS dock_id, i % 4 AS lane FROM generate_series(0, 20000) t(i)");
+    long initialHitCount = Counter.readValues().getOrDefault("hash_table_cache_hit_count", 0L);
+    repeatQuery("SELECT lane, sum(amount) FROM events JOIN docks USING (dock_id) GROUP BY 1");
+    assertThat(Counter.readValues().get("hash_table_cache_hit_count"))
+        .isGreaterThan(initialHitCount);
+    for (String statement : statements.split("; ", -1)) {
+      runSql(session, statement);
+    }
+    waitUntil(() -> getCacheBytes("worker-1") + getCacheBytes("worker-2") == 0);
+  }
+
   private long getCacheBytes(String workerName) {
     return cluster.getWorker(workerName).getContext().memoryPool().getUsedBytes(MemoryClass.CACHE);
   }

@@ -49,7 +49,18 @@ final class CachedBuilds {
                 || !FeatureFlag.HASH_TABLE_CACHE.isEnabled()
             ? null
             : findInputKey(join.right());
-    return inputKey == null ? null : new CachedJoinBuild(cache, join, inputKey);
+    return inputKey == null
+        ? null
+        : new CachedJoinBuild(cache, join, inputKey, listFileLocations(join.right()));
+  }
+
+  private List<String> listFileLocations(PlanNode build) {
+    return build.findNodes(PlanNode.TableScan.class).stream()
+        .flatMap(scan -> stage.replicatedSplits().getOrDefault(scan.scanId(), List.of()).stream())
+        .flatMap(split ->
+            split instanceof Split.File file ? Stream.of(file.file().path()) : Stream.empty())
+        .distinct()
+        .toList();
   }
 
   /**

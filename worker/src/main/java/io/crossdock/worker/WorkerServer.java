@@ -38,6 +38,7 @@ import io.crossdock.rpc.Transport;
 import io.crossdock.rpc.TransportConfig;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.Counter;
+import io.crossdock.storage.DeletedFiles;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
@@ -63,6 +64,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -186,7 +188,10 @@ public final class WorkerServer implements AutoCloseable {
         (message, _) -> {
           diskCache.evictFiles(message.locations());
           derivedData.evictFiles(message);
-          connectors.evictFiles(message.locations());
+          DeletedFiles files =
+              new DeletedFiles(Set.copyOf(message.locations()), message.isIncomplete());
+          connectors.evictFiles(files);
+          context.joinInputCache().evictFiles(files);
         });
     HeapGuard.addPool(memoryPool);
   }

@@ -3,7 +3,9 @@ package io.crossdock.connectors.parquet;
 import com.google.common.hash.HashCode;
 import io.crossdock.execution.operator.ScanMorsel;
 import io.crossdock.plan.Split;
+import io.crossdock.storage.BlobLocations;
 import io.crossdock.storage.Counter;
+import io.crossdock.storage.DeletedFiles;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -35,7 +37,7 @@ final class AggregateCache {
 
     private final String firstJobId;
 
-    /** Of the locations of the builds' files. A collision only evicts more. */
+    /** Of the builds' files and their directories. A collision only evicts more. */
     private final int[] buildHashCodes;
 
     private final AtomicLong credit = new AtomicLong();
@@ -46,7 +48,8 @@ final class AggregateCache {
       this.buildHashCodes =
           fragment.buildSplits().stream()
               .flatMap(List::stream)
-              .mapToInt(split -> getLocation(split).hashCode())
+              .flatMap(split -> BlobLocations.streamPrefixes(getLocation(split)))
+              .mapToInt(String::hashCode)
               .distinct()
               .toArray();
     }
@@ -68,8 +71,8 @@ final class AggregateCache {
 
   private record StatesKey(Variant variant, ScanMorsel morsel) implements FileCache.FileKey {
     @Override
-    public boolean dependsOnFiles(Set<String> locations) {
-      return variant.isRemoved || locations.contains(getLocation(morsel.split()));
+    public boolean dependsOnFiles(DeletedFiles files) {
+      return variant.isRemoved || files.coversPath(getLocation(morsel.split()));
     }
   }
 
@@ -109,13 +112,16 @@ final class AggregateCache {
   }
 
   /**
-   * Removes the variants whose builds read one of {@code locations}. Their states leave with the
-   * next {@link FileCache#evictFiles}.
+   * Removes the variants whose builds read one of {@code files}. Their states leave with the next
+   * {@link FileCache#evictFiles}.
    */
-  synchronized void removeVariants(Set<String> locations) {
-    Set<Integer> hashCodes = locations.stream().map(String::hashCode).collect(Collectors.toSet());
+  synchronized void removeVariants(DeletedFiles files) {
+    Set<Integer> hashCodes =
+        files.locations().stream().map(String::hashCode).collect(Collectors.toSet());
     for (Variant variant : variants.values()) {
-      variant.isRemoved = Arrays.stream(variant.buildHashCodes).anyMatch(hashCodes::contains);
+      variant.isRemoved =
+          files.isIncomplete()
+              || Arrays.stream(variant.buildHashCodes).anyMatch(hashCodes::contains);
     }
     variants.values().removeIf(variant -> variant.isRemoved);
   }

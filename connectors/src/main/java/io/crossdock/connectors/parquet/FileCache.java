@@ -2,6 +2,7 @@ package io.crossdock.connectors.parquet;
 
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.Blob;
+import io.crossdock.storage.DeletedFiles;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class FileCache {
   /** The key of a value that is evicted when a file that it was computed from is deleted. */
   interface FileKey {
-    boolean dependsOnFiles(Set<String> locations);
+    boolean dependsOnFiles(DeletedFiles files);
   }
 
   /** The key of a part of one file. */
@@ -34,8 +35,8 @@ final class FileCache {
     Blob file();
 
     @Override
-    default boolean dependsOnFiles(Set<String> locations) {
-      return locations.contains(file().location());
+    default boolean dependsOnFiles(DeletedFiles files) {
+      return files.coversPath(file().location());
     }
   }
 
@@ -227,9 +228,9 @@ final class FileCache {
   }
 
   /** Removes the contents of deleted files, and what was computed from them. */
-  synchronized void evictFiles(Set<String> locations) {
+  synchronized void evictFiles(DeletedFiles files) {
     for (Entry entry : List.copyOf(entries.values())) {
-      if (entry.key instanceof FileKey key && key.dependsOnFiles(locations)) {
+      if (entry.key instanceof FileKey key && key.dependsOnFiles(files)) {
         removeEntry(entry);
       }
     }

@@ -15,6 +15,7 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.DeletedFiles;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.WorkloadClass;
@@ -22,7 +23,6 @@ import io.crossdock.vector.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -110,11 +110,10 @@ public final class ParquetConnector {
         settings);
   }
 
-  /** Removes the deleted files at {@code locations} from the memory cache. */
-  public void evictFiles(List<String> locations) {
-    Set<String> locationSet = Set.copyOf(locations);
-    aggregateCache.removeVariants(locationSet);
-    cache.evictFiles(locationSet);
+  /** Removes {@code files} from the memory cache. */
+  public void evictFiles(DeletedFiles files) {
+    aggregateCache.removeVariants(files);
+    cache.evictFiles(files);
   }
 
   /**

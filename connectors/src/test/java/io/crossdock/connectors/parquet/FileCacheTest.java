@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.Blob;
+import io.crossdock.storage.DeletedFiles;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
@@ -125,7 +126,7 @@ class FileCacheTest {
   void evictsDeletedFiles() {
     scanChunks("deleted", 10);
     scanChunks("live", 10);
-    cache.evictFiles(Set.of("deleted"));
+    cache.evictFiles(new DeletedFiles(Set.of("deleted"), false));
     assertThat(pool.getUsedBytes() / CHUNK_BYTES).isEqualTo(10);
     assertThat(scanChunks("live", 10)).isEqualTo(10);
   }

@@ -33,6 +33,7 @@ public final class CachedJoinBuild {
   /** The build rows, and each property of a join on which {@link JoinIndexer} depends. */
   private record TableKey(
       Object inputKey,
+      List<String> fileLocations,
       JoinType type,
       List<KeyLayout> keys,
       List<Boolean> readColumns,
@@ -44,6 +45,11 @@ public final class CachedJoinBuild {
     public Class<StoredTable> getValueType() {
       return StoredTable.class;
     }
+
+    @Override
+    public List<String> listFileLocations() {
+      return fileLocations;
+    }
   }
 
   private final JoinInputCache cache;
@@ -53,9 +59,10 @@ public final class CachedJoinBuild {
 
   /**
    * {@code inputKey} is equal only for build inputs with the same rows and the same order of
-   * columns.
+   * columns. The table leaves the cache when one of {@code fileLocations} is deleted.
    */
-  public CachedJoinBuild(JoinInputCache cache, PlanNode.Join join, Object inputKey) {
+  public CachedJoinBuild(
+      JoinInputCache cache, PlanNode.Join join, Object inputKey, List<String> fileLocations) {
     this.cache = cache;
     this.join = join;
     probeKeys = join.keys().stream().map(JoinKey::left).toList();
@@ -63,6 +70,7 @@ public final class CachedJoinBuild {
     tableKey =
         new TableKey(
             inputKey,
+            fileLocations,
             join.type(),
             join.keys().stream()
                 .map(key ->

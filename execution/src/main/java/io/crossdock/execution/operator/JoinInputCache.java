@@ -1,12 +1,14 @@
 package io.crossdock.execution.operator;
 
 import com.google.common.base.Ticker;
+import io.crossdock.storage.DeletedFiles;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryPool;
 import io.crossdock.vector.memory.MemoryReservation;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -22,6 +24,11 @@ public final class JoinInputCache {
   public interface Key<T> {
 
     Class<T> getValueType();
+
+    /** Returns the locations of the files whose rows the value has. */
+    default List<String> listFileLocations() {
+      return List.of();
+    }
   }
 
   /** Keeps a value in the cache, and so in the pool's accounts, until it is closed. */
@@ -37,6 +44,7 @@ public final class JoinInputCache {
     final long sizeBytes;
     final AtomicInteger leaseCount = new AtomicInteger();
     long lastUseNanos;
+    boolean hasDeletedFile;
 
     CacheEntry(Object value, long sizeBytes, long lastUseNanos) {
       this.value = value;
@@ -95,7 +103,15 @@ public final class JoinInputCache {
 
   public synchronized void evictIdleEntries() {
     long nowNanos = ticker.read();
-    evictEntries(entry -> nowNanos - entry.lastUseNanos > IDLE_TIMEOUT.toNanos());
+    evictEntries(
+        entry -> entry.hasDeletedFile || nowNanos - entry.lastUseNanos > IDLE_TIMEOUT.toNanos());
+  }
+
+  /** An entry with a lease leaves with a later {@link #evictIdleEntries}. */
+  public synchronized void evictFiles(DeletedFiles files) {
+    entries.forEach((key, entry) ->
+        entry.hasDeletedFile |= key.listFileLocations().stream().anyMatch(files::coversPath));
+    evictIdleEntries();
   }
 
   private synchronized void evictBytes(long byteCount) {

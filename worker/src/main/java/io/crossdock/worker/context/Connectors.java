@@ -17,6 +17,7 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.DeletedFiles;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.memory.MemoryPool;
 import java.util.ArrayList;
@@ -54,9 +55,9 @@ public final class Connectors {
     return diskCache;
   }
 
-  /** Removes the deleted files at {@code locations} from the memory cache. */
-  public void evictFiles(List<String> locations) {
-    parquet.evictFiles(locations);
+  /** Removes {@code files} from the memory cache. */
+  public void evictFiles(DeletedFiles files) {
+    parquet.evictFiles(files);
   }
 
   public ParquetConnector getParquetConnector() {

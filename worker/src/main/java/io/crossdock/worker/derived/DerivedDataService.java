@@ -7,8 +7,8 @@ import io.crossdock.protocol.derived.EntryReport;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
-import io.crossdock.storage.BlobLocations;
 import io.crossdock.storage.Counter;
+import io.crossdock.storage.DeletedFiles;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.worker.context.Connectors;
@@ -131,10 +131,7 @@ public final class DerivedDataService implements AutoCloseable {
   /** Deletes everything that was derived from the files of {@code message}. Never blocks. */
   public void evictFiles(EvictFiles message) {
     Set<String> locations = Set.copyOf(message.locations());
-    Predicate<String> isDeleted =
-        path ->
-            message.isIncomplete()
-                || BlobLocations.streamPrefixes(path).anyMatch(locations::contains);
+    Predicate<String> isDeleted = new DeletedFiles(locations, message.isIncomplete())::coversPath;
     builds.cancelBuilds(spec -> isDeleted.test(spec.source().path()));
     ioScheduler.run(
         IoClass.BATCH,
@@ -146,7 +143,7 @@ public final class DerivedDataService implements AutoCloseable {
                   : message.isIncomplete());
           List<String> copies = readers.listReadCopies(isDeleted);
           if (!copies.isEmpty()) {
-            connectors.evictFiles(copies);
+            connectors.evictFiles(new DeletedFiles(Set.copyOf(copies), false));
           }
         });
   }
