@@ -1,6 +1,7 @@
 package io.crossdock.execution.state;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import io.crossdock.execution.aggregate.AggregationTable;
 import io.crossdock.execution.hash.IdSelection;
 import io.crossdock.execution.operator.OperatorContext;
@@ -18,8 +19,11 @@ import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
 import io.crossdock.vector.ScalarValue;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -303,6 +307,11 @@ final class KeyedRecomputation extends BufferedOperator {
             int middle = starts[starts.length / 2];
             addRunSteps(input, Arrays.copyOf(present, middle), weight);
             addRunSteps(input, Arrays.copyOfRange(present, middle, present.length), weight);
+            return;
+          }
+          Collection<int[]> keyRows = groupRowsByKey(input, present);
+          if (keyRows.size() > 1) {
+            keyRows.forEach(selected -> addRunSteps(input, selected, weight));
           } else {
             List<Integer> keyIndexes = store.layout.keyIndexes();
             context
@@ -311,11 +320,32 @@ final class KeyedRecomputation extends BufferedOperator {
                     StreamOperators.describeRow(
                         keyIndexes.stream().map(inputColumns::get).toList(),
                         keyIndexes.stream().map(input::getColumn).toList(),
-                        rows.length == 0 ? 0 : rows[0]),
+                        present.length == 0 ? 0 : present[0]),
                     failure.getMessage(),
                     weight);
           }
         });
+  }
+
+  /** Separates the keys among {@code rows}, which have one hash. */
+  private Collection<int[]> groupRowsByKey(WeightedRows input, int[] rows) {
+    int[] keyIndexes = Ints.toArray(store.layout.keyIndexes());
+    if (keyIndexes.length == 0 || rows.length < 2) {
+      return List.of(rows);
+    }
+    List<DataType> keyTypes =
+        Arrays.stream(keyIndexes).mapToObj(store.layout.types()::get).toList();
+    AggregationTable keys =
+        new AggregationTable(keyTypes, List.of(), List.of(), shared.getMaxTableBytes());
+    int[] ids =
+        keys.addGroupsWithoutMinimums(
+            new RowSelector(keyTypes)
+                .selectRows(input.getBatch().selectColumns(keyIndexes), rows, rows.length));
+    Map<Integer, IntStream.Builder> rowsByKey = new TreeMap<>();
+    for (int index = 0; index < rows.length; index++) {
+      rowsByKey.computeIfAbsent(ids[index], _ -> IntStream.builder()).add(rows[index]);
+    }
+    return rowsByKey.values().stream().map(selected -> selected.build().toArray()).toList();
   }
 
   /** Returns true if two adjacent rows are in different keys or sessions. */

@@ -115,6 +115,27 @@ class LargeKeyTest {
   }
 
   @Test
+  void failureRemovesNoKeyWithTheSameHash(@TempDir Path directory) throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(0))) {
+      SimulatedOutput view =
+          job.createOutput(
+              "colliding",
+              "SELECT s, ntile(v::int) OVER (PARTITION BY s ORDER BY ts) FROM x",
+              SimulatedJob.VIEW);
+      for (long step = 1; step <= 3; step++) {
+        job.commitStep(
+            Map.of(
+                "x",
+                List.of(
+                    TestRows.createRow(step, 1L, "key 1306850", 0L, 0.0),
+                    TestRows.createRow(step, 1L, "key 1385568", 1L, 0.0))),
+            new SimulatedOutput.StepTime(0, 0));
+        assertThat(view.readRows()).hasSize((int) step).containsOnly(List.of("key 1385568", 1L));
+      }
+    }
+  }
+
+  @Test
   void failsIfARowCountOverflows(@TempDir Path directory) throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(0))) {
       job.createOutput(
