@@ -7,6 +7,6 @@
 **Cause.** The rows and the state of such a view are already wrong, and a new plan has other stages.
 
 **Fix.** At its start, a master plans each stored query again. `PlanDefects` compares what no join order changes: the looked-up tables, the joins before each condition on the clock, the checkpoint key, the window retention and the guards. A difference fails the output with the step that rebuilds it. A master repeats that until one start has followed the finalization.
-It misses a query whose relations have been renamed, and rows that an erasure has already duplicated.
+The inputs get their recorded names for that, so a rename hides nothing. It misses the rows that an erasure has already duplicated.
 
 **Test.** `ReplannedStreamTest.stopsExactlyTheOutputsWithWrongPlans`.

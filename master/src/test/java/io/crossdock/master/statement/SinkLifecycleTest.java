@@ -198,6 +198,18 @@ class SinkLifecycleTest {
     assertThat(runSql(session, "TABLE history")).containsExactlyInAnyOrder("0", "2", "3");
   }
 
+  @Test
+  void swapsViewsOfTwoSourcesWithDifferentOffsetsInOneTopic() {
+    broker.appendEvents(0, 1);
+    createSource("other_events", "latest");
+    String view = "CREATE MATERIALIZED VIEW %s AS TABLE events UNION ALL TABLE other_events";
+    runSql(session, view.formatted("blue") + "; " + view.formatted("green"));
+    waitUntil(() -> runSql(session, "TABLE blue UNION ALL TABLE green").size() == 4);
+    runSql(session, "ALTER MATERIALIZED VIEW blue SWAP WITH green");
+    runSql(session, "CREATE MATERIALIZED VIEW recent AS TABLE other_events");
+    assertSqlState(session, "ALTER MATERIALIZED VIEW blue SWAP WITH recent", "55000");
+  }
+
   /** In {@code statements}, {@code @} stands for the rebuild of the table {@code facts}. */
   @ParameterizedTest
   @ValueSource(
@@ -304,6 +316,9 @@ class SinkLifecycleTest {
     runSql(session, "CREATE MATERIALIZED VIEW received AS TABLE events");
     runSql(session, "CREATE SINK ingest INTO history AS " + query);
     appendAndAssertHistory(1, "1");
+    runSql(
+        session,
+        "ALTER SOURCE events RENAME TO other_events; ALTER MATERIALIZED VIEW received RENAME TO copied");
     runSql(session, "ALTER TABLE history ALTER id TYPE bigint");
     broker.appendEvents(1);
     appendAndAssertHistory(3_000_000_000L, "1", "3000000000");

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.master.statement.query.ReadListener;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.stream.Dependency;
+import io.crossdock.metastore.stream.RelationIndex;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.EvaluationContext;
@@ -112,6 +115,37 @@ public final class OutputReplanner {
         sink,
         scope,
         (planner, query) -> planner.planInsert(query, columns, statement.columnNames(), List.of()));
+  }
+
+  /**
+   * Returns a transaction that is never committed, in which the inputs of {@code output} have the
+   * names that its statement uses.
+   */
+  public static MetadataTransaction restoreInputNames(
+      MetadataSnapshot snapshot, StreamOutput output) {
+    MetadataTransaction transaction = new MetadataTransaction(snapshot);
+    RelationIndex relations = new RelationIndex(snapshot);
+    Set<String> viewTableIds =
+        output.spec().plan().listViewIds().stream()
+            .flatMap(viewId -> snapshot.get(StreamCatalog.OUTPUTS, viewId).stream())
+            .map(StreamOutput::tableId)
+            .collect(Collectors.toSet());
+    for (Dependency dependency : output.dependencies()) {
+      // A reader follows a view through a swap.
+      (viewTableIds.contains(dependency.relationId())
+              ? relations.findById(dependency.relationId())
+              : relations.findRelation(dependency))
+          .filter(relation ->
+              dependency.privilege() == Privilege.SELECT
+                  && !relation.getQualifiedName().equals(dependency.qualifiedName()))
+          .map(relation ->
+              relation.withName(
+                  dependency
+                      .qualifiedName()
+                      .substring(Relation.formatQualifiedName(relation.schemaName(), "").length())))
+          .ifPresent(relation -> Relations.putRelation(transaction, relation));
+    }
+    return transaction;
   }
 
   /** Returns a superuser's scope, because what a name refers to does not depend on privileges. */

@@ -92,7 +92,8 @@ public final class SinkColumnChange {
       return Optional.of(sink.spec().plan());
     }
     // The reads of the planner must not conflict with checkpoints.
-    MetadataTransaction view = new MetadataTransaction(scope.transaction().getSnapshot());
+    MetadataTransaction view =
+        OutputReplanner.restoreInputNames(scope.transaction().getSnapshot(), sink);
     return OutputUpgrade.listSearchPaths(view, sink).stream()
         .map(searchPath -> OutputReplanner.createScope(scope.services(), view, searchPath))
         .flatMap(planningScope -> replanSink(planningScope).stream())

@@ -431,13 +431,7 @@ final class StreamStatements {
                 "%s reads one of the views, and would continue to read it under its new name; add FORCE to swap them anyway"
                     .formatted(StreamCatalog.getOutputName(transaction, reader)));
           });
-      List<ViewCoverage> otherCoverages = listCoverages(other);
-      for (ViewCoverage coverage : listCoverages(view)) {
-        for (ViewCoverage otherCoverage : otherCoverages) {
-          coverage.checkCoveredBy(otherCoverage);
-          otherCoverage.checkCoveredBy(coverage);
-        }
-      }
+      ViewCoverage.checkEqualCoverage(listCoverages(view), listCoverages(other));
     }
     String temporaryName = staged.getNewObjectId();
     renameTables(view, temporaryName);

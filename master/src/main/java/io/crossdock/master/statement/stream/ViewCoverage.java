@@ -88,8 +88,27 @@ final class ViewCoverage {
     }
   }
 
-  /** Throws 55000 if this view has events that {@code other} will never have. */
-  void checkCoveredBy(ViewCoverage other) {
+  /**
+   * Throws 55000 if one of two views has events that the other will never have. Two sources of one
+   * topic can have different offsets, so they are not compared if both views read both.
+   */
+  static void checkEqualCoverage(List<ViewCoverage> coverages, List<ViewCoverage> otherCoverages) {
+    for (ViewCoverage coverage : coverages) {
+      for (ViewCoverage other : otherCoverages) {
+        if (coverage.sourceId.equals(other.sourceId)
+            || !(coverage.isSourceIn(otherCoverages) && other.isSourceIn(coverages))) {
+          coverage.checkCoveredBy(other);
+          other.checkCoveredBy(coverage);
+        }
+      }
+    }
+  }
+
+  private boolean isSourceIn(List<ViewCoverage> coverages) {
+    return coverages.stream().anyMatch(coverage -> coverage.sourceId.equals(sourceId));
+  }
+
+  private void checkCoveredBy(ViewCoverage other) {
     for (Segment segment : segments) {
       List<Segment> otherSegments = other.segments.stream().filter(segment::hasSameTopic).toList();
       if (otherSegments.isEmpty()) {
