@@ -10,3 +10,9 @@
 time, because they can be local times. The tracker now reads the time of every event, not only that of a chunk's last one.
 
 **Test.** `AllowedLatenessTest.futureEventDoesNotAdvanceWatermark` and `WatermarkTrackerTest`.
+
+## One device with a wrong clock
+
+An independent model-run test at ea623adf lost 750,002 of 1.8 million ordered events of a backlog, because one device sent batches that were 2 hours ahead. They counted as the current time, and a backlog's time was that of its last event.
+Future events now count only without a backlog and without other recent events. A backlog's time is the lowest decile of a sample, which also covers such events once they are in the past.
+`WatermarkTrackerTest.skewedDeviceDoesNotAdvanceWatermarkDuringBacklog` and `localTimesCountOnlyWithoutOtherEvents` test it.

@@ -74,14 +74,19 @@ final class WatermarkTracker {
       int partitionId, ColumnVector times, int firstRow, boolean hasBacklog, long nowMicros) {
     Partition partition = getPartition(partitionId);
     partition.eventTime.setBacklog(hasBacklog);
+    long nowNanos = ticker.read();
     boolean hasEvent = false;
     for (int row = firstRow; row < times.getSize(); row++) {
-      hasEvent |= partition.eventTime.addEvent(times.getLong(row), nowMicros);
+      hasEvent |= partition.eventTime.addEvent(times.getLong(row), nowMicros, nowNanos);
     }
     if (hasEvent) {
-      partition.lastEventNanos = ticker.read();
+      partition.lastEventNanos = nowNanos;
       partition.idleMicros = Long.MIN_VALUE;
     }
+  }
+
+  boolean hasBacklog(int partitionId) {
+    return getPartition(partitionId).eventTime.hasBacklog();
   }
 
   /**

@@ -9,7 +9,10 @@ import io.crossdock.vector.LongVector;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The topic has two partitions, and the output's position in each is 5. */
 class WatermarkTrackerTest {
@@ -93,11 +96,33 @@ class WatermarkTrackerTest {
   @Test
   void highestTimeAppliesOnlyAfterBacklog() {
     addEvents(1, false, 50);
-    addEvents(0, true, 10, 30, 11);
+    addEvents(0, true, 11, 30, 12);
     runBarriers(1, () -> ConfirmedEnds.NONE);
     assertWatermarkHour(10);
     addEvents(0, false);
     assertWatermarkHour(29);
+  }
+
+  /** The first hour is in the past, and the second in the future. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 102})
+  void skewedDeviceDoesNotAdvanceWatermarkDuringBacklog(int skewedHour) {
+    addEvents(1, false, 50);
+    for (int batch = 0; batch < 20; batch++) {
+      addEvents(0, true, IntStream.range(0, 500).map(row -> row < 300 ? 10 : skewedHour).toArray());
+      runBarriers(1, () -> ConfirmedEnds.NONE);
+      assertWatermarkHour(9);
+    }
+  }
+
+  @Test
+  void localTimesCountOnlyWithoutOtherEvents() {
+    addEvents(1, false, 50);
+    addEvents(0, false, 10, 102, 102);
+    runBarriers(10, () -> ConfirmedEnds.NONE);
+    assertWatermarkHour(9);
+    addEvents(0, false, 102);
+    assertWatermarkHour(49);
   }
 
   private void addEvents(int partitionId, boolean hasBacklog, int... hours) {
