@@ -22,5 +22,5 @@ The source's own delay is subtracted afterwards. The timeout of 10 s was not tun
 **Cost.** Without an idle partition, the watermark advances as before. With one, final rows appear about 15 s later, and a reader sends two requests per second
 to the partition's replicas until it has caught up. The log has one more key per output, so that a restart does not forget the highest event time.
 
-**Remaining.** A partition that was added less than a second ago is unknown, and holds nothing. A producer that cannot write for over 10 s, although the leader
+**Remaining.** A producer that cannot write for over 10 s, although the leader
 answers, looks idle.

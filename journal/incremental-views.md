@@ -85,7 +85,7 @@ The first source has the key of earlier releases, so no offsets are converted.
 So each output has one in the log. It never decreases, never exceeds the clock, and is held by every partition that has unread records.
 
 **Errors.** An event that fails before the first keyed stage goes to the error table with its payload. A row that fails later is appended
-once. Its retraction fails too, and is dropped. The first plan was to remove the error row then, but that needs a keyed stage and state for each stage that can fail.
+too. Its retraction fails in the same way, and [deletes the error row](bugs/error-row-outlived-its-row.md).
 
 ## Views that read views
 

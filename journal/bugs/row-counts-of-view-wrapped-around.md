@@ -9,3 +9,8 @@
 **Fix.** An overflow fails the output with 54000. An error row for the group is not possible, because the join does not know the groups.
 
 **Test.** `LargeKeyTest.failsIfARowCountOverflows`.
+
+## A value times its copies
+
+A sum over revised rows multiplies each value by its row's weight. If that overflowed, the row went to the error table, its group kept a partial sum, and a retraction in smaller parts was subtracted.
+A row that fails only because of its weight now fails the view with 54000. `TableViewTest.failsInsteadOfOmittingARowWhoseCopiesOverflowASum` tests it.

@@ -9,3 +9,9 @@
 **Fix.** After its first scan, a view with running readers, or with both tables and views as inputs, takes the change in the job's checkpoint. The job's other outputs wait for it.
 
 **Test.** `StateRewritesTest`.
+
+## The first scan
+
+A first scan of over 8 MB still committed alone, so a new reader showed the result of an empty view beside the filled one. Taking it into the checkpoint would stop the job's other outputs for the whole history.
+Instead, the view's readers, which are new too, run in the same step, with edges between them. A reader can then have no task of its own, so the commit ends the rewrite of every output, not of each acknowledging task.
+Before cluster version 5, and for a reader whose lookups cannot be deferred, the scan is part of a checkpoint. `TableViewTest.largeFirstScanCommitsWithItsReaders` tests it.

@@ -39,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -55,6 +56,7 @@ import java.util.concurrent.TimeUnit;
 public final class StreamManager implements StreamService {
   private static final Duration GROUP_OFFSET_INTERVAL = Duration.ofSeconds(2);
   private static final Duration TOPIC_ID_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration PARTITION_COUNT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CLOCK_INTERVAL = Duration.ofSeconds(1);
   private static final long SPLIT_OFFSET_COUNT = 1_000_000;
 
@@ -67,6 +69,7 @@ public final class StreamManager implements StreamService {
   private final StreamTables tables;
   private final AdminClients adminClients;
   private final TopicInspector topics;
+  private final TopicInspector periodicInspector;
   private final StreamSystemTables systemTables;
   private final GroupOffsetPublisher publisher;
 
@@ -88,7 +91,7 @@ public final class StreamManager implements StreamService {
     this.context = context;
     adminClients = new AdminClients(new SecretCipher(context.config().nodeSecret()));
     topics = new TopicInspector(adminClients, KAFKA_ATTEMPT_COUNT);
-    TopicInspector periodicInspector = new TopicInspector(adminClients, 1);
+    periodicInspector = new TopicInspector(adminClients, 1);
     systemTables =
         new StreamSystemTables(
             context.log(), context.tableStore(), periodicInspector, this::getOwnedJobs);
@@ -251,6 +254,17 @@ public final class StreamManager implements StreamService {
     public OptionalLong getConfirmedMillis() {
       return clock.getConfirmedMillis(
           getEpochMillis(), getMonotonicMillis(), context.membership().listWorkerClocks());
+    }
+
+    @Override
+    public OptionalLong getLatestMillis() {
+      return clock.getLatestMillis(
+          getEpochMillis(), getMonotonicMillis(), context.membership().listWorkerClocks());
+    }
+
+    @Override
+    public OptionalInt readPartitionCount(SourceDefinition source) {
+      return periodicInspector.tryReadPartitionCount(source, PARTITION_COUNT_TIMEOUT);
     }
 
     @Override

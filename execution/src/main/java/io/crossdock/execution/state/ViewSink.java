@@ -40,10 +40,7 @@ public interface ViewSink {
   /** Returns the error table's row for a group whose output fails. */
   List<ScalarValue> buildErrorRow(String keys, String reason);
 
-  /**
-   * Appends a row to the error table. A negative {@code weight} cancels an equal row of this
-   * checkpoint.
-   */
+  /** Appends a row to the error table. A negative {@code weight} retracts equal rows. */
   void addRowError(String payload, String reason, long weight);
 
   CompletableFuture<BitSet> readDeletionVector(DeletionVectorLocation location);

@@ -108,6 +108,19 @@ public final class IsolatingPipeline implements AutoCloseable {
     }
   }
 
+  /** Runs the operators on the only row of {@code batch}, and discards their output. */
+  public boolean failsForRow(RowBatch batch) {
+    chain = chain == null ? new OperatorChain(operatorFactory.get()) : chain;
+    try {
+      var _ = runChain(chain, batch);
+      return false;
+    } catch (QueryException e) {
+      checkCausedByRow(e);
+      close();
+      return true;
+    }
+  }
+
   /** Discards the operators. The next batch creates new ones. */
   @Override
   public void close() {

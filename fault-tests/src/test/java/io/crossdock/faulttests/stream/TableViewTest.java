@@ -3,13 +3,14 @@ package io.crossdock.faulttests.stream;
 import static io.crossdock.testing.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -196,7 +197,6 @@ class TableViewTest {
   }
 
   @Test
-  @ExpectedFailure("v=0")
   void theErrorOfADeletedRowLeavesTheErrorTable() throws Exception {
     fixture.executeSql(
         "CREATE TABLE rates AS SELECT 0 AS v",
@@ -205,6 +205,78 @@ class TableViewTest {
         "DELETE FROM rates",
         "REFRESH MATERIALIZED VIEW inverses");
     fixture.assertRows("SELECT payload FROM inverses_errors");
+  }
+
+  @Test
+  void errorTablesHaveTheFailuresOfTheCurrentRows() throws Exception {
+    fixture.executeSql(
+        "CREATE TABLE parts AS SELECT id, id % 3 AS v FROM generate_series(1, 9000) t (id)",
+        "CREATE TABLE lots AS SELECT 0 AS v, 0 AS size",
+        "CREATE MATERIALIZED VIEW per_part AS SELECT id, 100 / v FROM parts",
+        "CREATE MATERIALIZED VIEW per_lot AS SELECT 100 / (size + v) FROM parts JOIN lots USING (v)",
+        "CREATE MATERIALIZED VIEW per_key AS SELECT max(ratio) FROM (SELECT count(*) / min(v) AS ratio FROM parts GROUP BY id % 30) g");
+    for (String change :
+        List.of(
+            "SELECT 1",
+            "DELETE FROM parts WHERE id % 30 = 3; UPDATE parts SET v = 0 WHERE id = 4",
+            "UPDATE lots SET size = 1; INSERT OVERWRITE parts SELECT id, sign(id % 90)::int FROM parts")) {
+      fixture.executeSql("BEGIN; " + change + "; COMMIT");
+      for (String view : List.of("per_part", "per_lot", "per_key")) {
+        fixture.executeSql("REFRESH MATERIALIZED VIEW " + view);
+      }
+      assertSameRows(
+          "SELECT payload FROM per_part_errors",
+          "SELECT format('id=%s, v=0', id) FROM parts WHERE v = 0");
+      assertSameRows(
+          "SELECT coalesce(sum(coalesce(substring(reason FROM '^[0-9]+')::int, 1)), 0) FROM per_lot_errors",
+          "SELECT count(*) FROM parts JOIN lots USING (v) WHERE size = 0");
+      assertSameRows(
+          "SELECT count(*) FROM per_key_errors",
+          "SELECT count(DISTINCT id % 30) FROM parts WHERE v = 0");
+    }
+    fixture.executeSql("DROP MATERIALIZED VIEW per_part, per_lot, per_key");
+  }
+
+  @Test
+  void largeFirstScanCommitsWithItsReaders() throws Exception {
+    fixture.createSource("pings", 1, "v INTEGER");
+    fixture.executeSql(
+        "CREATE TABLE digests AS SELECT v, md5(v::text) || md5((-v)::text) AS digest FROM generate_series(1, 400000) t (v)",
+        "CREATE MATERIALIZED VIEW ping_count AS SELECT count(*) FROM pings",
+        """
+        BEGIN;
+        CREATE MATERIALIZED VIEW digest_total AS SELECT count(*) FILTER (WHERE digest LIKE '_%') AS n
+        FROM (SELECT digest FROM digests UNION ALL SELECT v::text FROM pings) u;
+        CREATE MATERIALIZED VIEW digest_copy AS TABLE digest_total;
+        CREATE MATERIALIZED VIEW digest_report AS SELECT max(n) AS n FROM digest_copy;
+        COMMIT\
+        """);
+    String counts =
+        "SELECT (SELECT max(n) FROM digest_total), (SELECT max(n) FROM digest_copy), (SELECT max(n) FROM digest_report)";
+    Set<String> observed = new HashSet<>();
+    TestCluster.waitUntil(
+        "the readers have the scanned rows",
+        () -> {
+          observed.addAll(fixture.queryRows(counts));
+          return observed.contains("400000|400000|400000");
+        });
+    assertThat(observed).allMatch(row -> Set.copyOf(List.of(row.split("\\|", -1))).size() == 1);
+    fixture.sendValues("pings", 1);
+    fixture.waitForRows(counts, "400001|400001|400001");
+    fixture.executeSql("DROP SOURCE pings CASCADE");
+  }
+
+  @Test
+  void failsInsteadOfOmittingARowWhoseCopiesOverflowASum() throws Exception {
+    fixture.executeSql(
+        "CREATE TABLE masses AS SELECT 1 AS k, 2000000000 AS v FROM generate_series(1, 2000)",
+        "CREATE MATERIALIZED VIEW mass AS SELECT sum(a.v) FROM masses a JOIN masses b USING (k) JOIN masses c USING (k)");
+    assertThat(fixture.waitForFailure("mass")).contains("8000000000 copies");
+    fixture.executeSql("DROP MATERIALIZED VIEW mass");
+  }
+
+  private static void assertSameRows(String sql, String expectedSql) throws Exception {
+    fixture.assertRows(sql, fixture.queryRows(expectedSql).toArray(String[]::new));
   }
 
   private void createView(String name, String query) throws Exception {

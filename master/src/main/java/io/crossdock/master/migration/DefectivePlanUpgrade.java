@@ -55,7 +55,7 @@ final class DefectivePlanUpgrade {
   }
 
   private Optional<String> findDefect(MetadataSnapshot snapshot, StreamOutput output) {
-    MetadataTransaction transaction = new MetadataTransaction(snapshot);
+    MetadataTransaction transaction = OutputReplanner.restoreInputNames(snapshot, output);
     Set<Integer> stageIdsWithState =
         StreamCatalog.listState(snapshot, StreamCatalog.STATE_FILES, output.getId())
             .values()
@@ -80,12 +80,7 @@ final class DefectivePlanUpgrade {
       return;
     }
     String error =
-        "the plan of an earlier release %s; %s"
-            .formatted(
-                defect,
-                output.sinkName() == null
-                    ? "create a second view and SWAP them"
-                    : "drop the sink, remove its rows and create it again");
+        "the plan of an earlier release %s; %s".formatted(defect, output.describeRebuild());
     if (!error.equals(output.error())) {
       transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
       transaction.put(

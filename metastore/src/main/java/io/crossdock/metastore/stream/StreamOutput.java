@@ -82,6 +82,13 @@ public record StreamOutput(
     return sinkName == null ? List.of(tableId, errorTableId) : List.of(errorTableId);
   }
 
+  /** Returns the step that replaces wrong rows and state. */
+  public String describeRebuild() {
+    return sinkName == null
+        ? "create a second view and SWAP them"
+        : "drop the sink, remove its rows and create it again";
+  }
+
   public boolean isRunning() {
     return status == Status.RUNNING;
   }

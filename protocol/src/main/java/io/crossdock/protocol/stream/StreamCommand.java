@@ -25,6 +25,7 @@ public sealed interface StreamCommand {
    * @param workerIndex the receiver's index in {@code workers}
    * @param packPrefix with a checkpoint id, the directory of the packs of small files; null if
    *     there are none
+   * @param clusterVersion that of the epoch's start; 0 from a master of an earlier release
    */
   record Deploy(
       JobEpoch job,
@@ -33,7 +34,8 @@ public sealed interface StreamCommand {
       int workerIndex,
       List<OutputState> outputs,
       CheckpointInterval interval,
-      @Nullable String packPrefix)
+      @Nullable String packPrefix,
+      int clusterVersion)
       implements StreamCommand {
     /**
      * Returns the index of the worker that reads a partition. Each source starts at another worker.
@@ -52,8 +54,9 @@ public sealed interface StreamCommand {
    * @param keyGroupWorkers by stage id, the index of the worker of each key group
    * @param state that of the receiver's key groups
    * @param viewScans what the receiver reads before the first barrier
-   * @param isRewriting whether the output takes neither events nor changes of views in this epoch.
-   *     Its tasks run one step, and acknowledge the first checkpoint
+   * @param isRewriting whether the output's tasks run one step, and acknowledge the first
+   *     checkpoint. It takes no events in this epoch, and only the changes of views that are
+   *     rewriting too, from cluster version 5 on
    * @param syncMillis the earliest {@link StreamReport.OutputProgress#syncMillis}, if there is one
    */
   record OutputState(

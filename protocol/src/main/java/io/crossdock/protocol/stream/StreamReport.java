@@ -7,6 +7,7 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,8 @@ public sealed interface StreamReport {
    *     watermark, or the worker has an earlier release
    * @param syncMillis for a source with a primary key, the time from which Kafka must retain the
    *     tombstones of these partitions; null if the output has no rows of them
+   * @param partitionCount the partitions of the topic that the worker knows; null like {@code
+   *     highestEventMicros}
    */
   record OutputProgress(
       String outputId,
@@ -64,11 +67,24 @@ public sealed interface StreamReport {
       SourceOffsets offsets,
       long watermarkMicros,
       @Nullable Long highestEventMicros,
-      @Nullable Long syncMillis) {}
+      @Nullable Long syncMillis,
+      @Nullable Integer partitionCount) {}
 
-  /** What one stage of one task has appended in an interval. */
+  /**
+   * What one stage of one task has appended in an interval.
+   *
+   * @param retractedErrorFiles have the rows that the checkpoint removes from the error table
+   */
   record AppendedFiles(
-      String outputId, List<WrittenFile> dataFiles, List<WrittenFile> errorFiles) {}
+      String outputId,
+      List<WrittenFile> dataFiles,
+      List<WrittenFile> errorFiles,
+      List<WrittenFile> retractedErrorFiles) {
+    public AppendedFiles {
+      // A worker of an earlier release sends none.
+      retractedErrorFiles = Objects.requireNonNullElse(retractedErrorFiles, List.of());
+    }
+  }
 
   /**
    * A keyed task has written its snapshot and its changes to the view.

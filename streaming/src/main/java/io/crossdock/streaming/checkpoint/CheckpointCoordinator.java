@@ -8,6 +8,8 @@ import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.CheckpointSummary;
 import io.crossdock.metastore.stream.OutputFailedException;
 import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
@@ -19,6 +21,8 @@ import io.crossdock.streaming.placement.PackPolicy;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -76,7 +80,7 @@ public final class CheckpointCoordinator {
 
   public record LeaseLost() implements Event {}
 
-  /** The clocks and the workers. No method blocks. */
+  /** The clocks, the workers and Kafka. Only {@link #readPartitionCount} blocks. */
   public interface Environment {
     long getMonotonicMillis();
 
@@ -84,6 +88,12 @@ public final class CheckpointCoordinator {
 
     /** See {@link io.crossdock.streaming.placement.ClusterClock#getConfirmedMillis}. */
     OptionalLong getConfirmedMillis();
+
+    /** See {@link io.crossdock.streaming.placement.ClusterClock#getLatestMillis}. */
+    OptionalLong getLatestMillis();
+
+    /** Returns empty unless Kafka answers within about a second. */
+    OptionalInt readPartitionCount(SourceDefinition source);
 
     List<NodeAddress> getLiveWorkers();
 
@@ -225,7 +235,7 @@ public final class CheckpointCoordinator {
               : environment.getMonotonicMillis());
     } else if (usableWorkers.isEmpty() || confirmedMillis == 0) {
       deadlineMillis = environment.getMonotonicMillis() + RETRY_DELAY_MILLIS;
-    } else {
+    } else if (!stopFutureOutputs(start.outputs())) {
       deployTasks(start, usableWorkers);
       start = null;
     }
@@ -281,11 +291,25 @@ public final class CheckpointCoordinator {
                 TimeUnit.MILLISECONDS.toMicros(confirmedMillis));
   }
 
+  /** A restored time in the future must not reach the outputs that are created afterwards. */
   private long readRetentionMicros() {
-    return TimeUnit.MILLISECONDS.toMicros(
+    long millis =
         history
             .getRetentionClock()
-            .advanceClock(environment.getEpochMillis(), environment.getMonotonicMillis()));
+            .advanceClock(environment.getEpochMillis(), environment.getMonotonicMillis());
+    return TimeUnit.MILLISECONDS.toMicros(
+        readFutureClocks().isInFuture(millis) ? confirmedMillis : millis);
+  }
+
+  private FutureClocks readFutureClocks() {
+    return new FutureClocks(environment.getLatestMillis());
+  }
+
+  /** Ends the epoch and returns true if the clock of one of {@code outputs} is in the future. */
+  private boolean stopFutureOutputs(List<StreamOutput> outputs) {
+    Optional<String> error = failures.handleFutureClocks(outputs, readFutureClocks());
+    error.ifPresent(this::abortEpoch);
+    return error.isPresent();
   }
 
   private void triggerCheckpoint() {
@@ -366,6 +390,12 @@ public final class CheckpointCoordinator {
   private void commitCheckpoint(PendingCheckpoint checkpoint) {
     Deployment current = getDeployment();
     checkpoint.addRewrites(current.rewrites().getResults());
+    checkpoint.holdWatermarks(
+        NewPartitions.findAffectedOutputIds(
+            log.getLocalSnapshot(),
+            current.outputs(),
+            checkpoint,
+            environment::readPartitionCount));
     Supplier<CheckpointSummary> summary =
         () -> checkpoint.buildSummary(environment.getEpochMillis(), null);
     long acknowledgedMillis = environment.getMonotonicMillis();
@@ -409,7 +439,8 @@ public final class CheckpointCoordinator {
       current.views().close();
     }
     workerHealth.recordCheckpoint(checkpoint, current, environment.getMonotonicMillis());
-    if (hasRewrites ? finishRewrites() : resumeFailedJoins()) {
+    if (stopFutureOutputs(current.outputs())
+        || (hasRewrites ? finishRewrites() : resumeFailedJoins())) {
       return;
     }
     // Only the tasks of a new epoch can use an earlier retention clock.
@@ -480,13 +511,14 @@ public final class CheckpointCoordinator {
     return true;
   }
 
-  /** Ends the epoch and returns true if a table on which an output failed has changed. */
+  /** Ends the epoch and returns true if {@link FailedJoins} resumes an output. */
   private boolean resumeFailedJoins() {
-    if (FailedJoins.listResumableOutputs(log.getLocalSnapshot(), job.jobId()).isEmpty()
+    FutureClocks clocks = readFutureClocks();
+    if (FailedJoins.listResumableOutputs(log.getLocalSnapshot(), job.jobId(), clocks).isEmpty()
         || !history.tryRecordResume(environment.getMonotonicMillis())) {
       return false;
     }
-    checkpointLog.resumeFailedJoins();
+    checkpointLog.resumeFailedJoins(clocks);
     stop();
     return true;
   }

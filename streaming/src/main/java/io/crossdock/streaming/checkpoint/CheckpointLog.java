@@ -36,6 +36,7 @@ import io.crossdock.streaming.placement.SmallOutputs;
 import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -167,10 +168,10 @@ final class CheckpointLog {
   }
 
   /** Starts the next epoch, with the outputs that {@link FailedJoins} can resume. */
-  void resumeFailedJoins() {
+  void resumeFailedJoins(FutureClocks clocks) {
     log.update(transaction -> {
       lease.advanceEpoch(transaction);
-      FailedJoins.resumeOutputs(transaction, lease.jobId());
+      FailedJoins.resumeOutputs(transaction, lease.jobId(), clocks);
     });
   }
 
@@ -211,10 +212,12 @@ final class CheckpointLog {
             .map(file -> file.segment().blobLocation())
             .toList());
     Map<String, TableUpdate> updates = collectTableUpdates(outputs, checkpoint);
+    Map<String, RetractedErrors> retractions = collectRetractions(outputs, checkpoint);
     updates
         .entrySet()
         .removeIf(update ->
             update.getValue().changes().isEmpty()
+                && !retractions.containsKey(update.getKey())
                 && (compaction == null || !compaction.tableId().equals(update.getKey())));
     updates.keySet().forEach(tableId -> commitCounts.merge(tableId, 1, Integer::sum));
     List<StreamOutput> erasingOutputs =
@@ -239,7 +242,14 @@ final class CheckpointLog {
               ViewErasure.findRewrittenTables(transaction.getSnapshot(), checkpoint));
       Consumer<StreamTables> swap =
           writer ->
-              swapTables(writer, transaction, updates, compaction, erasedTableIds, preparations);
+              swapTables(
+                  writer,
+                  transaction,
+                  updates,
+                  retractions,
+                  compaction,
+                  erasedTableIds,
+                  preparations);
       if (!isPacked) {
         swap.accept(tables);
       } else {
@@ -264,6 +274,11 @@ final class CheckpointLog {
           .advanceCursors(
               transaction, checkpoint.getId(), outputs, deployment.rewrites().getOutputIds());
       writeState(transaction, checkpoint);
+      for (StreamOutput output : outputs) {
+        if (deployment.rewrites().getOutputIds().contains(output.getId())) {
+          transaction.remove(StreamCatalog.REWRITES, output.getId());
+        }
+      }
       deployment.publications().writeBatches(transaction, checkpoint);
       JobProgress previous = transaction.get(StreamCatalog.PROGRESS, lease.jobId()).orElseThrow();
       if (previous.nextCheckpointId() != checkpoint.getId()) {
@@ -308,6 +323,23 @@ final class CheckpointLog {
     return updates;
   }
 
+  /** Returns the retracted errors by table id. */
+  private static Map<String, RetractedErrors> collectRetractions(
+      List<StreamOutput> outputs, PendingCheckpoint checkpoint) {
+    Map<String, StreamOutput> outputsById = Maps.uniqueIndex(outputs, StreamOutput::getId);
+    Map<String, RetractedErrors> retractions = new HashMap<>();
+    for (StreamReport.AppendedFiles files : checkpoint.getAppends()) {
+      if (!files.retractedErrorFiles().isEmpty()) {
+        StreamOutput output = requireNonNull(outputsById.get(files.outputId()));
+        retractions
+            .computeIfAbsent(
+                output.errorTableId(), _ -> new RetractedErrors(output.spec(), checkpoint.getId()))
+            .addFiles(files.retractedErrorFiles());
+      }
+    }
+    return retractions;
+  }
+
   private static void addChanges(
       Map<String, TableUpdate> updates,
       StreamOutput output,
@@ -334,6 +366,7 @@ final class CheckpointLog {
       StreamTables writer,
       MetadataTransaction transaction,
       Map<String, TableUpdate> updates,
+      Map<String, RetractedErrors> retractions,
       @Nullable Compaction compaction,
       Set<String> erasedTableIds,
       Map<String, Preparation> preparations) {
@@ -364,9 +397,13 @@ final class CheckpointLog {
         outputIdsByPreparation.put(
             CompletableFuture.runAsync(
                 () -> {
+                  RetractedErrors errors = retractions.get(tableId);
+                  FileChanges changes =
+                      errors == null
+                          ? update.changes()
+                          : errors.applyTo(tables, baseLocation, update.changes());
                   Preparation prepared =
-                      prepareTable(
-                          writer, baseLocation, update.changes(), compacted, expiresSnapshots);
+                      prepareTable(writer, baseLocation, changes, compacted, expiresSnapshots);
                   preparations.put(
                       tableId,
                       erasedTableIds.contains(tableId) ? addErasure(writer, prepared) : prepared);
@@ -393,6 +430,7 @@ final class CheckpointLog {
         unreferencedFiles.add(baseLocation);
       }
     }
+    retractions.values().forEach(errors -> unreferencedFiles.addAll(errors.listObsoletePaths()));
     Garbage.addFiles(transaction, unreferencedFiles);
   }
 
@@ -403,14 +441,16 @@ final class CheckpointLog {
     }
   }
 
-  /** Omits the compaction if a statement has changed one of its input files. */
+  /** Omits the compaction if a statement or {@code changes} has changed one of its input files. */
   private Preparation prepareTable(
       StreamTables writer,
       String baseLocation,
       FileChanges changes,
       @Nullable FileChanges compacted,
       boolean expiresSnapshots) {
-    if (compacted != null && tables.containsWholeFiles(baseLocation, compacted.removedFiles())) {
+    if (compacted != null
+        && Collections.disjoint(Set.copyOf(compacted.removedFiles()), changes.removedFiles())
+        && tables.containsWholeFiles(baseLocation, compacted.removedFiles())) {
       return new Preparation(
           baseLocation, writer.prepareCompaction(baseLocation, changes, compacted), true);
     }
@@ -459,12 +499,6 @@ final class CheckpointLog {
             file);
       }
       obsoletePaths.addAll(keyed.changes().obsoletePaths());
-      if (transaction
-          .getSnapshot()
-          .get(StreamCatalog.REWRITES, keyed.task().outputId())
-          .isPresent()) {
-        transaction.remove(StreamCatalog.REWRITES, keyed.task().outputId());
-      }
     }
     Garbage.addFiles(transaction, obsoletePaths);
   }

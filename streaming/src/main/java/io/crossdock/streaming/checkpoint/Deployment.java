@@ -3,6 +3,7 @@ package io.crossdock.streaming.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.access.DependencyChecks;
@@ -128,7 +129,8 @@ record Deployment(
                 index,
                 outputStates.stream().map(states -> states.get(index)).toList(),
                 interval,
-                packPrefix))
+                packPrefix,
+                ClusterVersion.getVersion(start.snapshot())))
         .toList();
   }
 

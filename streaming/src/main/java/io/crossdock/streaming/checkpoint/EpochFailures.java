@@ -5,6 +5,7 @@ import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.stream.JoinedVersions;
 import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.rpc.NodeAddress;
@@ -63,6 +64,21 @@ final class EpochFailures {
     String message = String.valueOf(failure.getMessage());
     outputErrors.put(failure.getOutputId(), message);
     return message;
+  }
+
+  /** Returns empty unless one of {@code outputs} has a future clock. */
+  Optional<String> handleFutureClocks(List<StreamOutput> outputs, FutureClocks clocks) {
+    Map<String, String> errors = new TreeMap<>();
+    for (StreamOutput output : outputs) {
+      clocks
+          .findError(log.getLocalSnapshot(), output)
+          .ifPresent(error -> errors.put(output.getId(), error));
+    }
+    outputErrors.putAll(errors);
+    errors.keySet().forEach(outputId -> failedJoins.put(outputId, JoinedVersions.UNKNOWN));
+    return errors.isEmpty()
+        ? Optional.empty()
+        : Optional.of("the now() of %d outputs is in the future".formatted(errors.size()));
   }
 
   String handleFailure(TableCommitException failure) {

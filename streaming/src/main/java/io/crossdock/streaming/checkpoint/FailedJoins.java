@@ -7,17 +7,22 @@ import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import java.util.List;
 
-/** Resumes the outputs that failed on a row of a joined table, once such a table has changed. */
+/**
+ * Resumes the outputs that failed on a row of a joined table, once such a table has changed, and
+ * those with {@link FutureClocks}, once the time has reached them.
+ */
 public final class FailedJoins {
   private FailedJoins() {}
 
-  static List<StreamOutput> listResumableOutputs(MetadataSnapshot snapshot, String jobId) {
+  static List<StreamOutput> listResumableOutputs(
+      MetadataSnapshot snapshot, String jobId, FutureClocks clocks) {
     return snapshot.list(StreamCatalog.FAILED_JOINS).entrySet().stream()
         .flatMap(failure ->
             snapshot
                 .get(StreamCatalog.OUTPUTS, failure.getKey())
                 .filter(output ->
                     output.spec().jobId().equals(jobId)
+                        && clocks.canRun(snapshot, output)
                         && !failure
                             .getValue()
                             .equals(
@@ -27,8 +32,8 @@ public final class FailedJoins {
         .toList();
   }
 
-  static void resumeOutputs(MetadataTransaction transaction, String jobId) {
-    for (StreamOutput output : listResumableOutputs(transaction.getSnapshot(), jobId)) {
+  static void resumeOutputs(MetadataTransaction transaction, String jobId, FutureClocks clocks) {
+    for (StreamOutput output : listResumableOutputs(transaction.getSnapshot(), jobId, clocks)) {
       // The read makes a concurrent cancelResume a conflict.
       var _ = transaction.get(StreamCatalog.FAILED_JOINS, output.getId());
       transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());

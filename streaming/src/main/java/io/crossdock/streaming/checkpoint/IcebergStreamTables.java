@@ -1,6 +1,7 @@
 package io.crossdock.streaming.checkpoint;
 
 import io.crossdock.catalog.DataFileInfo;
+import io.crossdock.catalog.ErrorRetraction;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
@@ -16,6 +17,8 @@ import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.plan.table.WriteTarget;
+import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
@@ -118,6 +121,28 @@ public final class IcebergStreamTables implements StreamTables {
             toTableChange(compacted),
             RETAINED_SNAPSHOT_COUNT);
     return new PreparedCommit(expiry.metadataLocation(), expiry.unreferencedFiles());
+  }
+
+  @Override
+  public FileChanges retractErrors(
+      OutputSpec spec,
+      long checkpointId,
+      String baseLocation,
+      FileChanges changes,
+      List<WrittenFile> retractionFiles) {
+    store.checkFilesVisible(TableChange.ofAppend(changes.addedFiles()));
+    store.checkFilesVisible(TableChange.ofAppend(retractionFiles));
+    WriteTarget table = spec.errorTable();
+    TableChange change =
+        new ErrorRetraction(
+                store,
+                baseLocation,
+                table.withDirectory(spec.getSourceDirectory(table.directory(), checkpointId)),
+                changes.addedFiles(),
+                path -> OutputSpec.isAppendedFile(spec.outputId(), path))
+            .retractErrors(retractionFiles);
+    return new FileChanges(change.addedFiles(), change.removedFilePaths(), List.of())
+        .combineWith(new FileChanges(List.of(), changes.removedFiles(), changes.deletionVectors()));
   }
 
   @Override

@@ -40,6 +40,7 @@ final class PendingCheckpoint {
   private final Set<Integer> pendingSources = new TreeSet<>();
   private final Map<KeyGroupId, Integer> pendingKeyGroupWorkers;
   private final Set<KeyGroupId> blockedKeyGroups = new HashSet<>();
+  private final Set<String> heldOutputIds = new HashSet<>();
   private final List<SourceCheckpointed> sources = new ArrayList<>();
   private final List<KeyGroupCheckpointed> keyGroups = new ArrayList<>();
   private @Nullable Acknowledgement lastAcknowledgement;
@@ -145,6 +146,24 @@ final class PendingCheckpoint {
         .map(StreamReport.OutputProgress::outputId)
         .distinct()
         .toList();
+  }
+
+  /** Returns the lowest watermark that the tasks have reported, by output id. */
+  Map<String, Long> getWatermarks() {
+    Map<String, Long> watermarks = new HashMap<>();
+    for (SourceCheckpointed source : sources) {
+      source
+          .outputs()
+          .forEach(progress ->
+              watermarks.merge(progress.outputId(), progress.watermarkMicros(), Math::min));
+    }
+    heldOutputIds.forEach(outputId -> watermarks.put(outputId, Long.MIN_VALUE));
+    return watermarks;
+  }
+
+  /** Keeps this checkpoint from advancing the watermarks of {@code outputIds}. */
+  void holdWatermarks(Set<String> outputIds) {
+    heldOutputIds.addAll(outputIds);
   }
 
   /** Returns the interval whose clocks this checkpoint has applied to the state. */

@@ -1,6 +1,7 @@
 package io.crossdock.streaming.checkpoint;
 
 import com.google.common.collect.Maps;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
@@ -14,14 +15,15 @@ import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
+import io.crossdock.rpc.VersionRange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -67,16 +69,22 @@ final class StateRewrites {
       List<StreamOutput> outputs,
       ToLongFunction<StreamOutput> scanBytes,
       long checkpointId) {
-    Set<String> selected =
-        outputs.stream()
-            .filter(output ->
-                !joinsTablesInKeyedTask(output.spec().plan())
-                    && (!mustChangeWithOthers(snapshot, output, outputs)
-                        || scanBytes.applyAsLong(output) == 0)
-                    && (needsLargeRewrite(snapshot, output)
-                        || scanBytes.applyAsLong(output) > MAX_CHECKPOINT_SCAN_BYTES))
-            .map(StreamOutput::getId)
-            .collect(Collectors.toSet());
+    Set<String> selected = new HashSet<>();
+    for (StreamOutput output : outputs) {
+      if (joinsTablesInKeyedTask(output.spec().plan())) {
+        continue;
+      }
+      long byteCount = scanBytes.applyAsLong(output);
+      if (byteCount <= MAX_CHECKPOINT_SCAN_BYTES && !needsLargeRewrite(snapshot, output)) {
+        continue;
+      }
+      // Without a scan, the rewrite changes no row.
+      List<StreamOutput> readers = byteCount == 0 ? List.of() : listReaders(output, outputs);
+      if (byteCount == 0 || canDeferScan(snapshot, output, readers)) {
+        selected.add(output.getId());
+        readers.forEach(reader -> selected.add(reader.getId()));
+      }
+    }
     return selected.size() == outputs.size()
         ? Map.of()
         : Maps.toMap(
@@ -90,13 +98,34 @@ final class StateRewrites {
                         .orElse(0)));
   }
 
+  /** Returns true if a rewriting reader receives the changes of a rewriting view. */
+  static boolean connectsRewrites(MetadataSnapshot snapshot) {
+    return ClusterVersion.getVersion(snapshot) >= VersionRange.VERSION_5;
+  }
+
+  /** Returns those of {@code outputs} that read {@code view}, at any depth. */
+  private static List<StreamOutput> listReaders(StreamOutput view, List<StreamOutput> outputs) {
+    List<StreamOutput> found = new ArrayList<>(List.of(view));
+    Set<String> foundIds = new HashSet<>();
+    for (int index = 0; index < found.size(); index++) {
+      for (StreamOutput output : outputs) {
+        if (output.spec().plan().listViewIds().contains(found.get(index).getId())
+            && foundIds.add(output.getId())) {
+          found.add(output);
+        }
+      }
+    }
+    return found.subList(1, found.size());
+  }
+
   /**
-   * A rewrite commits alone, and reads the views as they were at the epoch's start. So after its
-   * first scan, a view takes its changes in the checkpoint of its readers, and a reader takes those
-   * of a table in the checkpoint of its views.
+   * A view changes in the commit of its {@code readers}. Those of a first scan are new too, and
+   * join its rewrite; later ones must keep taking events. A rewrite reads the other views as they
+   * were at the epoch's start, so after its first scan, a reader takes a table's changes in the
+   * checkpoint of its views.
    */
-  private static boolean mustChangeWithOthers(
-      MetadataSnapshot snapshot, StreamOutput output, List<StreamOutput> outputs) {
+  private static boolean canDeferScan(
+      MetadataSnapshot snapshot, StreamOutput output, List<StreamOutput> readers) {
     StreamPlan plan = output.spec().plan();
     List<String> tableInputIds =
         plan.listStages(StageHead.TableChanges.class).stream()
@@ -106,10 +135,12 @@ final class StateRewrites {
         Stream.concat(tableInputIds.stream(), plan.listViewIds().stream())
             .flatMap(inputId -> ViewCursor.findCursor(snapshot, output.getId(), inputId).stream())
             .allMatch(cursor -> cursor.metadataLocation() == null);
-    return !isFirstScan
-        && ((!tableInputIds.isEmpty() && !plan.listViewIds().isEmpty())
-            || outputs.stream()
-                .anyMatch(reader -> reader.spec().plan().listViewIds().contains(output.getId())));
+    if (readers.isEmpty()) {
+      return isFirstScan || tableInputIds.isEmpty() || plan.listViewIds().isEmpty();
+    }
+    return isFirstScan
+        && connectsRewrites(snapshot)
+        && readers.stream().noneMatch(reader -> joinsTablesInKeyedTask(reader.spec().plan()));
   }
 
   /** The snapshots of joined tables are bound and pinned for one checkpoint interval. */

@@ -3,8 +3,10 @@ package io.crossdock.streaming.checkpoint;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
@@ -25,6 +27,17 @@ public interface StreamTables {
 
   /** Prepares one commit of {@code changes} and {@code compacted}, and expires snapshots. */
   PreparedCommit prepareCompaction(String baseLocation, FileChanges changes, FileChanges compacted);
+
+  /**
+   * Returns the {@code changes} of an output's error table, extended by the removal of the rows of
+   * {@code retractionFiles}. The rewritten files are in the directory of {@code checkpointId}.
+   */
+  FileChanges retractErrors(
+      OutputSpec spec,
+      long checkpointId,
+      String baseLocation,
+      FileChanges changes,
+      List<WrittenFile> retractionFiles);
 
   /** Returns the parent of the directories of packs. */
   String getPackRoot();

@@ -143,7 +143,10 @@ final class ViewReaders implements AutoCloseable {
     for (StreamOutput output : outputs) {
       boolean isRewriting = rewritingIds.contains(output.getId());
       for (String viewId : output.spec().plan().listViewIds()) {
-        if (isRewriting || rewritingIds.contains(viewId)) {
+        boolean hasReceivedChanges =
+            isRewriting == rewritingIds.contains(viewId)
+                && (!isRewriting || StateRewrites.connectsRewrites(start));
+        if (!hasReceivedChanges) {
           ViewCursor.ofCurrentVersion(start, viewId, isRewriting)
               .storeCursor(transaction, output.getId(), viewId);
         } else if (ViewCursor.findCursor(transaction, output.getId(), viewId).isPresent()) {

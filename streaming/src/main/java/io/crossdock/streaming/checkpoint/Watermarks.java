@@ -76,11 +76,10 @@ final class Watermarks {
   /** Advances the times of the {@code outputs} that took part in {@code checkpoint}. */
   static void writeWatermarks(
       MetadataTransaction transaction, List<StreamOutput> outputs, PendingCheckpoint checkpoint) {
-    Map<String, Long> watermarks = new HashMap<>();
+    Map<String, Long> watermarks = checkpoint.getWatermarks();
     Map<String, Long> timesByKey = new HashMap<>();
     for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
       for (StreamReport.OutputProgress progress : source.outputs()) {
-        watermarks.merge(progress.outputId(), progress.watermarkMicros(), Math::min);
         if (progress.highestEventMicros() != null) {
           timesByKey.merge(
               StreamCatalog.buildEventTimeKey(progress.outputId()),

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -103,6 +104,16 @@ public final class TopicInspector {
                     .clusterId()
                     .get(),
                 ""));
+  }
+
+  /** Returns empty after an error. */
+  public OptionalInt tryReadPartitionCount(SourceDefinition source, Duration timeout) {
+    try {
+      return OptionalInt.of(describeTopic(source, timeout).partitions().size());
+    } catch (QueryException e) {
+      LOGGER.debug("The partitions of source {} are unknown", source.name(), e);
+      return OptionalInt.empty();
+    }
   }
 
   String readTopicId(SourceDefinition source, Duration timeout) {

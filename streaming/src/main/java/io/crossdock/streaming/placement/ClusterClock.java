@@ -22,9 +22,22 @@ public final class ClusterClock {
     if (workerMillis.isEmpty()) {
       return OptionalLong.empty();
     }
-    List<Long> reported = workerMillis.stream().filter(millis -> millis > 0).sorted().toList();
-    long medianMillis = reported.isEmpty() ? masterMillis : reported.get(reported.size() / 2);
+    long medianMillis = findMedian(workerMillis, masterMillis);
     return OptionalLong.of(
         masterMillis - medianMillis > SteadyClock.MAX_STEP_MILLIS ? medianMillis : masterMillis);
+  }
+
+  /** Like {@link #getConfirmedMillis}, but returns the later of the two clocks. */
+  public synchronized OptionalLong getLatestMillis(
+      long wallMillis, long monotonicMillis, List<Long> workerMillis) {
+    long masterMillis = masterClock.advanceClock(wallMillis, monotonicMillis, Long.MAX_VALUE);
+    return workerMillis.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.max(masterMillis, findMedian(workerMillis, masterMillis)));
+  }
+
+  private static long findMedian(List<Long> workerMillis, long defaultMillis) {
+    List<Long> reported = workerMillis.stream().filter(millis -> millis > 0).sorted().toList();
+    return reported.isEmpty() ? defaultMillis : reported.get(reported.size() / 2);
   }
 }

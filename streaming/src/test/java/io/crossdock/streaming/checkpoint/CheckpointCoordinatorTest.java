@@ -9,12 +9,17 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.metastore.stream.Watermark;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
+import io.crossdock.plan.stream.TimeBound;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
@@ -30,10 +35,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the job of {@link CheckpointSimulation} on one worker, in simulated time. */
 class CheckpointCoordinatorTest {
@@ -48,8 +56,10 @@ class CheckpointCoordinatorTest {
   private final List<Long> restoredViewClocks = new ArrayList<>();
   private JobHistory history = new JobHistory();
   private ClusterClock clusterClock = new ClusterClock();
+  private OptionalInt partitionCount = OptionalInt.empty();
   private long nowMillis;
   private Duration clockOffset = Duration.ZERO;
+  private Duration workerClockOffset = Duration.ZERO;
   private Duration kafkaClockOffset = Duration.ZERO;
   private boolean hasBrokenSinkTable;
   private boolean refusesStateFiles;
@@ -216,6 +226,72 @@ class CheckpointCoordinatorTest {
 
   @Test
   void clockOfTimeFilterNeverGoesBack() {
+    addTimeFilter();
+    runFor(Duration.ofMinutes(1));
+
+    clockOffset = Duration.ofDays(-1);
+    for (int masterIndex = 0; masterIndex < 2; masterIndex++) {
+      runFor(Duration.ofMinutes(6));
+      assertRetentionClockOffset(clockOffset);
+      history = new JobHistory();
+    }
+
+    assertThat(restoredViewClocks).hasSizeGreaterThan(3).isSorted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timeFilterStopsWhileItsClockIsInTheFuture(boolean restartsMaster) {
+    addTimeFilter();
+    clockOffset = Duration.ofHours(1);
+    workerClockOffset = clockOffset;
+    runFor(Duration.ofMinutes(1));
+
+    clockOffset = Duration.ZERO;
+    workerClockOffset = clockOffset;
+    if (restartsMaster) {
+      restartMasterAfter(Duration.ZERO);
+    } else {
+      runFor(Duration.ofMinutes(4));
+      assertThat(getOutput("view").isRunning()).isTrue();
+    }
+    runFor(Duration.ofMinutes(2));
+    assertThat(getOutput("view").error()).contains("now()", "SWAP");
+    assertThat(getOutput("sink").isRunning()).isTrue();
+    assertRetentionClockOffset(Duration.ZERO);
+
+    restartMasterAfter(Duration.ofHours(1));
+    runFor(Duration.ofMinutes(1));
+    assertThat(getOutput("view").isRunning()).isTrue();
+  }
+
+  @Test
+  void watermarkWaitsUntilTheWorkersKnowAllPartitions() {
+    StreamPlan plan = getOutput("view").spec().plan();
+    StreamStage keyed = plan.getStage(1);
+    SourceDefinition source = new SourceDefinition("source", List.of(), "time", 0, Map.of());
+    StreamStage events =
+        plan.getStage(0)
+            .withTransform(PlanNode.TableScan.of(0, new ScanSource.Kafka(source), List.of()));
+    StageHead head =
+        new StageHead.Keyed(
+            List.of(keyed.getInputs().getFirst().withBound(new TimeBound(0, false, 0, null))),
+            ((StageHead.Keyed) keyed.head()).function());
+    replaceViewPlan(
+        new StreamPlan(
+            List.of(events, new StreamStage(1, head, keyed.transform(), keyed.weight())),
+            plan.context()));
+    workers.setWatermarkMicros(7);
+    runFor(Duration.ofSeconds(10));
+    partitionCount = OptionalInt.of(SimulatedWorkers.PARTITION_COUNT + 1);
+    runFor(Duration.ofSeconds(10));
+    assertThat(log.readSnapshot().get(StreamCatalog.WATERMARKS, "view")).isEmpty();
+    partitionCount = OptionalInt.of(SimulatedWorkers.PARTITION_COUNT);
+    runFor(Duration.ofSeconds(10));
+    assertThat(log.readSnapshot().get(StreamCatalog.WATERMARKS, "view")).hasValue(new Watermark(7));
+  }
+
+  private void addTimeFilter() {
     Column time = new Column(0, "time", DataType.TIMESTAMPTZ);
     KeyedFunction filter =
         new KeyedFunction.TimeFilter(
@@ -232,21 +308,15 @@ class CheckpointCoordinatorTest {
                     keyed.transform(),
                     keyed.weight())),
             plan.context());
+    replaceViewPlan(filtered);
+  }
+
+  private void replaceViewPlan(StreamPlan plan) {
     log.update(transaction ->
         transaction.put(
             StreamCatalog.OUTPUTS,
             "view",
-            CheckpointSimulation.createOutput("view", filtered, Map.of(), List.of())));
-    runFor(Duration.ofMinutes(1));
-
-    clockOffset = Duration.ofDays(-1);
-    for (int masterIndex = 0; masterIndex < 2; masterIndex++) {
-      runFor(Duration.ofMinutes(6));
-      assertRetentionClockOffset(clockOffset);
-      history = new JobHistory();
-    }
-
-    assertThat(restoredViewClocks).hasSizeGreaterThan(3).isSorted();
+            CheckpointSimulation.createOutput("view", plan, Map.of(), List.of())));
   }
 
   private void assertRetentionClockOffset(Duration expected) {
@@ -336,8 +406,21 @@ class CheckpointCoordinatorTest {
 
     @Override
     public OptionalLong getConfirmedMillis() {
-      return clusterClock.getConfirmedMillis(
-          getEpochMillis(), nowMillis, List.of(START_MILLIS + nowMillis));
+      return clusterClock.getConfirmedMillis(getEpochMillis(), nowMillis, listWorkerClocks());
+    }
+
+    @Override
+    public OptionalLong getLatestMillis() {
+      return clusterClock.getLatestMillis(getEpochMillis(), nowMillis, listWorkerClocks());
+    }
+
+    private List<Long> listWorkerClocks() {
+      return List.of(START_MILLIS + nowMillis + workerClockOffset.toMillis());
+    }
+
+    @Override
+    public OptionalInt readPartitionCount(SourceDefinition source) {
+      return partitionCount;
     }
 
     @Override

@@ -42,6 +42,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Random;
@@ -419,6 +420,16 @@ final class CheckpointSimulation {
     @Override
     public OptionalLong getConfirmedMillis() {
       return OptionalLong.of(nowMillis);
+    }
+
+    @Override
+    public OptionalLong getLatestMillis() {
+      return getConfirmedMillis();
+    }
+
+    @Override
+    public OptionalInt readPartitionCount(SourceDefinition source) {
+      return OptionalInt.of(SimulatedWorkers.PARTITION_COUNT);
     }
 
     @Override

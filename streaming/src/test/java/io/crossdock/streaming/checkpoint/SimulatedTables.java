@@ -67,6 +67,16 @@ final class SimulatedTables implements StreamTables {
   }
 
   @Override
+  public FileChanges retractErrors(
+      OutputSpec spec,
+      long checkpointId,
+      String baseLocation,
+      FileChanges changes,
+      List<WrittenFile> retractionFiles) {
+    throw new UnsupportedOperationException("simulated workers retract no errors");
+  }
+
+  @Override
   public PreparedCommit prepareCommit(
       String baseLocation, FileChanges changes, boolean expiresSnapshots) {
     faultInjector.run();

@@ -68,11 +68,16 @@ final class SimulatedWorkers {
   private final Map<NodeAddress, Long> minimumEpochs = new HashMap<>();
   private final Map<BarrierKey, List<List<Long>>> sentEvents = new HashMap<>();
   private final Map<Long, JobEpoch> epochsByCheckpoint = new HashMap<>();
+  private long watermarkMicros = Long.MAX_VALUE;
   private long recordMillis = -1;
 
   SimulatedWorkers(SimulatedTables tables, LongSupplier logEndOffset) {
     this.tables = tables;
     this.logEndOffset = logEndOffset;
+  }
+
+  void setWatermarkMicros(long micros) {
+    watermarkMicros = micros;
   }
 
   void setRecordMillis(long millis) {
@@ -163,8 +168,14 @@ final class SimulatedWorkers {
                       spec.getSourceDirectory(spec.table().directory(), checkpointId), eventIds));
       results.add(
           new StreamReport.OutputProgress(
-              spec.outputId(), spec.jobId(), offsets, Long.MAX_VALUE, null, null));
-      appends.add(new StreamReport.AppendedFiles(spec.outputId(), files, List.of()));
+              spec.outputId(),
+              spec.jobId(),
+              offsets,
+              watermarkMicros,
+              null,
+              null,
+              PARTITION_COUNT));
+      appends.add(new StreamReport.AppendedFiles(spec.outputId(), files, List.of(), List.of()));
     }
     tasks.master.accept(
         new StreamReport.SourceCheckpointed(

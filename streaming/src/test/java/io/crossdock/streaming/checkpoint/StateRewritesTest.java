@@ -2,6 +2,7 @@ package io.crossdock.streaming.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.stream.StreamOutput;
@@ -11,6 +12,7 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
+import io.crossdock.rpc.VersionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,31 +30,43 @@ class StateRewritesTest {
 
   @Test
   void defersALargeChangeOnlyIfNoOtherOutputMustCommitWithIt() {
-    assertThat(planRewrites("earlier-version")).containsExactly("independent");
+    assertThat(planRewrites("earlier-version", VersionRange.VERSION_5))
+        .containsExactly("independent");
   }
 
   @Test
-  void defersEveryLargeFirstScan() {
-    assertThat(planRewrites(null))
-        .containsExactlyInAnyOrder("totals", "reconciliation", "independent");
+  void defersALargeFirstScanWithItsReaders() {
+    assertThat(planRewrites(null, VersionRange.VERSION_5))
+        .containsExactlyInAnyOrder("totals", "report", "reconciliation", "independent");
+  }
+
+  @Test
+  void firstScanWithReadersIsPartOfACheckpointUntilTheUpgradeIsFinalized() {
+    assertThat(planRewrites(null, VersionRange.VERSION_5 - 1))
+        .containsExactlyInAnyOrder("reconciliation", "independent");
   }
 
   /** Each output with a table has read it up to {@code metadataLocation}, and has a large scan. */
-  private static Set<String> planRewrites(@Nullable String metadataLocation) {
+  private static Set<String> planRewrites(@Nullable String metadataLocation, int clusterVersion) {
     ViewCursor cursor = new ViewCursor(metadataLocation, Map.of(), false);
     return StateRewrites.planRewrites(
-            MetadataSnapshot.EMPTY.withEntries(
-                CURSORS,
-                Map.of(
-                    "totals/stage-0", cursor,
-                    "reconciliation/stage-0", cursor,
-                    "independent/stage-0", cursor)),
+            MetadataSnapshot.EMPTY
+                .withEntries(
+                    new Keyspace<>("cluster_version", ClusterVersion.class),
+                    Map.of("version", new ClusterVersion(clusterVersion)))
+                .withEntries(
+                    CURSORS,
+                    Map.of(
+                        "totals/stage-0", cursor,
+                        "reconciliation/stage-0", cursor,
+                        "independent/stage-0", cursor)),
             List.of(
                 createOutput("totals", TABLE),
                 createOutput("report", TOTALS),
                 createOutput("reconciliation", TABLE, TOTALS),
-                createOutput("independent", TABLE)),
-            output -> output.getId().equals("report") ? 0 : 1L << 30,
+                createOutput("independent", TABLE),
+                createOutput("events", new StageHead.SourceEvents())),
+            output -> Set.of("report", "events").contains(output.getId()) ? 0 : 1L << 30,
             1)
         .keySet();
   }

@@ -22,32 +22,48 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Appends rows to new files of an error table. Not thread-safe. */
+/**
+ * Appends rows to new files of an error table, and its retracted rows to other files. Not
+ * thread-safe.
+ */
 final class ErrorAppender implements AutoCloseable {
   private static final int MAX_BUFFERED_BYTES = 1 << 20;
   private static final String HEX_PREFIX = "\\x";
 
-  private final FileAppender files;
+  /** The durable files of one interval. */
+  record Files(List<WrittenFile> added, List<WrittenFile> retracted) {}
 
+  private final RowFiles addedRows;
+  private final RowFiles retractedRows;
   private final PendingRowErrors rowErrors;
-  private final RowBuffer rows =
-      new RowBuffer(OutputSpec.ERROR_FIELDS.stream().map(DataType.Field::type).toList());
-  private long bufferedBytes;
 
+  /** Without {@code writesRetractions}, the errors of earlier intervals stay. */
   ErrorAppender(
-      WorkerContext worker, OutputSpec spec, WriteTarget target, OperatorContext context) {
+      WorkerContext worker,
+      OutputSpec spec,
+      WriteTarget target,
+      OperatorContext context,
+      boolean writesRetractions) {
+    addedRows = new RowFiles(new FileAppender(worker, target));
+    retractedRows = new RowFiles(new FileAppender(worker, target));
     rowErrors =
         new PendingRowErrors(
             context,
             (values, reason) ->
-                addRow(buildGroupRow(spec, values, reason), values.length() + reason.length()));
-    files = new FileAppender(worker, target);
+                addedRows.addRow(
+                    buildGroupRow(spec, values, reason), values.length() + reason.length()),
+            (values, reason) -> {
+              if (writesRetractions) {
+                retractedRows.addRow(
+                    buildGroupRow(spec, values, reason), values.length() + reason.length());
+              }
+            });
   }
 
   void addEventError(SourceDefinition source, RecordChunk chunk, int recordIndex, String reason) {
     BytesVector payloads = chunk.getPayloads();
     String payload = payloads.isNull(recordIndex) ? null : formatPayload(payloads, recordIndex);
-    addRow(
+    addedRows.addRow(
         List.of(
             getTopic(source),
             new ScalarValue.LongValue(chunk.getPartitionId()),
@@ -75,27 +91,25 @@ final class ErrorAppender implements AutoCloseable {
 
   void addWaitStep(StepQueue steps) {
     rowErrors.addInputStep(steps);
-    files.addWaitStep(steps);
+    addedRows.files.addWaitStep(steps);
   }
 
   /** See {@link SinkAppender#addFinishSteps}. */
-  CompletableFuture<List<WrittenFile>> addFinishSteps(StepQueue steps) {
-    rowErrors.addWriteSteps(steps, () -> files.addWaitStep(steps));
-    steps.addAction(this::flushRows);
-    return files.addFinishStep(steps);
+  CompletableFuture<Files> addFinishSteps(StepQueue steps) {
+    rowErrors.addWriteSteps(
+        steps,
+        () -> {
+          addedRows.files.addWaitStep(steps);
+          retractedRows.files.addWaitStep(steps);
+        });
+    return addedRows
+        .addFinishSteps(steps)
+        .thenCombine(retractedRows.addFinishSteps(steps), Files::new);
   }
 
   @Override
   public void close() {
-    Resources.closeAll(files, rowErrors);
-  }
-
-  private void addRow(List<ScalarValue> values, int byteCount) {
-    rows.appendValues(values);
-    bufferedBytes += byteCount;
-    if (rows.getRowCount() == RowBatch.MAX_ROW_COUNT || bufferedBytes > MAX_BUFFERED_BYTES) {
-      flushRows();
-    }
+    Resources.closeAll(addedRows.files, retractedRows.files, rowErrors);
   }
 
   /**
@@ -117,16 +131,41 @@ final class ErrorAppender implements AutoCloseable {
     return ScalarValue.ofText(KafkaSettings.getTopic(source));
   }
 
-  private void flushRows() {
-    if (rows.getRowCount() > 0) {
-      files.appendBatch(rows.getBatch());
-      rows.clear();
-      bufferedBytes = 0;
-    }
-  }
-
   /** PostgreSQL clients accept no NUL in text, which a reason can quote. */
   private static ScalarValue toText(String text) {
     return ScalarValue.ofText(Utf8.replaceNul(text));
+  }
+
+  /** Collects single rows into the batches of one appender. */
+  private static final class RowFiles {
+    private final FileAppender files;
+    private final RowBuffer rows =
+        new RowBuffer(OutputSpec.ERROR_FIELDS.stream().map(DataType.Field::type).toList());
+    private long bufferedBytes;
+
+    RowFiles(FileAppender files) {
+      this.files = files;
+    }
+
+    void addRow(List<ScalarValue> values, int byteCount) {
+      rows.appendValues(values);
+      bufferedBytes += byteCount;
+      if (rows.getRowCount() == RowBatch.MAX_ROW_COUNT || bufferedBytes > MAX_BUFFERED_BYTES) {
+        flushRows();
+      }
+    }
+
+    CompletableFuture<List<WrittenFile>> addFinishSteps(StepQueue steps) {
+      steps.addAction(this::flushRows);
+      return files.addFinishStep(steps);
+    }
+
+    private void flushRows() {
+      if (rows.getRowCount() > 0) {
+        files.appendBatch(rows.getBatch());
+        rows.clear();
+        bufferedBytes = 0;
+      }
+    }
   }
 }

@@ -151,7 +151,8 @@ final class EventPipeline implements AutoCloseable {
           getOffsets(),
           Long.MAX_VALUE,
           null,
-          source.primaryKey().isEmpty() ? null : tombstones.advanceSyncTimes(ends));
+          source.primaryKey().isEmpty() ? null : tombstones.advanceSyncTimes(ends),
+          null);
     }
     watermarks.advanceIdlePartitions(partitionCount, next.getHighestEventMicros(outputId), ends);
     intervalStartMicros = next.getNowMicros(outputId);
@@ -162,7 +163,8 @@ final class EventPipeline implements AutoCloseable {
         getOffsets(),
         watermarks.getWatermarkMicros(intervalStartMicros),
         Math.min(intervalStartMicros, watermarks.getHighestEventMicros()),
-        null);
+        null,
+        partitionCount);
   }
 
   /** Returns the partitions whose confirmed ends {@link #takeProgress} needs. */
@@ -199,11 +201,14 @@ final class EventPipeline implements AutoCloseable {
       firstRow++;
     }
     if (source.eventTimeColumn() != null) {
+      long endOffset = events.chunk().getEndOffset();
       watermarks.addEvents(
           events.chunk().getPartitionId(),
           events.rows().getColumn(events.columnNames().indexOf(source.eventTimeColumn())),
           firstRow,
-          events.chunk().getNextPosition().nextOffset() < events.chunk().getEndOffset(),
+          endOffset < 0
+              ? watermarks.hasBacklog(events.chunk().getPartitionId())
+              : events.chunk().getNextPosition().nextOffset() < endOffset,
           intervalStartMicros + intervalTimer.elapsed(TimeUnit.MICROSECONDS));
     }
     BitSet failedRows = new BitSet();

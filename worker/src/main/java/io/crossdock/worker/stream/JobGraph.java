@@ -9,6 +9,7 @@ import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
+import io.crossdock.rpc.VersionRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -44,6 +45,7 @@ final class JobGraph {
 
   private final List<Node> nodes = new ArrayList<>();
   private final int workerCount;
+  private final boolean connectsRewrites;
   private final Map<KeyGroupId, GateId> gateIds = new HashMap<>();
 
   // The key of a node is its first key group.
@@ -53,6 +55,7 @@ final class JobGraph {
 
   JobGraph(StreamCommand.Deploy deploy) {
     workerCount = deploy.workers().size();
+    connectsRewrites = deploy.clusterVersion() >= VersionRange.VERSION_5;
     for (StreamCommand.OutputState output : deploy.outputs()) {
       output.spec().plan().stages().forEach(stage -> nodes.add(new Node(output, stage)));
     }
@@ -100,13 +103,14 @@ final class JobGraph {
     }
     senderInputs.put(node.getKeyGroupId(0), inputIndexes);
     int count = node.getKeyGroupWorkers().size();
-    boolean isLive = !node.output().isRewriting();
-    if (isLive && node.stage().head() instanceof StageHead.SourceEvents) {
+    boolean isRewriting = node.output().isRewriting();
+    if (!isRewriting && node.stage().head() instanceof StageHead.SourceEvents) {
       count = workerCount;
-    } else if (isLive && node.stage().head() instanceof StageHead.ViewChanges view) {
+    } else if ((!isRewriting || connectsRewrites)
+        && node.stage().head() instanceof StageHead.ViewChanges view) {
       for (Node origin : nodes) {
         if (origin.getSpec().outputId().equals(view.outputId())
-            && !origin.output().isRewriting()
+            && origin.output().isRewriting() == isRewriting
             && origin.getSpec().plan().isFinal(origin.stage())) {
           count += addEdge(origin, new Edge(node, 0, count));
         }

@@ -22,11 +22,16 @@ import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.text.ValueText;
 import io.crossdock.worker.context.TaskContext;
@@ -136,7 +141,11 @@ final class StagePipeline implements AutoCloseable {
         new IntervalFiles(
             new SinkAppender(job.getWorker(), getIntervalTarget(spec.table()), context),
             new ErrorAppender(
-                job.getWorker(), spec, getIntervalTarget(spec.errorTable()), context));
+                job.getWorker(),
+                spec,
+                getIntervalTarget(spec.errorTable()),
+                context,
+                job.getDeploy().clusterVersion() >= VersionRange.VERSION_5));
     List<CheckpointInterval.JoinedTable> tables =
         next.changedTables().stream()
             .filter(table -> table.outputId().equals(getOutputId()))
@@ -154,19 +163,45 @@ final class StagePipeline implements AutoCloseable {
   }
 
   /**
-   * Processes rows that are not events. The retraction of a row that has failed fails too, and is
-   * dropped.
+   * Processes rows that are not events. The retraction of a row that has failed fails too, and
+   * retracts the error.
    */
   void addChanges(RowBatch rows) {
+    BitSet repeatedFailures = new BitSet();
     addRows(
         rows,
         0,
-        (row, reason) ->
-            getErrors()
-                .addRowError(
-                    describeRow(rows, row),
-                    reason,
-                    isWeighted ? rows.columns().getLast().getLong(row) : 1));
+        (row, reason) -> {
+          long weight = isWeighted ? rows.columns().getLast().getLong(row) : 1;
+          getErrors().addRowError(describeRow(rows, row), reason, weight);
+          repeatedFailures.set(row, weight > 1 || weight < -1);
+        });
+    repeatedFailures.stream().forEach(row -> checkFailsWithAnyWeight(rows, row));
+  }
+
+  /**
+   * Throws 54000 if a row fails only in its product with its weight. Its group would lack it, and a
+   * retraction in smaller parts would still be subtracted.
+   */
+  private void checkFailsWithAnyWeight(RowBatch rows, int row) {
+    long weight = rows.columns().getLast().getLong(row);
+    if (!failsWithWeight(rows, row, 1) && failsWithWeight(rows, row, weight)) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a sum is out of range for the %d copies of one row"
+              .formatted(weight < 0 ? -weight : weight));
+    }
+  }
+
+  private boolean failsWithWeight(RowBatch rows, int row, long weight) {
+    List<DataType> types = inputColumns.stream().map(Column::type).toList();
+    List<ColumnVector> columns =
+        new ArrayList<>(new RowSelector(types).selectRange(rows, row, 1).columns());
+    columns.set(
+        columns.size() - 1,
+        ConstantVector.of(DataType.BIGINT, new ScalarValue.LongValue(weight), 1));
+    RowBatch input = new RowBatch(columns, 1);
+    return operators.failsForRow(hasOriginColumn ? addRowIndexes(input) : input);
   }
 
   /** Processes the rows from {@code firstRow} on. {@link #addFlushSteps} must follow. */
@@ -204,7 +239,8 @@ final class StagePipeline implements AutoCloseable {
     return rowFiles.thenCombine(
         output.errors().addFinishSteps(steps),
         (dataFiles, errorFiles) ->
-            new StreamReport.AppendedFiles(getOutputId(), dataFiles, errorFiles));
+            new StreamReport.AppendedFiles(
+                getOutputId(), dataFiles, errorFiles.added(), errorFiles.retracted()));
   }
 
   @Override

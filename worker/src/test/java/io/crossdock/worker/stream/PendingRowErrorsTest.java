@@ -10,21 +10,28 @@ import org.junit.jupiter.api.Test;
 
 class PendingRowErrorsTest {
   private final List<String> payloads = new ArrayList<>();
+  private final List<String> retractions = new ArrayList<>();
   private final TestContext context = new TestContext(4 << 20, 1 << 20);
   private final StepQueue steps = new StepQueue();
   private final PendingRowErrors errors =
-      new PendingRowErrors(context, (payload, _) -> payloads.add(payload));
+      new PendingRowErrors(
+          context,
+          (payload, _) -> payloads.add(payload),
+          (payload, reason) -> retractions.add(payload + ": " + reason));
 
   @Test
-  void retractionCancelsOnlyEarlierErrorsOfItsInterval() {
+  void writesTheSumOfEachErrorsWeights() {
     addErrors("transient", 1, -1);
     addErrors("changed", -1, 1);
     addErrors("repeated", 1, 1, 1, -1);
-    addErrors("weighted", 5, -1);
+    addErrors("weighted", 3, -1);
+    addErrors("very_frequent", 1L << 60);
     writeErrors();
-    addErrors("changed", -1);
+    addErrors("repeated", -1, -1);
     writeErrors();
-    assertThat(payloads).containsExactly("changed", "repeated", "repeated", "weighted");
+    assertThat(payloads)
+        .containsExactly("repeated", "repeated", "very_frequent", "weighted", "weighted");
+    assertThat(retractions).containsExactly("repeated: 2 rows: division by zero");
   }
 
   @Test
