@@ -26,6 +26,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [What grows in an always-on cluster](always-on.md)
 - [The local cluster launcher](local-cluster.md)
 - [What the fixes after `5caccb41` cost](cost-of-fixes-after-5caccb41.md)
+- [Where the main job's time goes](time-breakdown.md)
 
 ## Masters and transactions
 
