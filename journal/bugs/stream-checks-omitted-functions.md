@@ -6,6 +6,7 @@
 
 **Cause.** Both checks covered only the texts and relations of the output and its plain views.
 
-**Fix.** `usesCurrentUser` searches the bodies too. `PlannedFunctions` checks `USAGE` at each checkpoint and owner change, for the role whose text has the call. It tokenizes the texts only if that role lacks a schema.
+**Fix.** `usesCurrentUser` searches the bodies too. `PlannedFunctions` checks `USAGE` at each checkpoint and owner change, for the role whose text has the call. It parses the texts only if that role lacks a schema.
+The first version took each name before a parenthesis for a call, so `WITH mask(letter) AS ...` failed a view. The parser now lists the calls.
 
-**Test.** `OutputBindingTest.ownerOfViewWhoseFunctionCallsCurrentUserCannotChange` and `viewNeedsUsageOnTheSchemaOfEachFunctionThatItCalls`.
+**Test.** `OutputBindingTest.ownerOfViewWhoseFunctionCallsCurrentUserCannotChange`, `viewNeedsUsageOnTheSchemaOfEachFunctionThatItCalls` and `aliasWithColumnListIsNoCallOfAFunction`.

@@ -6,6 +6,7 @@
 
 **Cause.** The binding of a view had the schemas of its relations, but each use searched the path for functions, with the current owner as `"$user"`.
 
-**Fix.** `ViewBinding.functions` has the schema of each function that the text calls. The names come from the tokens, so they include the parts that a description does not plan. The component needs format 5: finalization binds the earlier views to the functions that they call then.
+**Fix.** `ViewBinding.functions` has the schema of each function that the text calls. The names come from the parser, so they include the parts that a description does not plan. The component needs format 5: finalization binds the earlier views to the functions that they call then.
+For a function that is missing then, the view searches its path; at first it stayed 42883 after the function was created again.
 
-**Test.** `ViewBindingTest.keepsTheSchemaOfItsFunction`, `keepsItsFunctionAfterOwnerChange` and `finalizationBindsTheFunctionsOfEarlierViews`.
+**Test.** `ViewBindingTest.keepsTheSchemaOfItsFunction`, `keepsItsFunctionAfterOwnerChange`, `findsAFunctionThatWasMissingAtTheFinalization` and `finalizationBindsTheFunctionsOfEarlierViews`.

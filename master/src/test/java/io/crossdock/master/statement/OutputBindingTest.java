@@ -248,6 +248,27 @@ class OutputBindingTest {
     }
   }
 
+  @Test
+  void aliasWithColumnListIsNoCallOfAFunction() {
+    runSql(
+        session,
+        """
+        CREATE USER dora PASSWORD 'x'; CREATE SCHEMA dora AUTHORIZATION dora; CREATE SCHEMA masks;
+        CREATE FUNCTION masks.mask(v text) RETURNS text RETURN left(v, 1);
+        CREATE TABLE people AS SELECT 'Zoe' AS name; CREATE VIEW initials AS SELECT masks.mask(name) FROM people;
+        GRANT SELECT ON initials TO dora
+        """);
+    try (Session dora = cluster.openSession("master-1", "dora")) {
+      runSql(
+          dora,
+          """
+          CREATE VIEW aliased AS SELECT * FROM initials AS mask(letter);
+          CREATE MATERIALIZED VIEW letters AS WITH mask(letter) AS (TABLE aliased) SELECT * FROM mask
+          """);
+      assertThat(readRefreshed(dora, "letters")).containsExactly("Z");
+    }
+  }
+
   private static List<String> readRefreshed(Session reader, String viewName) {
     runSql(reader, "REFRESH MATERIALIZED VIEW " + viewName);
     return runSql(reader, "TABLE " + viewName);

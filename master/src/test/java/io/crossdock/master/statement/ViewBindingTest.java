@@ -285,4 +285,56 @@ class ViewBindingTest {
     runSql(session, "CREATE FUNCTION get_rate() RETURNS int RETURN 7");
     assertThat(runSql(session, "TABLE v")).containsExactly("19");
   }
+
+  @Test
+  void findsAFunctionThatWasMissingAtTheFinalization() {
+    runSql(
+        session,
+        """
+        CREATE FUNCTION get_rate() RETURNS int RETURN 19; CREATE FUNCTION get_fee() RETURNS int RETURN 1;
+        CREATE VIEW v AS SELECT get_rate() + get_fee(); DROP FUNCTION get_fee\
+        """);
+    storeBindingOfFormat2();
+    runSql(session, "ALTER CLUSTER FINALIZE UPGRADE");
+    assertSqlState(session, "TABLE v", "42883");
+    runSql(session, "CREATE FUNCTION get_fee() RETURNS int RETURN 2");
+    assertThat(runSql(session, "TABLE v")).containsExactly("21");
+  }
+
+  @Test
+  void searchPathSkipsASchemaWithoutUsage() {
+    runSql(
+        session,
+        """
+        CREATE FUNCTION get_rate() RETURNS int RETURN 19;
+        CREATE USER clerk PASSWORD 'x'; CREATE SCHEMA office AUTHORIZATION clerk\
+        """);
+    try (Session clerk = cluster.openSession("master-1", "clerk")) {
+      runSql(
+          clerk,
+          """
+          SET search_path = schema_%d, office;
+          CREATE TABLE gates AS SELECT 5 AS id; CREATE FUNCTION get_rate() RETURNS int RETURN 7;
+          CREATE VIEW v AS SELECT id * get_rate() FROM gates\
+          """
+              .formatted(schemaCount));
+      assertThat(runSql(clerk, "SELECT current_schema()")).containsExactly("office");
+      assertThat(runSql(clerk, "SELECT id * get_rate() FROM gates")).containsExactly("35");
+      assertSqlState(clerk, "TABLE hubs", "42P01");
+      assertSqlState(clerk, "TABLE schema_%d.hubs".formatted(schemaCount), "42501");
+      runSql(session, "GRANT USAGE ON SCHEMA schema_%d TO clerk".formatted(schemaCount));
+      assertThat(runSql(clerk, "SELECT get_rate()")).containsExactly("19");
+      assertThat(runSql(clerk, "SELECT current_schemas(true)"))
+          .containsExactly("{pg_catalog,schema_%d,office}".formatted(schemaCount));
+      assertThat(runSql(clerk, "TABLE v")).containsExactly("35");
+    }
+  }
+
+  @Test
+  void searchPathWithoutASchemaFindsNoRelation() {
+    runSql(session, "CREATE TABLE public.depots AS SELECT 1 AS id; SET search_path = misspelled");
+    assertSqlState(session, "TABLE depots", "42P01");
+    assertSqlState(session, "DROP TABLE depots", "42P01");
+    assertSqlState(session, "CREATE MATERIALIZED VIEW v AS TABLE public.depots", "3F000");
+  }
 }

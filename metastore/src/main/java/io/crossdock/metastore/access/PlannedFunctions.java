@@ -62,7 +62,7 @@ final class PlannedFunctions {
       StoredFunction function =
           candidates.stream().filter(isUsable).findFirst().orElse(candidates.getFirst());
       access.checkSchema(function.schemaName(), Privilege.USAGE);
-      SqlParser.listCalledNames(function.definition().body()).stream()
+      SqlParser.listCalledNames("SELECT " + function.definition().body()).stream()
           .map(called ->
               called.schema() == null
                   ? new QualifiedName(function.schemaName(), called.name())

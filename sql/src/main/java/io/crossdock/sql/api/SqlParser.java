@@ -34,9 +34,7 @@ public final class SqlParser {
     return TextParser.usesCurrentUser(text);
   }
 
-  /**
-   * Returns each name that precedes a parenthesis in {@code text}, and so every called function.
-   */
+  /** Returns the names of the functions that the statement {@code text} calls. */
   public static Set<QualifiedName> listCalledNames(String text) {
     return TextParser.listCalledNames(text);
   }

@@ -50,7 +50,7 @@ final class CatalogMacros {
           case "to_regnamespace" ->
               "(SELECT schema_oid FROM pg_catalog.crossdock_schemas WHERE quote_ident(schema_name) = $1::text)";
           case "current_schemas" ->
-              "CASE WHEN $1 THEN ARRAY['pg_catalog', current_schema] ELSE ARRAY[current_schema] END";
+              "CASE WHEN $1 THEN ARRAY['pg_catalog'] ELSE '{}' END || current_setting('current_schemas')::text[]";
           case "pg_type_is_visible", "pg_function_is_visible", "pg_collation_is_visible" ->
               "$1::oid = $1::oid";
           // The catalog shows no temporary schema of another session.

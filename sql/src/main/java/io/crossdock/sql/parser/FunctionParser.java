@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses function calls: those with keywords among their arguments, aggregates and windows. */
 final class FunctionParser {
-  static final Set<String> FUNCTION_SCHEMAS = Set.of("pg_catalog", "information_schema", "system");
+  private static final Set<String> FUNCTION_SCHEMAS =
+      Set.of("pg_catalog", "information_schema", "system");
   private static final Set<String> WINDOW_CLAUSE_KEYWORDS =
       Set.of("partition", "rows", "range", "groups");
 
@@ -83,15 +84,18 @@ final class FunctionParser {
   SqlNode parseCall(List<String> names) throws ParseException {
     String name = names.getLast();
     if (names.size() > 1 && !FUNCTION_SCHEMAS.contains(names.get(names.size() - 2))) {
+      QualifiedName qualifiedName = new QualifiedName(names.get(names.size() - 2), name);
+      cursor.calledNames.add(qualifiedName);
       return createCall(
           new Construct.Named(name),
           createCall(
-              new Construct.QualifiedFunction(new QualifiedName(names.get(names.size() - 2), name)),
+              new Construct.QualifiedFunction(qualifiedName),
               cursor.acceptTokens("(", ")")
                   ? List.of()
                   : cursor.parseParenthesizedList(this::parseExpression)));
     }
     UnsupportedFunctions.validateName(name);
+    cursor.calledNames.add(new QualifiedName(null, name));
     if (name.equals("exists")) {
       return createCall(Form.EXISTS, cursor.expressionParser.parseSubquery());
     }

@@ -11,7 +11,6 @@ import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.RowChange;
 import io.crossdock.sql.syntax.SyntaxNodes;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -59,23 +58,12 @@ public final class TextParser {
   }
 
   public static Set<QualifiedName> listCalledNames(String text) {
-    Set<QualifiedName> names = new LinkedHashSet<>();
-    String schemaName = null;
-    for (SqlToken token = Lexer.tokenize(text);
-        token.category != Category.END;
-        token = token.getNext()) {
-      if (token.getNext().matches("(")
-          && (token.isIdentifier() || token.category == Category.RESERVED_WORD)) {
-        names.add(new QualifiedName(schemaName, token.image));
-      }
-      if (!token.matches(".")) {
-        schemaName =
-            token.getNext().matches(".") && !FunctionParser.FUNCTION_SCHEMAS.contains(token.image)
-                ? token.image
-                : null;
-      }
-    }
-    return names;
+    return parseText(
+        text,
+        grammar -> {
+          new StatementParser(grammar).parseStatements();
+          return grammar.calledNames;
+        });
   }
 
   public static String redactLiterals(String text, Redaction redaction) {

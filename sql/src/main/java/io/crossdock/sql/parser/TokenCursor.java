@@ -9,6 +9,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,9 @@ abstract class TokenCursor {
 
   /** The text from which the tokens were read. */
   String sourceText = "";
+
+  /** The names of the parsed function calls. A built-in function has no schema. */
+  final Set<QualifiedName> calledNames = new LinkedHashSet<>();
 
   private int nestingDepth;
 

@@ -74,8 +74,12 @@ public final class ViewDependencies {
   }
 
   private static List<QualifiedName> resolveFunctions(String sql, StatementScope scope) {
-    return StoredFunction.resolveCalls(
-        scope.transaction(), sql, scope.settings().getSearchPath(scope.userName()));
+    try {
+      return StoredFunction.resolveCalls(scope.transaction(), sql, scope.listUsableSchemas());
+    } catch (QueryException _) {
+      // The text of an earlier release is invalid now, and each use of its view reports that.
+      return List.of();
+    }
   }
 
   /** Binds the views of earlier formats to the functions that they call now. */

@@ -31,7 +31,9 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.ValueText;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -490,6 +492,13 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
   public Optional<String> findSetting(String name) {
     return switch (name) {
       case "current_schema" -> scope.findCurrentSchema();
+      case "current_schemas" ->
+          Optional.of(
+              ValueText.format(
+                  DataType.ofArray(DataType.TEXT),
+                  new ScalarValue.ListValue(
+                      scope.listCurrentSchemas().<ScalarValue>map(ScalarValue::ofText).toList()),
+                  ZoneOffset.UTC));
       case "current_database" -> Optional.of(QualifiedName.DATABASE_NAME);
       default -> scope.settings().findValue(name);
     };

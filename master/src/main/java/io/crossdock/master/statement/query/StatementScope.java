@@ -33,6 +33,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,9 @@ public record StatementScope(
     FileListings fileListings,
     @Nullable List<QualifiedName> boundFunctions)
     implements StatementContext {
+
+  /** No schema has this name, because an identifier is not empty. */
+  private static final String MISSING_SCHEMA = "";
 
   /** The session's temporary schema, and whether the statement may use it. */
   public record TemporaryAccess(String schemaName, boolean isAllowed) {}
@@ -218,12 +222,12 @@ public record StatementScope(
     } else if (temporaryAccess != null && hasRelation(temporaryAccess.schemaName(), name.name())) {
       return resolveTemporarySchema(temporaryAccess.schemaName());
     }
-    return settings.getSearchPath(userName).stream()
+    return listUsableSchemas().stream()
         .filter(schemaName -> hasRelation(schemaName, name.name()))
         .findFirst()
         .or(this::findCurrentSchema)
         .map(this::resolveTemporarySchema)
-        .orElse(Relations.DEFAULT_SCHEMA);
+        .orElse(MISSING_SCHEMA);
   }
 
   /**
@@ -257,10 +261,22 @@ public record StatementScope(
     return schemaName;
   }
 
-  Optional<String> findCurrentSchema() {
+  /** Returns the search path without the schemas on which the user lacks USAGE. */
+  public List<String> listUsableSchemas() {
+    AccessControl access = getAccessControl();
     return settings.getSearchPath(userName).stream()
-        .filter(schemaName -> transaction.get(Relations.SCHEMAS, schemaName).isPresent())
-        .findFirst();
+        .filter(schemaName -> access.hasSchemaPrivilege(schemaName, Statement.Privilege.USAGE))
+        .toList();
+  }
+
+  Stream<String> listCurrentSchemas() {
+    return listUsableSchemas().stream()
+        .distinct()
+        .filter(schemaName -> transaction.get(Relations.SCHEMAS, schemaName).isPresent());
+  }
+
+  Optional<String> findCurrentSchema() {
+    return listCurrentSchemas().findFirst();
   }
 
   private boolean hasRelation(String schemaName, String name) {
@@ -269,16 +285,15 @@ public record StatementScope(
         : Relations.findRelation(transaction, schemaName, name).isPresent();
   }
 
+  /** A view searches its path only for a function that was missing when it was bound. */
   public Optional<StoredFunction> findFunction(QualifiedName name) {
-    return StoredFunction.findFunction(
-        transaction,
-        name,
-        boundFunctions == null
-            ? settings.getSearchPath(userName)
-            : boundFunctions.stream()
-                .filter(function -> function.name().equals(name.name()))
-                .map(function -> requireNonNull(function.schema()))
-                .toList());
+    QualifiedName boundName =
+        Stream.ofNullable(boundFunctions)
+            .flatMap(List::stream)
+            .filter(function -> name.schema() == null && function.name().equals(name.name()))
+            .findFirst()
+            .orElse(name);
+    return StoredFunction.findFunction(transaction, boundName, listUsableSchemas());
   }
 
   /** Returns a table that statements may write, or throws. */
