@@ -122,23 +122,11 @@ final class JsonValueConverter {
       instant.clear();
       ValueText.appendParsed(data, 0, length, ZoneOffset.UTC, instant);
       output.appendRow(instant, 0);
-    } else if (output.getType().kind() == TypeKind.TEXT && containsNul(data, length)) {
-      byte[] replaced =
-          Utf8.replaceNul(new String(data, 0, length, StandardCharsets.UTF_8))
-              .getBytes(StandardCharsets.UTF_8);
-      ValueText.appendParsed(replaced, 0, replaced.length, zone, output);
+    } else if (output.getType().kind() == TypeKind.TEXT && Utf8.containsNul(data, 0, length)) {
+      throw Utf8.createNulError();
     } else {
       ValueText.appendParsed(data, 0, length, zone, output);
     }
-  }
-
-  private static boolean containsNul(byte[] data, int length) {
-    for (int i = 0; i < length; i++) {
-      if (data[i] == 0) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void appendVerbatim(

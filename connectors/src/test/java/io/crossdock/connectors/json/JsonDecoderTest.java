@@ -186,7 +186,7 @@ class JsonDecoderTest {
   }
 
   @Test
-  void replacesNulInTextAtAnyDepth() {
+  void rejectsNulInTextAtAnyDepth() {
     DataType array = DataType.ofArray(DataType.TEXT);
     Map.of(
             "'a%s'",
@@ -199,7 +199,7 @@ class JsonDecoderTest {
             DataType.ofRow(List.of(new DataType.Field("f", array))))
         .forEach((template, type) ->
             assertThat(decodeEvent(type, Map.of(), "{'v':" + template.formatted("\\u0000") + "}"))
-                .contains("a\uFFFD")
+                .contains("NUL")
                 .doesNotContain("\0"));
     assertThat(decodeEvent(DataType.BYTEA, Map.of(), "{'v':'a\\u0000'}")).isEqualTo("\\x6100");
     assertThat(decodeEvent(DataType.JSONB, Map.of(), "{'v':'\\u0000'}")).isEqualTo("\"\\u0000\"");

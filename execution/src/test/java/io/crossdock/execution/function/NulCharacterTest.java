@@ -2,12 +2,14 @@ package io.crossdock.execution.function;
 
 import static io.crossdock.execution.function.FunctionRegistry.createCall;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.execution.expression.ConstantFolder;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -18,21 +20,18 @@ class NulCharacterTest {
   private static final String OBJECT = "{\"a\": \"x\\u0000y\", \"b\\u0000\": \"\\\\u0000\"}";
 
   @Test
-  void jsonFunctionsReplaceNulInText() {
+  void jsonFunctionsRefuseNulInText() {
     for (DataType type : List.of(DataType.JSON, DataType.JSONB)) {
       Literal object = parseLiteral(type, OBJECT);
       Literal array = parseLiteral(type, "[\"x\\u0000y\"]");
-      assertThat(
-              List.of(
-                  evaluateCall("->>", object, Literal.ofText("a")),
-                  evaluateCall("->>", array, Literal.ofLong(DataType.BIGINT, 0)),
-                  evaluateCall("#>>", object, parseLiteral(DataType.ofArray(DataType.TEXT), "{a}")),
-                  evaluateCall("json_extract_path_text", object, Literal.ofText("a"))))
-          .containsOnly("x\uFFFDy");
-      assertThat(evaluateCall("json_elements_text_array", array)).isEqualTo("{x\uFFFDy}");
-      assertThat(evaluateCall("json_keys_array", object)).isEqualTo("{a,b\uFFFD}");
-      assertThat(evaluateCall("json_values_text_array", object))
-          .isEqualTo("{x\uFFFDy,\"\\\\u0000\"}");
+      assertRefused("->>", object, Literal.ofText("a"));
+      assertRefused("->>", array, Literal.ofLong(DataType.BIGINT, 0));
+      assertRefused("#>>", object, parseLiteral(DataType.ofArray(DataType.TEXT), "{a}"));
+      assertRefused("json_extract_path_text", object, Literal.ofText("a"));
+      assertRefused("json_elements_text_array", array);
+      assertRefused("json_keys_array", object);
+      assertRefused("json_values_text_array", object);
+      assertThat(evaluateCall("->", object, Literal.ofText("a"))).isEqualTo("\"x\\u0000y\"");
     }
   }
 
@@ -42,9 +41,15 @@ class NulCharacterTest {
   }
 
   @Test
-  void convertFromReplacesNul() {
-    Literal bytes = parseLiteral(DataType.BYTEA, "\\x780079");
-    assertThat(evaluateCall("convert_from", bytes, Literal.ofText("UTF8"))).isEqualTo("x\uFFFDy");
+  void convertFromRefusesNul() {
+    assertRefused(
+        "convert_from", parseLiteral(DataType.BYTEA, "\\x780079"), Literal.ofText("UTF8"));
+  }
+
+  private static void assertRefused(String name, Expression... arguments) {
+    assertThatThrownBy(() -> evaluateCall(name, arguments))
+        .isInstanceOf(QueryException.class)
+        .hasMessageContaining("NUL");
   }
 
   private static String evaluateCall(String name, Expression... arguments) {

@@ -10,13 +10,16 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.Intervals;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowVector;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.ColumnText;
 import io.crossdock.vector.text.Dates;
 import io.crossdock.vector.text.TextBuffer;
+import io.crossdock.vector.text.Utf8;
 import io.crossdock.vector.text.ValueText;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -117,7 +120,7 @@ final class RowEncoder implements ParallelRowWriter.Encoder {
       int length = text.locateRow(row);
       writer.putInt(length);
       if (length > 0) {
-        writer.putBytes(text.getData(), text.getStart(row), length);
+        putText(text.getData(), text.getStart(row), length);
       }
     }
     for (int index = texts.length; index < columnCount; index++) {
@@ -132,8 +135,12 @@ final class RowEncoder implements ParallelRowWriter.Encoder {
       return;
     }
     int valueOffset = writer.beginValue();
-    if (isBinary || column.getType().kind() == TypeKind.TEXT) {
+    if (isBinary) {
       writeBinary(column.getBase(), column.getBaseIndex(row));
+    } else if (column.getBase() instanceof BytesVector strings
+        && column.getType().kind() == TypeKind.TEXT) {
+      int index = column.getBaseIndex(row);
+      putText(strings.getData(), strings.getStarts()[index], strings.getLengths()[index]);
     } else {
       writeText(column, row);
     }
@@ -143,7 +150,18 @@ final class RowEncoder implements ParallelRowWriter.Encoder {
   private void writeText(ColumnVector column, int row) {
     textBuffer.clear();
     ValueText.appendText(column, row, timeZone, textBuffer);
-    writer.putBytes(textBuffer.getData(), 0, textBuffer.getSize());
+    putText(textBuffer.getData(), 0, textBuffer.getSize());
+  }
+
+  /** The protocol's text format excludes NUL, and libpq's clients truncate a value there. */
+  private void putText(byte[] data, int start, int length) {
+    if (Utf8.containsNul(data, start, start + length)) {
+      throw new QueryException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "a text value of a Parquet file contains NUL, which the protocol's text format cannot represent;"
+              + " select convert_to(value, 'UTF8'), or regexp_replace(value, '\\0', '', 'g')");
+    }
+    writer.putBytes(data, start, length);
   }
 
   private void writeBinary(FlatVector vector, int row) {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.plan.Expression.Literal;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.io.ByteArrayOutputStream;
@@ -14,8 +16,10 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -118,5 +122,36 @@ class ValueFormatsTest {
         .isInstanceOfSatisfying(
             QueryException.class,
             error -> assertThat(error.getSqlState()).isEqualTo(expectedState));
+  }
+
+  /** Only a Parquet file can supply such a value. */
+  @Test
+  void sendsTextWithNulOnlyInBinaryFormat() throws IOException {
+    ScalarValue text = ScalarValue.ofText("a longer\0text");
+    assertSqlState(
+        () -> encodeValue(new Literal(DataType.TEXT, text), FormatCodes.ALL_TEXT),
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE);
+    assertSqlState(
+        () ->
+            encodeValue(
+                new Literal(
+                    DataType.ofArray(DataType.TEXT), new ScalarValue.ListValue(List.of(text))),
+                FormatCodes.ALL_TEXT),
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE);
+    assertThat(encodeValue(new Literal(DataType.TEXT, text), FormatCodes.ALL_BINARY))
+        .endsWith("a longer\0text");
+  }
+
+  private static String encodeValue(Literal value, FormatCodes formats) throws IOException {
+    FlatVector column = FlatVector.create(value.type());
+    value.value().appendTo(column);
+    RowBatch batch = new RowBatch(List.of(column), 1);
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    MessageWriter writer = new MessageWriter(output);
+    RowEncoder encoder = new RowEncoder(writer, false, 'D', formats, ZoneOffset.UTC);
+    encoder.prepareRows(batch, 0, 1);
+    encoder.encodeRow(batch, 0);
+    writer.flush();
+    return output.toString(StandardCharsets.UTF_8);
   }
 }

@@ -12,6 +12,7 @@ import io.crossdock.scheduler.stage.StageSummary;
 import io.crossdock.sql.Relation.Rows;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.text.Utf8;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -179,7 +180,10 @@ public final class SystemTableReader {
           }
           ScalarValue value = row.getValue(column.name());
           if (isReadable || value.isNull() || isPublic(tableName, row, column.name())) {
-            return value;
+            // An error can quote NUL, which would make the table unreadable for clients.
+            return value instanceof ScalarValue.BytesValue && column.type().equals(DataType.TEXT)
+                ? ScalarValue.ofText(Utf8.replaceNul(value.toString()))
+                : value;
           }
           return column.type().equals(DataType.TEXT) ? HIDDEN_TEXT : ScalarValue.ofNull();
         })

@@ -163,7 +163,7 @@ public record JsonValue(byte[] data, int start, int end) {
   /** Returns {@link #toUnquotedString} as a TEXT value, which cannot contain NUL. */
   public @Nullable String toSqlText() {
     String text = toUnquotedString();
-    return text == null ? null : Utf8.replaceNul(text);
+    return text == null ? null : Utf8.requireNoNul(text);
   }
 
   /** Returns a string without quotes, null for null, and any other value as JSON. */

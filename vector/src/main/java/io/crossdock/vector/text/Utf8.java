@@ -98,9 +98,35 @@ public final class Utf8 {
     return start + length;
   }
 
-  /**
-   * Replaces NUL with U+FFFD. PostgreSQL clients truncate TEXT at NUL, and COPY FROM refuses it.
-   */
+  public static boolean containsNul(byte[] data, int start, int end) {
+    int position = start;
+    for (; position <= end - Long.BYTES; position += Long.BYTES) {
+      long word = readWord(data, position);
+      if (((word - LOW_BITS) & ~word & HIGH_BITS) != 0) {
+        return true;
+      }
+    }
+    while (position < end && data[position] != 0) {
+      position++;
+    }
+    return position < end;
+  }
+
+  /** Fails with 22021 for NUL, at which PostgreSQL clients would truncate a TEXT value. */
+  public static String requireNoNul(String text) {
+    if (text.indexOf('\0') >= 0) {
+      throw createNulError();
+    }
+    return text;
+  }
+
+  public static QueryException createNulError() {
+    return new QueryException(
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+        "text cannot contain NUL (\\u0000); keep the value as JSON or BYTEA");
+  }
+
+  /** Replaces NUL with U+FFFD, in a message or other text that identifies nothing. */
   public static String replaceNul(String text) {
     return text.replace('\0', '\uFFFD');
   }

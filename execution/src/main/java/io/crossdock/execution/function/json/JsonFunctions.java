@@ -70,7 +70,8 @@ public final class JsonFunctions {
         .define("json_keys_array", "The rows of `json_object_keys`.")
         .addRowFunction(
             "anyjson -> text[]",
-            row -> readMembers(row).stream().map(member -> Utf8.replaceNul(member.key())).toList());
+            row ->
+                readMembers(row).stream().map(member -> Utf8.requireNoNul(member.key())).toList());
     table
         .define("json_values_array", "The values of the rows of `json_each`.")
         .addRowFunction(

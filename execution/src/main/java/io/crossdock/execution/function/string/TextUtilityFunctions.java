@@ -173,7 +173,7 @@ public final class TextUtilityFunctions {
         .define("convert_from", "The string of bytes in encoding `UTF8`.")
         .addRowFunction(
             "bytea, text -> text",
-            row -> Utf8.replaceNul(new String(readUtf8(row), StandardCharsets.UTF_8)));
+            row -> Utf8.requireNoNul(new String(readUtf8(row), StandardCharsets.UTF_8)));
     table
         .define("get_byte", "The byte at an index from 0.")
         .add(
