@@ -8,12 +8,15 @@
 
 **Fix.** A subquery with a partial function, such as a division or a cast of text, is joined to a domain of only the outer rows that reach it. That reads the outer input twice. A common conjunct that can fail stays behind its guards, unless it is a join key.
 
-In a scalar or lateral subquery, a barrier keeps a partial function above the correlation that precedes it. PostgreSQL does not do so for `EXISTS`, where it failed the same query.
+In a scalar or lateral subquery, a barrier keeps a partial function above the correlation that precedes it.
 The scans of a guarded uncorrelated subquery are joined to a domain that has one row if any outer row reaches the subquery.
 
 Before a key such as `v::int = outer_v` is computed, a semi join applies the keys that precede it, which reads the outer input once more.
 
-**Still open.** A possible join key that follows no other, and an uncorrelated subquery with a volatile or set-returning function are computed for all rows. The domain is not used against numeric overflow, in streams, or above an outer plan of 200 nodes, where the copies could exceed the plan's size limit.
+**Later.** A numeric overflow, as in `(SELECT max(w * 2) FROM weights WHERE k = o)`, and a condition of `EXISTS` or `IN` still failed for the rows of other keys. Both now get the domain, if only equalities correlate the subquery. With an inequality, the domain made a `NOT EXISTS` over a million rows quadratic. The cost: such a subquery reads its outer input twice, and the guarded condition no longer reaches the scan.
+Testing the condition as a join's residual instead would need no domain, but is quadratic in the rows that share a key.
 
-**Test.** `subquery_guards.slt`. `SqlFileTest` has three further forms.
-Its `subqueryDoesNotOverflowOnTheRowOfAnotherKey` is an expected failure.
+**Still open.** A possible join key that follows no other, and an uncorrelated subquery with a volatile or set-returning function are computed for all rows. The domain is not used against the overflow of a join key, sum or date, in streams, or above an outer plan of 200 nodes, where the copies could exceed the plan's size limit.
+
+**Test.** `subquery_guards.slt`. `SqlFileTest` has further forms.
+Its `skipsUnreachedSubqueryWithSetReturningFunction` is an expected failure.

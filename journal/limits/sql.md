@@ -28,7 +28,6 @@ to digits that version 15 has. `extensions.slt` checks every digit of the same e
 - A literal such as `1e100` is `DOUBLE PRECISION`, because `NUMERIC` has 38 integer digits. Its result is described as that type. A refusal would also reject `x < 1e100`.
 - `unnest` of an array of rows gives one column, whose fields are read as `column.field`. No value is lost, and programs that follow the manual depend on that shape.
 - The last digit of `cbrt` or `exp` depends on the math library. PostgreSQL returned 3.0000000000000004 for `cbrt(27)`, and Crossdock 3.
-- `WITH ... AS MATERIALIZED` does not stop the pushdown of a condition. That can give an error which PostgreSQL avoids, but no other rows.
 
 ## One of the results of a failure-free run
 

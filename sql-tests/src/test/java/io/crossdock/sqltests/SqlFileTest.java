@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the .slt files on a cluster, and checks that PostgreSQL gives the results that they expect.
@@ -101,18 +102,6 @@ class SqlFileTest {
   }
 
   @Test
-  @ExpectedFailure("MSK")
-  void printsTheZoneAbbreviationOfAPastTime() throws SQLException {
-    try (Connection connection = CLUSTER.openConnection()) {
-      Outcome.requireSuccess(connection, "SET TimeZone = 'Europe/Moscow'");
-      assertThat(
-              Outcome.executeSql(connection, "SELECT to_char(timestamptz '2005-07-01', 'TZ')")
-                  .getLines(false))
-          .containsExactly("MSD");
-    }
-  }
-
-  @Test
   void padsUnionOfDifferentCharLengths() throws SQLException {
     assertReturnsOne(
         "SELECT CASE WHEN min(octet_length(c)) = 4 THEN '1' ELSE 'unpadded' END"
@@ -148,10 +137,29 @@ class SqlFileTest {
   }
 
   @Test
-  @ExpectedFailure("integer out of range")
   void subqueryDoesNotOverflowOnTheRowOfAnotherKey() throws SQLException {
     assertReturnsOne(
         "SELECT (SELECT max(k + 2147483646) - 2147483646 FROM attributes WHERE k = o) FROM generate_series(1, 1) o");
+  }
+
+  /** PostgreSQL can plan these as joins, and then fails. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXISTS (SELECT FROM attributes WHERE k = o AND v::int > 0)",
+        "NOT EXISTS (SELECT FROM attributes WHERE k = o AND k + 2147483646 < 0)",
+        "(o < 0 OR EXISTS (SELECT FROM attributes WHERE k = o AND v::int > 0))",
+        "EXISTS (SELECT FROM attributes WHERE k = o AND v::int = o * 10)"
+      })
+  void correlationGuardsLaterConditionOfExists(String condition) throws SQLException {
+    assertReturnsOne("SELECT o FROM generate_series(1, 1) o WHERE " + condition);
+  }
+
+  @Test
+  @ExpectedFailure("invalid input syntax")
+  void skipsUnreachedSubqueryWithSetReturningFunction() throws SQLException {
+    assertReturnsOne(
+        "SELECT min(CASE WHEN k < 0 THEN (SELECT max(x::int) FROM attributes, unnest(ARRAY[v]) x) ELSE 1 END) FROM attributes");
   }
 
   private static void assertReturnsOne(String query) throws SQLException {

@@ -69,16 +69,18 @@ public final class Decorrelator {
       List<Expression> conjuncts,
       @Nullable Column markColumn,
       @Nullable Expression guard) {
+    Set<Column> outerColumns = OuterColumns.findOuterColumns(right);
+    // With an inequality, the join with a domain can be quadratic where a semi join is not.
+    boolean isKeyed = JoinKeyGuards.isCorrelatedByKeys(right, outerColumns);
     // A stream cannot read its events a second time for a domain.
     boolean preventsErrors =
         !isStreaming
-            && PartialFunctions.occurInPlan(right)
+            && PartialFunctions.occurInPlan(right, isKeyed)
             && left.findNodes(PlanNode.class).size() <= MAX_COPIED_NODE_COUNT;
     boolean isScalar =
         (type == JoinType.INNER || type == JoinType.LEFT)
             && conjuncts.isEmpty()
             && LogicalNodes.hasOneRow(right);
-    Set<Column> outerColumns = OuterColumns.findOuterColumns(right);
     // A filter below an Unnest would hide the order of its elements.
     if (outerColumns.isEmpty()
         && preventsErrors
@@ -113,11 +115,10 @@ public final class Decorrelator {
           SqlState.INVALID_COLUMN_REFERENCE,
           "the join type must be INNER or LEFT for a LATERAL reference");
     }
-    // PostgreSQL also plans EXISTS and IN as joins, in which the correlation guards nothing.
     boolean isGuardedByCorrelation =
-        preventsErrors && (type == JoinType.INNER || type == JoinType.LEFT);
+        preventsErrors && (isKeyed || type == JoinType.INNER || type == JoinType.LEFT);
     if (isGuardedByCorrelation) {
-      right = PartialFunctions.deferAfterCorrelation(right, outerColumns);
+      right = PartialFunctions.deferAfterCorrelation(right, outerColumns, isKeyed);
     }
     boolean hasGuardedKey =
         isGuardedByCorrelation && JoinKeyGuards.hasGuardedKey(right, outerColumns);
@@ -129,7 +130,8 @@ public final class Decorrelator {
     boolean canLift =
         !needsDomain
             && !isVolatile
-            && !(preventsErrors && PartialFunctions.occurAboveCorrelation(right, outerColumns));
+            && !(preventsErrors
+                && PartialFunctions.occurAboveCorrelation(right, outerColumns, isKeyed));
 
     if (!needsDomain) {
       PlanNode result =

@@ -1,5 +1,6 @@
 package io.crossdock.sql.decorrelation;
 
+import com.google.common.collect.Sets;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -32,6 +33,20 @@ final class JoinKeyGuards {
   static boolean hasGuardedKey(PlanNode plan, Set<Column> outerColumns) {
     return plan.findNodes(PlanNode.Filter.class).stream()
         .anyMatch(filter -> findGuardedKeyIndex(filter, outerColumns) > 0);
+  }
+
+  /** Returns true if each condition between outer and inner columns is an equality of the two. */
+  static boolean isCorrelatedByKeys(PlanNode plan, Set<Column> outerColumns) {
+    return plan.findNodes(PlanNode.class).stream()
+        .filter(node -> node instanceof PlanNode.Filter || node instanceof PlanNode.Join)
+        .flatMap(node -> OuterColumns.getExpressions(node).stream())
+        .flatMap(condition -> Expressions.splitConjuncts(condition).stream())
+        .filter(conjunct -> OuterColumns.readsAny(conjunct, outerColumns))
+        .allMatch(conjunct -> {
+          Set<Column> innerColumns =
+              Sets.difference(Expressions.findColumns(conjunct), outerColumns);
+          return innerColumns.isEmpty() || isCorrelationKey(conjunct, innerColumns, outerColumns);
+        });
   }
 
   PlanNode addGuards(PlanNode plan) {

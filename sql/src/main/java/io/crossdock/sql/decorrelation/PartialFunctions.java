@@ -11,7 +11,7 @@ import java.util.Set;
 
 /**
  * Finds the expressions that are undefined for ordinary values, such as a division or a cast of
- * text. Numeric overflow does not count, because almost every subquery would then need a domain.
+ * text. A numeric overflow counts where a parameter {@code includesOverflow} is true.
  */
 public final class PartialFunctions {
   private static final Set<String> ARITHMETIC_OPERATORS = Set.of("+", "-", "*");
@@ -19,22 +19,33 @@ public final class PartialFunctions {
   private PartialFunctions() {}
 
   static boolean occurInPlan(PlanNode plan) {
-    return occurInNode(plan) || plan.getInputs().stream().anyMatch(PartialFunctions::occurInPlan);
+    return occurInPlan(plan, false);
   }
 
-  private static boolean occurInNode(PlanNode node) {
+  static boolean occurInPlan(PlanNode plan, boolean includesOverflow) {
+    return occurInNode(plan, includesOverflow)
+        || plan.getInputs().stream().anyMatch(input -> occurInPlan(input, includesOverflow));
+  }
+
+  private static boolean occurInNode(PlanNode node, boolean includesOverflow) {
     return OuterColumns.getExpressions(node).stream()
-        .anyMatch(expression -> Expressions.containsMatch(expression, PartialFunctions::isPartial));
+        .anyMatch(expression -> occurInExpression(expression, includesOverflow));
+  }
+
+  private static boolean occurInExpression(Expression expression, boolean includesOverflow) {
+    return Expressions.containsMatch(
+        expression, term -> isPartial(term) || (includesOverflow && canOverflow(term)));
   }
 
   /** Returns true if one is computed for rows that {@code outerColumns} have selected. */
-  static boolean occurAboveCorrelation(PlanNode plan, Set<Column> outerColumns) {
+  static boolean occurAboveCorrelation(
+      PlanNode plan, Set<Column> outerColumns, boolean includesOverflow) {
     return plan.findNodes(PlanNode.class).stream()
         .anyMatch(node ->
             (node instanceof PlanNode.Project
                     || node instanceof PlanNode.Unnest
                     || node instanceof PlanNode.Filter(PlanNode.Barrier _, _))
-                && occurInNode(node)
+                && occurInNode(node, includesOverflow)
                 && OuterColumns.readsAny(node, outerColumns));
   }
 
@@ -43,9 +54,14 @@ public final class PartialFunctions {
    * join key that can fail stays, and so do the conjuncts before it, which can be its guards.
    */
   public static List<Expression> removeDeferrable(List<Expression> conjuncts) {
+    return removeDeferrable(conjuncts, false);
+  }
+
+  private static List<Expression> removeDeferrable(
+      List<Expression> conjuncts, boolean includesOverflow) {
     int firstIndex = conjuncts.size();
     for (int i = conjuncts.size() - 1; i >= 0 && !isFallibleJoinKey(conjuncts.get(i)); i--) {
-      if (Expressions.containsMatch(conjuncts.get(i), PartialFunctions::isPartial)) {
+      if (occurInExpression(conjuncts.get(i), includesOverflow)) {
         firstIndex = i;
       }
     }
@@ -63,11 +79,13 @@ public final class PartialFunctions {
   }
 
   /** Makes each conjunct that reads {@code outerColumns} guard the partial functions after it. */
-  static PlanNode deferAfterCorrelation(PlanNode plan, Set<Column> outerColumns) {
+  static PlanNode deferAfterCorrelation(
+      PlanNode plan, Set<Column> outerColumns, boolean includesOverflow) {
     if (!OuterColumns.readsAny(plan, outerColumns)) {
       return plan;
     }
-    PlanNode node = plan.mapInputs(input -> deferAfterCorrelation(input, outerColumns));
+    PlanNode node =
+        plan.mapInputs(input -> deferAfterCorrelation(input, outerColumns, includesOverflow));
     if (!(node instanceof PlanNode.Filter filter)) {
       return node;
     }
@@ -79,7 +97,8 @@ public final class PartialFunctions {
                 .count();
     List<Expression> deferred =
         removeDeferrable(
-            conjuncts.subList(Math.min(leadingCount + 1, conjuncts.size()), conjuncts.size()));
+            conjuncts.subList(Math.min(leadingCount + 1, conjuncts.size()), conjuncts.size()),
+            includesOverflow);
     return addDeferredFilter(LogicalNodes.addFilter(filter.input(), conjuncts), deferred);
   }
 
@@ -89,7 +108,7 @@ public final class PartialFunctions {
       return isBelowPartial ? new PlanNode.Barrier(new PlanNode.Filter(node, condition)) : node;
     }
     return node.mapInputs(
-        input -> guardLeaves(input, condition, isBelowPartial || occurInNode(node)));
+        input -> guardLeaves(input, condition, isBelowPartial || occurInNode(node, true)));
   }
 
   private static boolean isFallibleJoinKey(Expression conjunct) {
@@ -116,8 +135,18 @@ public final class PartialFunctions {
           case Expression.Cast cast -> !cast.type().isNumber() || !cast.operand().type().isNumber();
           default -> false;
         };
-    return isCandidate
-        && !Expressions.findColumns(expression).isEmpty()
+    return isCandidate && canFailItself(expression);
+  }
+
+  /** The range of dates and times is too wide for an overflow of ordinary values. */
+  private static boolean canOverflow(Expression expression) {
+    return (expression instanceof Expression.Call || expression instanceof Expression.Cast)
+        && expression.type().isNumber()
+        && canFailItself(expression);
+  }
+
+  private static boolean canFailItself(Expression expression) {
+    return !Expressions.findColumns(expression).isEmpty()
         && FunctionRegistry.canFail(
             expression.mapChildren(operand ->
                 operand instanceof Expression.Literal
