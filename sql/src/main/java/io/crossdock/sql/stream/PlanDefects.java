@@ -52,7 +52,12 @@ public final class PlanDefects {
         }
       }
     }
-    return replanner.get().flatMap(current -> findDifference(stored, current));
+    Optional<StreamPlan> current = replanner.get();
+    return current
+        .flatMap(plan -> findDifference(stored, plan))
+        .or(() ->
+            new PlanConversions(stored)
+                .findDifference(current.map(PlanConversions::new).orElse(null)));
   }
 
   private static boolean ignoresItsCalls(AggregationPlan plan) {

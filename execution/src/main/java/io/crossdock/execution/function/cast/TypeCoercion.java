@@ -69,6 +69,26 @@ public final class TypeCoercion {
         || matchFields(from, to, TypeCoercion::canCast);
   }
 
+  /**
+   * Returns a field, at any depth, that {@code to} has at another position than {@code from}. A
+   * cast is by position, so it gives the value of that field another name.
+   */
+  public static @Nullable String findMovedField(DataType from, DataType to) {
+    for (int i = 0; i < Math.min(from.fields().size(), to.fields().size()); i++) {
+      DataType.Field field = from.fields().get(i);
+      String movedName =
+          !field.name().equalsIgnoreCase(to.fields().get(i).name())
+                  && to.fields().stream()
+                      .anyMatch(other -> other.name().equalsIgnoreCase(field.name()))
+              ? field.name()
+              : findMovedField(field.type(), to.fields().get(i).type());
+      if (movedName != null) {
+        return movedName;
+      }
+    }
+    return null;
+  }
+
   /** Returns the type of a {@code CASE} or {@code UNION} of the two types, if there is one. */
   public static @Nullable DataType findCommonType(DataType left, DataType right) {
     if (isTextOrUntyped(left) && isTextOrUntyped(right)) {
@@ -209,7 +229,7 @@ public final class TypeCoercion {
     return ValueText.format(type, ValueText.parse(type, text, ZoneOffset.UTC), ZoneOffset.UTC);
   }
 
-  private static DataType removePrecisions(DataType type) {
+  public static DataType removePrecisions(DataType type) {
     if (!type.isNested()) {
       return type.kind() == TypeKind.NUMERIC ? DataType.NUMERIC : type;
     }

@@ -1,0 +1,11 @@
+# An upgrade kept views with wrong `IN` lists and rounded numbers running
+
+**Who found it.** The review of the fixes for type inference.
+
+**How it showed.** A view of 5caccb41 with `code IN ('HAM  '::text, ...)` on a `CHAR`, `nullif(rate, '0.004')` or a reordered row went on differing from its query. Only the changelog said so.
+
+**Cause.** The check of stored plans compared stages, but no expression.
+
+**Fix.** `PlanConversions` compares the stored and the current plan by their string lists, the numbers that each function reads, the scales of array constructors, and the casts that exchange row fields. A number counts only if the other plan has its rounded value in the same function, so another optimizer or a sink's conversion stops no correct output. The output fails with the step that rebuilds it, because its rows are already wrong.
+
+**Test.** `StoredConversionsTest`.
