@@ -11,7 +11,6 @@ operand's length. Equal expressions shared one instance of their computed column
 
 **Fix.** These conversions change the text variant, and each use of a computed column is an instance of its own.
 
-**Still open.** Of 8,110 random expressions, two had excess padding. Both compared a `CHAR` in `nullif` with `nullif(literal, varchar_column)`, which
-is `varchar` here and `text` in PostgreSQL.
+**Later.** `nullif(literal, varchar_column)` was `varchar` instead of `text`, so a `CHAR` that was compared with it kept its padding. It is now `text` (`inferred_types.slt`).
 
 **Test.** `type_modifiers.slt`. It also has the cases of column lengths again, which 0a47bd0 had overwritten.

@@ -18,7 +18,7 @@ that; the others read the first key in the select list. A `SeparateKey` now has 
 `oid` is an alias of `bigint`, so `ROLLUP (b, b::oid)` had one key. PostgreSQL has two unless `b` is an `oid`, which its type here does not show. The query is now 0A000.
 
 A cast to `name` does not truncate, as in a PostgreSQL built with a larger `NAMEDATALEN`. Identifiers can exceed 63 bytes here, so truncation would make
-`relname = $1::name` miss an existing table, and a refusal would fail that lookup. `max_identifier_length` still reports 63.
+`relname = $1::name` miss an existing table, and a refusal would fail that lookup. `max_identifier_length` reported 63, and is now the limit of SQL text (`names.slt`).
 PostgreSQL's result needs truncated identifiers too. That is possible only with an upgrade that renames stored objects with longer names, two of which can share
 their first 63 bytes. It was not built, so the [difference](../../docs/sql.md#differences-from-postgresql) stays.
 

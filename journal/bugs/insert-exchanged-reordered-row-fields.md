@@ -9,3 +9,5 @@
 **Fix.** An assignment is 42804 if the target has a field of the value at another position, at any depth. An explicit cast and `ROW(...)` stay positional.
 
 **Test.** `FileLoadTest.reorderedRowFieldsAreNotAssignedByPosition`.
+
+**Later.** `VALUES`, set operations, `CASE`, `coalesce`, arrays, `lag` and recursion gave the row the other names before that check. `Coercions.convertResult` now checks each conversion to a common result type. Comparisons stay positional (`extensions.slt`).

@@ -9,3 +9,5 @@
 **Fix.** Parameters have their own OIDs, and each argument is cast to its parameter type first.
 
 **Test.** `inferred_types.slt`.
+
+**Later.** That cast was explicit, so `EXECUTE p(true)` was accepted for an `integer`. An argument is now assigned, and such a call is 42804 (`inferred_types.slt`).

@@ -9,3 +9,5 @@
 **Fix.** `TypeCoercion.inferOperandType` gives the literal a type that holds its numbers. Common types, polymorphic signatures and the default of `lag` use it. A nested type stays as it was if the literal has its scale, so most result types are unchanged.
 
 **Test.** `inferred_types.slt`.
+
+**Later.** The first argument of `lag` and `lead`, and a literal in the recursive term of a `WITH` query, were still rounded. Both now use the same inference.

@@ -156,7 +156,7 @@ final class ClientStatement {
     return result;
   }
 
-  /** Casts each argument to its parameter's type, and decodes its text as Bind does. */
+  /** Assigns each argument to its parameter's type, and decodes its text as Bind does. */
   private List<Literal> evaluateArguments(Statement.Execute execute, List<DataType> types) {
     if (execute.arguments().size() != types.size()) {
       throw new QueryException(
@@ -198,7 +198,9 @@ final class ClientStatement {
     if (type.containsType(part -> part.kind() == TypeKind.ROW || part.kind() == TypeKind.MAP)) {
       return "(%s)::text".formatted(argument);
     }
-    String value = "(%s)::%s".formatted(argument, TypeName.formatParameterType(type));
+    String value =
+        "crossdock_assign_parameter(%s, NULL::%s)"
+            .formatted(argument, TypeName.formatParameterType(type));
     return type.kind() == TypeKind.TEXT ? value : value + "::text";
   }
 

@@ -88,7 +88,8 @@ public record SessionSettings(Map<String, String> values) {
           new Definition("in_hot_standby", "off", true, null),
           new Definition("integer_datetimes", "on", true, null),
           new Definition("IntervalStyle", "postgres", true, allowAny("postgres")),
-          new Definition("max_identifier_length", "63", false, null),
+          // No identifier is truncated, so only the length of SQL text limits it.
+          new Definition("max_identifier_length", "16777216", false, null),
           new Definition("operator_memory_kb", "0", false, allowAny("0|[1-9][0-9]{0,8}")),
           new Definition("search_path", "\"$user\", public", false, value -> value),
           new Definition("server_encoding", "UTF8", true, null),

@@ -83,6 +83,35 @@ class FunctionDifferentialTest {
     assertThat(String.join("\n", differences)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Europe/Moscow",
+    "Europe/Berlin",
+    "Europe/Dublin",
+    "Europe/Istanbul",
+    "America/New_York",
+    "America/Cancun",
+    "Asia/Kolkata",
+    "Asia/Kathmandu",
+    "Australia/Sydney",
+    "Pacific/Guam",
+    "Etc/GMT+3",
+    "UTC",
+    "gmt",
+    "EST",
+    "UTC+3",
+    "<+02>-02"
+  })
+  void printsTheZoneAbbreviationOfEachTime(String timeZone) throws SQLException {
+    pair.executeSql("SET TIME ZONE '" + timeZone + "'");
+    assertThat(
+            compareExpression(
+                "SELECT to_char(timestamptz '1880-01-15 00:00+00' + i * interval '3000 hours', 'TZ tz OF') FROM generate_series(0, 600) i ORDER BY i",
+                false))
+        .isNull();
+    pair.executeSql("SET TIME ZONE 'UTC'");
+  }
+
   /**
    * The first line of the file creates the tables. After a statement, {@code ==>} precedes
    * Crossdock's outcome if that is not PostgreSQL's SQLSTATE.

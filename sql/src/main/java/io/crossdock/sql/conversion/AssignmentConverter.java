@@ -80,7 +80,6 @@ final class AssignmentConverter {
   private Expression convertValue(Expression value, TableColumn column) {
     Coercions coercions = context.coercions;
     Expression converted = coercions.convertForAssignment(value, createField(column));
-    checkFieldOrder(value.type(), column.type(), column.name());
     TypeModifier modifier = column.modifier();
     if (modifier != null && modifier.isPaddedLength()) {
       return converted;
@@ -98,22 +97,6 @@ final class AssignmentConverter {
                 coercions.convertType(value, DataType.NUMERIC),
                 Expression.Literal.ofLong(DataType.BIGINT, modifier.value()))),
         column.type());
-  }
-
-  /** Fields are assigned by position, which would exchange those of a reordered row. */
-  private static void checkFieldOrder(DataType source, DataType target, String columnName) {
-    for (int i = 0; i < Math.min(source.fields().size(), target.fields().size()); i++) {
-      DataType.Field field = source.fields().get(i);
-      if (!field.name().equalsIgnoreCase(target.fields().get(i).name())
-          && target.fields().stream()
-              .anyMatch(other -> other.name().equalsIgnoreCase(field.name()))) {
-        throw new QueryException(
-            SqlState.DATATYPE_MISMATCH,
-            "column \"%s\" has the field \"%s\" at another position than the expression; fields are assigned by position, so list them with ROW(...)"
-                .formatted(columnName, field.name()));
-      }
-      checkFieldOrder(field.type(), target.fields().get(i).type(), columnName);
-    }
   }
 
   private List<TableColumn> resolveTargets(List<String> columnNames, int valueCount) {

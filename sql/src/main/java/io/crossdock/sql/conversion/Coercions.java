@@ -6,6 +6,7 @@ import io.crossdock.execution.function.ResolvedFunction;
 import io.crossdock.execution.function.array.ArrayDimensions;
 import io.crossdock.execution.function.cast.Casts;
 import io.crossdock.execution.function.cast.TypeCoercion;
+import io.crossdock.execution.function.kernel.CallSite;
 import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
@@ -25,7 +26,6 @@ import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +62,9 @@ final class Coercions {
           "jsonb_build_array",
           "json_build_object",
           "jsonb_build_object");
+
+  /** PostgreSQL's limit. */
+  private static final int MAX_LITERAL_DIMENSIONS = 6;
 
   /** PostgreSQL rounds a tie away from 2000-01-01. */
   private static final long ROUNDING_ORIGIN_DAYS = 10_957;
@@ -198,18 +201,41 @@ final class Coercions {
           "%s is of type %s but expression is of type %s"
               .formatted(target.name(), target.type(), expression.type()));
     }
+    checkFieldOrder(expression.type(), target.type(), target.name());
     return convertType(expression, target.type());
+  }
+
+  /** Converts an argument of EXECUTE. A NUMERIC parameter has no precision. */
+  Expression assignParameter(Expression argument, DataType type) {
+    DataType parameterType = TypeCoercion.removePrecisions(type);
+    return convertForAssignment(argument, new DataType.Field("the parameter", parameterType));
+  }
+
+  /** Converts one of several expressions that share a result, such as the branches of a CASE. */
+  Expression convertResult(Expression expression, DataType commonType) {
+    checkFieldOrder(expression.type(), commonType, "the common row type");
+    return convertType(expression, commonType);
+  }
+
+  private static void checkFieldOrder(DataType source, DataType target, String targetName) {
+    String fieldName = TypeCoercion.findMovedField(source, target);
+    if (fieldName != null) {
+      throw new QueryException(
+          SqlState.DATATYPE_MISMATCH,
+          "%s has the field \"%s\" at another position than the expression; fields are assigned by position, so list them with ROW(...)"
+              .formatted(targetName, fieldName));
+    }
   }
 
   List<Expression> convertToCommonType(List<Expression> expressions) {
     DataType type = TypeCoercion.deriveCommonType(expressions);
-    return expressions.stream().map(expression -> convertType(expression, type)).toList();
+    return expressions.stream().map(expression -> convertResult(expression, type)).toList();
   }
 
   /** See {@link TypeCoercion#deriveScalePreservingType}. */
   List<Expression> convertPreservingScales(List<Expression> expressions, boolean includesLiterals) {
     DataType type = TypeCoercion.deriveScalePreservingType(expressions, includesLiterals);
-    return convertTypes(expressions, Collections.nCopies(expressions.size(), type));
+    return expressions.stream().map(expression -> convertResult(expression, type)).toList();
   }
 
   Expression createComparison(
@@ -246,9 +272,19 @@ final class Coercions {
     if (CharPadding.hasCharComponent(function.resultType())) {
       function = FunctionRegistry.resolveFunction(name, CharPadding.padValues(arguments));
     }
-    arguments = convertTypes(arguments, function.argumentTypes());
+    arguments = convertArguments(arguments, function);
     return modifiers.recordCall(
         name, arguments, new Expression.Call(name, arguments, function.resultType()));
+  }
+
+  /** A function without a nested result only compares its rows, which is by position. */
+  List<Expression> convertArguments(List<Expression> arguments, ResolvedFunction function) {
+    List<DataType> types = function.argumentTypes();
+    return function.resultType().isNested()
+        ? IntStream.range(0, types.size())
+            .mapToObj(i -> convertResult(arguments.get(i), types.get(i)))
+            .toList()
+        : convertTypes(arguments, types);
   }
 
   List<Expression> convertTypes(List<Expression> expressions, List<DataType> types) {
@@ -267,7 +303,7 @@ final class Coercions {
   }
 
   private Expression applyCast(Expression operand, TypeName typeName) {
-    DataType type = typeName.type();
+    DataType type = addLiteralDimensions(operand, typeName.type());
     if (type.kind() == TypeKind.TEXT) {
       if (typeName.name().equals(TypeName.SINGLE_BYTE_CHAR) && operand.type().isNumber()) {
         throw QueryException.createUnsupported("a cast of a number to type \"char\"");
@@ -290,6 +326,24 @@ final class Coercions {
       throw QueryException.createUnsupported("intervals with a precision below 6");
     }
     return roundFraction(value, typeName.modifier());
+  }
+
+  /** The name of an array type does not limit the dimensions of a literal. */
+  private static DataType addLiteralDimensions(Expression operand, DataType type) {
+    String text = isUntyped(operand) ? CallSite.findConstantText(operand) : null;
+    if (text == null || type.kind() != TypeKind.ARRAY || type.getElementType().isNested()) {
+      return type;
+    }
+    long dimensionCount =
+        text.chars()
+            .filter(character -> !Character.isWhitespace(character))
+            .takeWhile(character -> character == '{')
+            .limit(MAX_LITERAL_DIMENSIONS)
+            .count();
+    for (int i = 1; i < dimensionCount; i++) {
+      type = DataType.ofArray(type);
+    }
+    return type;
   }
 
   private Expression castToText(Expression operand, TypeName typeName) {

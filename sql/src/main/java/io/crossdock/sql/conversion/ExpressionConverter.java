@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
@@ -345,7 +346,8 @@ final class ExpressionConverter {
       value = value.type().isChar() ? value : coercions.convertType(value, DataType.BPCHAR);
       return coercions.createCall(
           "nullif", List.of(value, coercions.convertToVariant(other, value.type())));
-    } else if (value.type().textVariant() != null) {
+    } else if (value.type().textVariant() != null
+        || (Coercions.isUntyped(value) && other.type().textVariant() != null)) {
       value = coercions.convertToVariant(value, DataType.TEXT);
     }
     Expression call =
@@ -377,22 +379,28 @@ final class ExpressionConverter {
         coercions.convertType(operand, type));
   }
 
-  /** As in PostgreSQL, an inner join of CHAR(n) and BPCHAR has the padding of the BPCHAR. */
-  private Expression chooseMergedChar(Construct.MergedColumn merged, Expression value) {
+  /**
+   * As in PostgreSQL, an inner join prefers the operand that needs no conversion: a BPCHAR to a
+   * CHAR(n), and a NUMERIC without a declared precision to another exact number.
+   */
+  private Expression chooseMergedOperand(
+      Construct.MergedColumn merged, Expression value, Predicate<DataType> isCommonType) {
     TypeModifier modifier = coercions.modifiers.findModifier(value);
-    if (modifier == null) {
+    if (modifier == null && !value.type().isInteger()) {
       return value;
     }
     return merged.equalSources().stream()
         .<Expression>map(context::getOuterColumn)
-        .filter(source -> !modifier.equals(coercions.modifiers.findModifier(source)))
+        .filter(source ->
+            !source.type().isInteger()
+                && (modifier == null || !modifier.equals(coercions.modifiers.findModifier(source))))
         .findFirst()
         .filter(source ->
-            source.type().isBlankPadded() && coercions.modifiers.findModifier(source) == null)
+            isCommonType.test(source.type()) && coercions.modifiers.findModifier(source) == null)
         .orElse(value);
   }
 
-  /** A NUMERIC result keeps the scale of {@code value}. */
+  /** A NUMERIC result keeps the scale of the chosen operand. */
   private Expression convertMergedColumn(Construct.MergedColumn merged, Expression value) {
     DataType type =
         TypeCoercion.getCommonType(
@@ -400,7 +408,10 @@ final class ExpressionConverter {
                 .map(source -> context.getOuterColumn(source).type())
                 .toList());
     if (type.isBlankPadded() || value.type().isBlankPadded()) {
-      return coercions.convertToVariant(chooseMergedChar(merged, value), type);
+      return coercions.convertToVariant(
+          chooseMergedOperand(merged, value, DataType::isBlankPadded), type);
+    } else if (type.kind() == TypeKind.NUMERIC) {
+      value = chooseMergedOperand(merged, value, source -> source.kind() == TypeKind.NUMERIC);
     }
     return type.kind() == value.type().kind()
         ? value

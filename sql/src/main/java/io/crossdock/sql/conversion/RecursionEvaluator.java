@@ -70,7 +70,7 @@ final class RecursionEvaluator {
         termContext,
         term.node(),
         IntStream.range(0, types.size())
-            .mapToObj(i -> context.coercions.convertType(term.getUntypedField(i), types.get(i)))
+            .mapToObj(i -> context.coercions.convertResult(term.getUntypedField(i), types.get(i)))
             .toList(),
         FEATURE,
         row -> {
@@ -111,7 +111,8 @@ final class RecursionEvaluator {
   }
 
   private static DataType matchType(int index, DataType type, Expression value) {
-    DataType common = TypeCoercion.getCommonType(List.of(type, value.type()));
+    DataType common =
+        TypeCoercion.getCommonType(List.of(type, TypeCoercion.inferOperandType(value, type)));
     if (!TypeCoercion.canCastImplicitly(common, type)) {
       throw new QueryException(
           SqlState.DATATYPE_MISMATCH,

@@ -55,6 +55,9 @@ final class SessionFunctions {
       case "pg_cancel_backend/1", "pg_terminate_backend/1" ->
           throw QueryException.createUnsupported(
               name + " other than as a select item of a plain SELECT, before any *");
+      // The second argument gives the type of a prepared statement's parameter.
+      case "crossdock_assign_parameter/2" ->
+          context.coercions.assignParameter(arguments.getFirst(), arguments.getLast().type());
       case "pg_typeof/1" -> Literal.ofText(TypeName.formatType(arguments.getFirst().type()));
       case "session_user/0" -> {
         if (!context.resolver.findSetting("role").orElse("none").equals("none")) {

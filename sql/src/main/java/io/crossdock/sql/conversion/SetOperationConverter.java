@@ -74,7 +74,7 @@ final class SetOperationConverter {
             .mapToObj(i ->
                 new Assignment(
                     context.copyColumn(fields.get(i)),
-                    context.coercions.convertType(plan.getUntypedField(i), fields.get(i).type())))
+                    context.coercions.convertResult(plan.getUntypedField(i), fields.get(i).type())))
             .toList());
   }
 

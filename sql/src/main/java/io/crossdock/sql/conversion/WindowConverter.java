@@ -58,7 +58,7 @@ final class WindowConverter {
       signature = resolveFunction(function.name(), CharPadding.padValues(arguments));
     }
     arguments =
-        context.coercions.convertTypes(arguments, signature.argumentTypes()).stream()
+        context.coercions.convertArguments(arguments, signature).stream()
             .map(argument -> builder.computeArgument(argument, filter))
             .toList();
     Column filterColumn = filter == null ? null : builder.computeColumn(filter);
@@ -141,11 +141,13 @@ final class WindowConverter {
       AggregateSignature signature = AggregateRegistry.resolve(name, types);
       return new ResolvedFunction(signature.parameterTypes(), signature.resultType());
     }
-    if (types.size() == 3 && TypeCoercion.containsNumeric(types.getFirst())) {
-      // The default value of lag or lead.
+    if (types.size() == 3
+        && (TypeCoercion.containsNumeric(types.getFirst())
+            || TypeCoercion.containsNumeric(types.getLast()))) {
+      // The value and the default of lag or lead.
       types =
           List.of(
-              types.get(0),
+              TypeCoercion.inferOperandType(arguments.getFirst(), types.getLast()),
               types.get(1),
               TypeCoercion.inferOperandType(arguments.getLast(), types.getFirst()));
     }

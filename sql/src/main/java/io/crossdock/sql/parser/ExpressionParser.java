@@ -13,6 +13,8 @@ import io.crossdock.sql.syntax.Construct.ConstantKind;
 import io.crossdock.sql.syntax.Construct.Form;
 import io.crossdock.sql.syntax.ConstructCall;
 import io.crossdock.sql.syntax.SyntaxNodes;
+import io.crossdock.sql.syntax.TypeName;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
@@ -346,7 +348,7 @@ final class ExpressionParser {
   private SqlNode parsePrimary() throws ParseException {
     return switch (cursor.peekToken().category) {
       case NUMBER -> createConstant(ConstantKind.NUMBER, cursor.readToken().image);
-      case STRING -> createConstant(ConstantKind.STRING, cursor.readToken().image);
+      case STRING -> parseStringConstant();
       case PARAMETER -> parseParameter();
       case WORD, QUOTED_IDENTIFIER ->
           typeParser.isAtTypedLiteral() ? typeParser.parseTypedLiteral() : parseColumnOrCall();
@@ -372,6 +374,16 @@ final class ExpressionParser {
     }
     parameterCount = Math.max(parameterCount, number);
     return parameterFactory.apply(number);
+  }
+
+  /** A string with the prefix N is a BPCHAR. */
+  private SqlNode parseStringConstant() {
+    SqlToken token = cursor.readToken();
+    SqlNode constant = createConstant(ConstantKind.STRING, token.image);
+    return cursor.sourceText.regionMatches(true, token.startOffset, "n", 0, 1)
+        ? SyntaxNodes.createCast(
+            constant, new TypeName("bpchar", DataType.BPCHAR, TypeName.NO_MODIFIER))
+        : constant;
   }
 
   private SqlNode parseColumnOrCall() throws ParseException {

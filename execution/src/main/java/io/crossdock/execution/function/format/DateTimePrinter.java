@@ -16,26 +16,15 @@ import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.Month;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** {@code to_char} of a timestamp or an interval. */
 final class DateTimePrinter {
   private static final List<String> ROMAN_MONTHS =
       List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
-
-  /** The IANA database names every other zone by its offset; the JDK has more abbreviations. */
-  private static final Set<String> ZONE_ABBREVIATIONS =
-      Set.of(
-          ("ACDT ACST ADT AEDT AEST AKDT AKST AST AWDT AWST BST CAT CDT CEST CET CST ChST EAT EDT EEST"
-                  + " EET EST GMT HDT HKST HKT HST IDT IST JST KST MDT MSD MSK MST NDT NST NZDT NZST PDT PKST PKT"
-                  + " PST SAST SST UTC WAT WEST WET WIB WIT WITA")
-              .split(" "));
 
   private final TextBuffer output;
   private final boolean isInterval;
@@ -45,6 +34,7 @@ final class DateTimePrinter {
   private final int day;
   private final long micros;
   private final @Nullable ZonedDateTime zonedTime;
+  private final String zoneName;
 
   DateTimePrinter(Interval interval, TextBuffer output) {
     this.output = output;
@@ -55,10 +45,15 @@ final class DateTimePrinter {
     day = interval.days();
     micros = interval.micros();
     zonedTime = null;
+    zoneName = "";
   }
 
-  /** {@code zone} is null for a timestamp without a time zone. */
-  DateTimePrinter(long timestamp, @Nullable ZoneId zone, TextBuffer output) {
+  /**
+   * @param zone null for a timestamp without a time zone
+   * @param zoneName the session's name of {@code zone}, which a fixed offset does not keep
+   */
+  DateTimePrinter(long timestamp, @Nullable ZoneId zone, String zoneName, TextBuffer output) {
+    this.zoneName = zoneName;
     this.output = output;
     long local = zone == null ? timestamp : TimeZones.toLocal(zone, timestamp);
     isInterval = false;
@@ -96,17 +91,20 @@ final class DateTimePrinter {
       case "MI" -> appendNumber(item, micros / MICROS_PER_MINUTE % 60, 2);
       case "SS" -> appendNumber(item, micros / MICROS_PER_SECOND % 60, 2);
       case "SSSS", "SSSSS" -> appendNumber(item, micros / MICROS_PER_SECOND, 1);
-      case "MS" -> appendFraction(3);
-      case "US" -> appendFraction(6);
-      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> appendFraction(keyword.charAt(2) - '0');
+      case "MS" -> appendFraction(item, 3);
+      case "US" -> appendFraction(item, 6);
+      case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
+          appendFraction(item, keyword.charAt(2) - '0');
       case "AM", "PM" -> appendName(item, hour % 24 >= 12 ? "PM" : "AM");
       case "A.M.", "P.M." -> appendName(item, hour % 24 >= 12 ? "P.M." : "A.M.");
       case "YYYY" -> appendNumber(item, displayedYear, 4);
       case "YYY", "YY", "Y" ->
           appendNumber(
               item, displayedYear % Decimals.getPowerOfTen(keyword.length()), keyword.length());
-      case "Y,YYY" ->
-          output.appendString("%d,%03d".formatted(displayedYear / 1000, displayedYear % 1000));
+      case "Y,YYY" -> {
+        output.appendString("%d,%03d".formatted(displayedYear / 1000, displayedYear % 1000));
+        appendOrdinalSuffix(item, displayedYear);
+      }
       case "MM" -> appendNumber(item, month, 2);
       case "DD" -> appendNumber(item, day, day < 0 ? 1 : 2);
       default -> appendCalendarItem(item);
@@ -164,29 +162,23 @@ final class DateTimePrinter {
           output.appendString(offset % 3600 == 0 ? offsetHours : offsetHours + ":" + offsetMinutes);
       default -> {
         if (zonedTime != null) {
-          appendName(
-              item,
-              abbreviateZone(
-                  zonedTime, offset % 3600 == 0 ? offsetHours : offsetHours + offsetMinutes));
+          String name = ZoneAbbreviations.findAbbreviation(zoneName, zonedTime);
+          if (name == null) {
+            name = offset % 3600 == 0 ? offsetHours : offsetHours + offsetMinutes;
+          }
+          output.appendString(item.text().equals("TZ") ? name : name.toLowerCase(Locale.ROOT));
         }
       }
     }
   }
 
-  private static String abbreviateZone(ZonedDateTime time, String offsetText) {
-    String name =
-        time.getZone().equals(ZoneOffset.UTC)
-            ? "UTC"
-            : DateTimeFormatter.ofPattern("z", Locale.US).format(time);
-    return ZONE_ABBREVIATIONS.contains(name) ? name : offsetText;
-  }
-
-  private void appendFraction(int digitCount) {
+  private void appendFraction(DateTimeTemplate.Item item, int digitCount) {
     long fraction = micros % MICROS_PER_SECOND / Decimals.getPowerOfTen(6 - digitCount);
     if (fraction < 0) {
       output.appendByte('-');
     }
     output.appendMagnitude(fraction, fraction < 0 ? digitCount - 1 : digitCount);
+    appendOrdinalSuffix(item, fraction);
   }
 
   private void appendNumber(DateTimeTemplate.Item item, long value, int width) {
@@ -194,6 +186,10 @@ final class DateTimePrinter {
       output.appendByte('-');
     }
     output.appendMagnitude(value, item.isFillMode() ? 1 : width);
+    appendOrdinalSuffix(item, value);
+  }
+
+  private void appendOrdinalSuffix(DateTimeTemplate.Item item, long value) {
     if (!item.ordinalSuffix().isEmpty()) {
       output.appendString(DateTimeTemplate.getOrdinalSuffix(value, item.ordinalSuffix()));
     }

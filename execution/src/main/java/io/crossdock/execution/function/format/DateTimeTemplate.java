@@ -12,7 +12,7 @@ record DateTimeTemplate(List<Item> items) {
   /**
    * A pattern such as {@code Mon}, as it was written, or literal text.
    *
-   * @param isFillMode true with the prefix FM, which removes padding
+   * @param isFillMode true with the prefix FM, or TM before a name, which remove padding
    * @param ordinalSuffix {@code TH}, {@code th} or empty
    */
   record Item(
@@ -28,7 +28,7 @@ record DateTimeTemplate(List<Item> items) {
           + "|P\\.M\\.|PM|Q|RM|SSSSS|SSSS|SS|TZH|TZM|TZ|US|WW|W|Y,YYY|YYYY|YYY|YY|Y|OF";
   private static final Pattern ITEM =
       Pattern.compile(
-          "(?:FX|fx)|(?<fill>FM|fm)?(?:TM|tm)?(?<keyword>Month|Mon|Day|Dy|%s|%s)(?<ordinal>TH|th)?|\"(?<quoted>[^\"]*)\"?|(?:\\\\(?=\"))?(?<character>.)"
+          "(?:FX|fx)|(?<fill>FM|fm)?(?<translation>TM|tm)?(?<keyword>Month|Mon|Day|Dy|%s|%s)(?<ordinal>TH|th)?|\"(?<quoted>[^\"]*)\"?|(?:\\\\(?=\"))?(?<character>.)"
               .formatted(KEYWORDS, KEYWORDS.toLowerCase(Locale.ROOT)),
           Pattern.DOTALL);
 
@@ -48,7 +48,9 @@ record DateTimeTemplate(List<Item> items) {
             new Item(
                 item.group("keyword"),
                 false,
-                item.group("fill") != null || item.group().regionMatches(true, 0, "TM", 0, 2),
+                item.group("fill") != null
+                    || (item.group("translation") != null
+                        && item.group("keyword").matches("(?i)MONTH|DAY")),
                 Objects.toString(item.group("ordinal"), "")));
       } else {
         String literal =

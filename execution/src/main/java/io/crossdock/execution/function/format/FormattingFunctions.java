@@ -31,11 +31,12 @@ public final class FormattingFunctions {
             "Formats a date or time with patterns such as `YYYY-MM-DD HH24:MI:SS`, `Mon`, `Day`, `IW` and `Q`, and the modifiers `FM` and `TH`.")
         .add(
             "timestamptz, text -> text",
-            formatTimes(
-                (row, output) -> new DateTimePrinter(row.getLong(0), row.getZone(), output)))
+            formatTimes((row, output) ->
+                new DateTimePrinter(
+                    row.getLong(0), row.getZone(), row.getSite().context().timeZone(), output)))
         .add(
             "timestamp, text -> text",
-            formatTimes((row, output) -> new DateTimePrinter(row.getLong(0), null, output)))
+            formatTimes((row, output) -> new DateTimePrinter(row.getLong(0), null, "", output)))
         .add(
             "time, text -> text",
             formatTimes(

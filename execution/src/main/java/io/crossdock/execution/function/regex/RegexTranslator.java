@@ -32,7 +32,7 @@ public final class RegexTranslator {
 
   /** Escapes, group options and characters that a {@link RegexProgram} does not handle. */
   private static final Pattern UNCOMMON_SYNTAX =
-      Pattern.compile("\\\\[^dDsSwWnrt [:punct:]]|\\(\\?[^:]|[^[:ascii:]]");
+      Pattern.compile("\\\\[^dDsSwWnrt [:punct:]]|\\(\\?[^:]|\\[:[<>]|[^[:ascii:]]");
 
   private static final String WORD_CLASS = CharacterClasses.WORD;
   private static final String SPACE_CLASS = CharacterClasses.SPACE;
@@ -54,6 +54,7 @@ public final class RegexTranslator {
   private long size;
   private long lastAtomSize;
   private int position;
+  private int capturingGroupCount;
   private boolean hasLazyQuantifier;
 
   private boolean needsBacktracking;
@@ -244,6 +245,11 @@ public final class RegexTranslator {
 
   private void translatePattern() {
     while (position < source.length()) {
+      if (source.startsWith("(?#", position)) {
+        int end = source.indexOf(')', position);
+        position = end < 0 ? source.length() : end + 1;
+        continue;
+      }
       char character = source.charAt(position++);
       long atomSize = 1;
       switch (character) {
@@ -298,6 +304,7 @@ public final class RegexTranslator {
           lookbehindDepth == 0 && isLookbehind ? groupStartSizes.size() : lookbehindDepth;
     }
     // In PostgreSQL, parentheses within a lookaround do not capture.
+    capturingGroupCount += lookaroundDepth == 0 && !source.startsWith("?", position) ? 1 : 0;
     output
         .append(isForJdk ? BacktrackingMatcher.STEP_COUNTER : "")
         .append(lookaroundDepth > 0 && !source.startsWith("?", position) ? "(?:" : "(");
@@ -343,6 +350,12 @@ public final class RegexTranslator {
   }
 
   private void translateBrackets() {
+    boolean isWordStart = source.startsWith("[:<:]]", position);
+    if (isWordStart || source.startsWith("[:>:]]", position)) {
+      position += "[:<:]]".length();
+      appendWordEdge(isWordStart);
+      return;
+    }
     output.append('[');
     if (source.startsWith("^", position)) {
       position++;
@@ -419,14 +432,12 @@ public final class RegexTranslator {
       codePoint = codePoint * 16 + HexFormat.fromHexDigit(source.charAt(position++));
     }
     if (position - start < minDigitCount || codePoint > Character.MAX_CODE_POINT) {
-      throw new QueryException(
-          SqlState.INVALID_REGULAR_EXPRESSION,
-          "invalid regular expression: invalid escape sequence");
+      throw createEscapeError();
     }
     return appendCodePoint((int) codePoint);
   }
 
-  /** Returns the code point of a hexadecimal or non-ASCII escape, or {@link #NO_CODE_POINT}. */
+  /** Returns the code point of a numeric or non-ASCII escape, or {@link #NO_CODE_POINT}. */
   private int translateEscape(boolean isInBrackets) {
     if (position == source.length()) {
       throw new QueryException(
@@ -469,17 +480,51 @@ public final class RegexTranslator {
         position += hasBraces && source.startsWith("}", position) ? 1 : 0;
         return codePoint;
       }
-      case 'm', 'M' -> {
-        needsBacktracking = true;
-        output.append(escape == 'm' ? WORD_START : WORD_END);
-      }
-      case '1', '2', '3', '4', '5', '6', '7', '8', '9' -> {
-        hasBackReference = true;
-        needsBacktracking = true;
-        output.append('\\').append(escape);
+      case 'm', 'M' -> appendWordEdge(escape == 'm');
+      case '0', '1', '2', '3', '4', '5', '6', '7', '8', '9' -> {
+        return translateDigits();
       }
       default -> output.append(escape < 0x80 ? "\\" : "").append(escape);
     }
     return escape < 0x80 ? NO_CODE_POINT : escape;
+  }
+
+  private void appendWordEdge(boolean isStart) {
+    needsBacktracking = true;
+    output.append(isStart ? WORD_START : WORD_END);
+  }
+
+  /**
+   * Translates an escape whose first digit has been read. One digit, or the number of an earlier
+   * group, is a back reference. Other digits are an octal code of at most 0377, which is returned.
+   */
+  private int translateDigits() {
+    int start = position - 1;
+    int number = source.charAt(start) - '0';
+    while (position < source.length()
+        && number <= MAX_EXPANDED_SIZE
+        && "0123456789".indexOf(source.charAt(position)) >= 0) {
+      number = number * 10 + source.charAt(position++) - '0';
+    }
+    if (source.charAt(start) != '0' && (position == start + 1 || number <= capturingGroupCount)) {
+      hasBackReference = true;
+      needsBacktracking = true;
+      output.append('\\').append(number);
+      return NO_CODE_POINT;
+    }
+    int end = Math.min(position, start + 3);
+    int codePoint = 0;
+    for (position = start; position < end && source.charAt(position) < '8' && codePoint < 32; ) {
+      codePoint = codePoint * 8 + source.charAt(position++) - '0';
+    }
+    if (position == start) {
+      throw createEscapeError();
+    }
+    return appendCodePoint(codePoint);
+  }
+
+  private static QueryException createEscapeError() {
+    return new QueryException(
+        SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: invalid escape sequence");
   }
 }
