@@ -46,4 +46,4 @@ PostgreSQL returns the right one of two equal values and Crossdock the left one.
   upgrade showed that this split groups: 20858241 had stored the key `'ab   '`, and the same event now had the key `'ab'`. Converting the keys
   would move groups between key groups. The decoder is as it was, and only new plans trim (`StoredSourceTest`).
 - A model-run comparison of 60 `CREATE TABLE AS` statements with PostgreSQL, each followed by an insert, found 14 other modifiers. Eight columns lack a length or
-  time precision that PostgreSQL copies, as after a `UNION` of `char(3)`. Six `NUMERIC` columns refuse a longer fraction with 22003. No inserted value was changed. These are not fixed.
+  time precision that PostgreSQL copies, as after a `UNION` of `char(3)`. Six `NUMERIC` columns refuse a longer fraction with 22003. No inserted value was changed. See [their bug](bugs/derived-table-lacked-modifiers.md).

@@ -123,6 +123,17 @@ class SqlFileTest {
   }
 
   @Test
+  @ExpectedFailure("22003")
+  void derivedNumericColumnAcceptsALongerFraction() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      SqlCluster.useNewSchema(connection);
+      Outcome.requireSuccess(connection, "CREATE TABLE t AS SELECT max(1::numeric(6,2)) AS n");
+      Outcome outcome = Outcome.executeSql(connection, "INSERT INTO t VALUES (1.239)");
+      assertThat(outcome.error() == null ? "" : outcome.describeError()).isEmpty();
+    }
+  }
+
+  @Test
   void refusesAValueAndItsOidCastInGroupingSets() throws SQLException {
     assertReturnsOne(
         "SELECT b::oid FROM (SELECT 1::bigint AS b) s GROUP BY ROLLUP (b::oid) HAVING grouping(b::oid) = 0");

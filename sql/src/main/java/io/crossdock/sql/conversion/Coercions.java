@@ -147,7 +147,7 @@ final class Coercions {
     // A parameter has no length, and keeps its trailing spaces.
     parameterTypes.recordConversion(expression, type.isChar() ? DataType.BPCHAR : type);
     if (type.isBpchar() && expression.type().hasCharLength()) {
-      return CharPadding.padValue(expression);
+      return modifiers.copyModifier(expression, CharPadding.padValue(expression));
     } else if (type.isChar() && !expression.type().isChar() && !isUntyped(expression)) {
       return new Expression.Call("rtrim", List.of(convertType(expression, DataType.TEXT)), type);
     } else if (expression.type().equals(type)) {

@@ -5,6 +5,7 @@ import io.crossdock.plan.Expression;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.sql.syntax.TypeName;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.TypeKind;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeclaredModifiers {
   private final IdentityHashMap<Expression, TypeModifier> modifiers = new IdentityHashMap<>();
+
+  /**
+   * For a row, expressions that have the modifiers of its fields; for an array, of its elements.
+   */
+  private final IdentityHashMap<Expression, List<Expression>> components = new IdentityHashMap<>();
 
   @Nullable TypeModifier findModifier(Expression value) {
     return modifiers.get(value);
@@ -37,6 +43,7 @@ final class DeclaredModifiers {
    */
   Expression recordCast(Expression result, TypeName type) {
     Expression copy = copyLeaf(result);
+    components.remove(copy);
     boolean isDeclared =
         type.restrictsValues() || (type.hasModifier() && type.type().kind() == TypeKind.NUMERIC);
     setModifier(copy, isDeclared ? new TypeModifier(type.name(), type.modifier()) : null);
@@ -54,6 +61,10 @@ final class DeclaredModifiers {
 
   <T extends Expression> T copyModifier(Expression value, T copy) {
     setModifier(copy, findModifier(value));
+    List<Expression> parts = components.get(value);
+    if (parts != null) {
+      components.put(copy, parts);
+    }
     return copy;
   }
 
@@ -70,15 +81,48 @@ final class DeclaredModifiers {
         && values.stream()
             .allMatch(value ->
                 modifier.equals(findModifier(value))
-                    && value.type().equals(result.type())
-                    && value.type().textVariant() == result.type().textVariant())) {
+                    && hasSameBaseType(value.type(), result.type()))) {
       setModifier(result, modifier);
     }
     return result;
   }
 
+  /** Like {@link #recordChoice}, for a {@code result} that can be the instance of one operand. */
+  Expression recordMerge(List<Expression> sources, Expression result) {
+    Expression copy = copyLeaf(result);
+    setModifier(copy, null);
+    return recordChoice(sources, copy);
+  }
+
+  /** The common type of CHAR(n) values is BPCHAR, which holds them with their padding. */
+  private static boolean hasSameBaseType(DataType left, DataType right) {
+    return (left.isBlankPadded() && right.isBlankPadded())
+        || (left.equals(right) && left.textVariant() == right.textVariant());
+  }
+
+  Expression recordRow(List<Expression> fields, Expression row) {
+    components.put(row, fields);
+    return row;
+  }
+
+  Expression recordField(Expression.FieldAccess field) {
+    List<Expression> fields = components.get(field.operand());
+    return fields == null ? field : recordChoice(List.of(fields.get(field.fieldIndex())), field);
+  }
+
+  Expression recordElement(Expression array, Expression element) {
+    List<Expression> elements = components.get(array);
+    if (elements != null) {
+      return recordChoice(elements, element);
+    }
+    // An array column of a table has the length of its elements.
+    setModifier(element, findModifier(array));
+    return element;
+  }
+
   /** Gives {@code array} the CHAR length that all its {@code elements} declare. */
   Expression recordArray(List<Expression> elements, Expression array) {
+    components.put(array, elements);
     TypeModifier modifier = findModifier(elements.getFirst());
     if (modifier != null
         && modifier.isCharLength()

@@ -172,7 +172,9 @@ final class ExpressionConverter {
           convertBinding(new Construct.OuterAggregate(id), operands);
       case Construct.ArgumentBinding binding -> convertBinding(binding.reference(), operands);
       case Construct.MergedColumn merged ->
-          convertMergedColumn(merged, convertExpression(operands.getFirst()));
+          coercions.modifiers.recordMerge(
+              merged.sources().stream().<Expression>map(context::getOuterColumn).toList(),
+              convertMergedColumn(merged, convertExpression(operands.getFirst())));
       case Construct.Operator(String name) when Coercions.findComparison(name) != null ->
           predicates.applyOperator(
               name, convertTuple(operands.getFirst()), convertRightOperand(operands));
@@ -331,8 +333,10 @@ final class ExpressionConverter {
       throw QueryException.createUnsupported(
           "fewer subscripts than array dimensions; element_at(array, index) returns an inner array");
     }
-    return coercions.createCall(
-        "subscript", List.of(container, convertExpression(operands.getLast())));
+    return coercions.modifiers.recordElement(
+        container,
+        coercions.createCall(
+            "subscript", List.of(container, convertExpression(operands.getLast()))));
   }
 
   /** The comparison can widen a date, a REAL or a scale, but the result is {@code value} itself. */
@@ -501,7 +505,8 @@ final class ExpressionConverter {
             .mapToObj(i ->
                 new DataType.Field(row.fieldNames().get(i), call.type().fields().get(i).type()))
             .toList();
-    return coercions.convertType(call, PlanSize.validateType(DataType.ofRow(rowFields)));
+    return coercions.modifiers.recordRow(
+        values, coercions.convertType(call, PlanSize.validateType(DataType.ofRow(rowFields))));
   }
 
   private Expression accessField(Expression row, String name) {
@@ -517,7 +522,7 @@ final class ExpressionConverter {
           SqlState.UNDEFINED_COLUMN,
           "column \"%s\" not found in data type %s".formatted(name, row.type()));
     }
-    return new Expression.FieldAccess(row, index);
+    return coercions.modifiers.recordField(new Expression.FieldAccess(row, index));
   }
 
   private Expression convertBetween(List<RexNode> operands, boolean isSymmetric) {

@@ -41,14 +41,25 @@ public final class QueryConverter {
     return createPlan(
         plan.node(),
         query.columnNames(),
-        plan.fields().stream().map(this::padUndeclaredChar).toList());
+        plan.fields().stream().map(this::applyDeclaredLength).toList());
   }
 
-  /** As in PostgreSQL, the column for a result such as {@code max(char_column)} has no length. */
-  private Expression padUndeclaredChar(Column field) {
-    return context.coercions.modifiers.findModifier(field) == null
-        ? CharPadding.padValue(field)
-        : field;
+  /**
+   * As in PostgreSQL, the column for a result such as {@code max(char_column)} has no length, and
+   * that for a UNION of one length has it. A view keeps BPCHAR, to match the views that it
+   * replaces.
+   */
+  private Expression applyDeclaredLength(Column field) {
+    TypeModifier modifier = context.coercions.modifiers.findModifier(field);
+    if (modifier == null) {
+      return CharPadding.padValue(field);
+    } else if (!field.type().isBpchar()) {
+      return field;
+    }
+    return context.resolver.isStreaming()
+        ? DeclaredModifiers.copyLeaf(field)
+        : context.coercions.castExplicitly(
+            field, new TypeName("bpchar", DataType.ofChar(modifier.value()), modifier.value()));
   }
 
   public LogicalPlan convertClientQuery(AnalyzedQuery query) {
