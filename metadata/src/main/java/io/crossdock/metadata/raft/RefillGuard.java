@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.ClientId;
@@ -14,9 +15,10 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.server.RaftServer;
 
 /**
- * Keeps a master that copies the log from electing itself at an old configuration with one voter.
- * That election has no call which the {@link RecoveryGuard} could withhold. A marker file makes
- * {@link SingleVoterCheck} compare the incomplete log after a restart. Thread-safe.
+ * Keeps a master that copies the log from starting an election at an old configuration. As its only
+ * voter it would win without a call that the {@link RecoveryGuard} could withhold, and outside its
+ * voters Ratis would shut down. In the first case, a marker file makes {@link SingleVoterCheck}
+ * compare the incomplete log after a restart. Thread-safe.
  */
 final class RefillGuard {
   private final RecoveryGuard guard;
@@ -31,9 +33,13 @@ final class RefillGuard {
   /** Precedes the storage of a leader's {@code entries}. Requires that the guard is open. */
   synchronized void pauseIfOutdated(RaftServer server, List<LogEntryProto> entries)
       throws IOException {
-    if (!isPaused && entries.stream().anyMatch(this::isOutdatedSingleVoter)) {
+    boolean hasSingleVoter = entries.stream().anyMatch(this::isOutdatedSingleVoter);
+    if (hasSingleVoter) {
       Files.write(markerFile, new byte[0]);
       StorageSynchronizer.syncPath(requireNonNull(markerFile.getParent()));
+    }
+    if (!isPaused
+        && (hasSingleVoter || entries.stream().anyMatch(entry -> excludesServer(entry, server)))) {
       manageElections(
           server,
           LeaderElectionManagementRequest.newPause(
@@ -42,16 +48,27 @@ final class RefillGuard {
     }
   }
 
-  /** Follows the storage of a leader's entries, after which the log is at {@code position}. */
-  synchronized void resumeIfComplete(RaftServer server, LogPosition position) throws IOException {
-    if (isPaused && guard.isCoveredBy(position)) {
-      Files.deleteIfExists(markerFile);
+  /** Follows the storage of a leader's entries, which has completed. */
+  synchronized void resumeIfComplete(RaftServer server, ReplicaGroup replicas) throws IOException {
+    if (!isPaused || !guard.isCoveredBy(replicas.getLogPosition())) {
+      return;
+    }
+    Files.deleteIfExists(markerFile);
+    if (replicas.getVoters().listNames().contains(server.getId().toString())) {
       manageElections(
           server,
           LeaderElectionManagementRequest.newResume(
               ClientId.randomId(), server.getId(), RaftMetadataLog.GROUP_ID, 0));
       isPaused = false;
     }
+  }
+
+  private static boolean excludesServer(LogEntryProto entry, RaftServer server) {
+    RaftConfigurationProto configuration = entry.getConfigurationEntry();
+    return entry.hasConfigurationEntry()
+        && Stream.concat(
+                configuration.getPeersList().stream(), configuration.getOldPeersList().stream())
+            .noneMatch(peer -> peer.getId().equals(server.getId().toByteString()));
   }
 
   private boolean isOutdatedSingleVoter(LogEntryProto entry) {

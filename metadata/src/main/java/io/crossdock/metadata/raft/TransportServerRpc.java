@@ -102,7 +102,7 @@ final class TransportServerRpc implements RaftServerRpc {
               refillGuard.pauseIfOutdated(server, request.getEntriesList());
               AppendEntriesReplyProto result = server.appendEntries(limitCommitIndex(request));
               storage.syncChanges(request.getLeaderTerm());
-              refillGuard.resumeIfComplete(server, replicas.getLogPosition());
+              refillGuard.resumeIfComplete(server, replicas);
               checkSender(request.getServerRequest());
               yield result;
             }

@@ -105,6 +105,20 @@ class RejoinTest {
   }
 
   @Test
+  void outlastsALeaderFailureBeforeItsAddition() throws Exception {
+    startNodes(List.of("a", "b", "c"), List.of("b", "c"));
+    waitUntilOpen();
+    sendCall(
+        Method.APPEND_ENTRIES,
+        buildAppend(
+            "a", List.of(buildConfiguration(0, "b", "c"), buildConfiguration(1, "b", "c"))));
+
+    // Two election timeouts.
+    Thread.sleep(3200);
+    assertThat(log.findFailure()).isEmpty();
+  }
+
+  @Test
   void doesNotAnswerForAnotherMasterAtItsAddress() throws Exception {
     startNodes(List.of("a", "b", "c"), List.of("b", "c"));
     waitUntilOpen();
