@@ -148,6 +148,10 @@ class OwnershipTest {
     assertSqlState(ana, "CREATE OR REPLACE JOB nightly AS SELECT 2", "42501");
     assertSqlState(ana, "CREATE OR REPLACE VIEW v AS SELECT 2 AS id", "42501");
     assertSqlState(ana, "ALTER MATERIALIZED VIEW deployed SWAP WITH candidate", "42501");
+    runSql(admin, "CREATE FUNCTION mask(t text) RETURNS text LANGUAGE SQL RETURN left(t, 1)");
+    assertSqlState(
+        ana, "CREATE OR REPLACE FUNCTION mask(t text) RETURNS text LANGUAGE SQL RETURN t", "42501");
+    assertSqlState(ana, "DROP FUNCTION mask", "42501");
     runSql(ana, "EXECUTE JOB nightly; WAIT FOR JOB nightly");
   }
 

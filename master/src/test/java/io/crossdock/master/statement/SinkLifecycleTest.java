@@ -138,6 +138,17 @@ class SinkLifecycleTest {
   }
 
   @Test
+  void memberOfASuperuserCannotReadItsDroppedErrors() {
+    runSql(session, "CREATE ROLE dba SUPERUSER; CREATE USER member PASSWORD 'secret' IN ROLE dba");
+    runSql(session, "GRANT USAGE ON SCHEMA s%d TO member; SET ROLE dba".formatted(schemaCount));
+    createSinkWithErrorRow();
+    runSql(session, "DROP SINK ingest; RESET ROLE");
+    try (Session member = cluster.openSession("master-1", "member")) {
+      assertSqlState(member, "TABLE s%d.ingest_dropped_errors".formatted(schemaCount), "42501");
+    }
+  }
+
+  @Test
   void cascadingDropOfSourceKeepsErrorRows() {
     createSinkWithErrorRow();
     runSql(session, "CREATE TABLE ingest_dropped_errors (id int); DROP SOURCE events CASCADE");

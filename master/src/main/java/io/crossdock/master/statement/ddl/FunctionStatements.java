@@ -43,7 +43,7 @@ public final class FunctionStatements {
           SqlState.DUPLICATE_FUNCTION, "function \"%s\" already exists".formatted(name));
     }
     existing.ifPresent(function -> {
-      scope.getAccessControl().checkOwner(function.ownerName(), "function", name);
+      checkReplaceable(function, scope);
       if (!formatSignature(function.definition()).equals(formatSignature(create.definition()))) {
         throw QueryException.createUnsupported(
             "overloading function \"%s\" or changing its types; drop it first".formatted(name));
@@ -62,6 +62,12 @@ public final class FunctionStatements {
         .transaction()
         .put(StoredFunction.KEYSPACE, StoredFunction.buildKey(schemaName, name), created);
     planCall(schemaName, name, create.definition().parameterTypes().size(), scope);
+  }
+
+  /** The owner's views call the function by its name, with the owner's privileges. */
+  private static void checkReplaceable(StoredFunction function, StatementScope scope) {
+    scope.getAccessControl().checkOwner(function.ownerName(), "function", function.name());
+    scope.getAccessControl().checkAssumable(function.ownerName());
   }
 
   /**
@@ -103,9 +109,7 @@ public final class FunctionStatements {
         .findFunction(drop.name())
         .ifPresentOrElse(
             function -> {
-              scope
-                  .getAccessControl()
-                  .checkOwner(function.ownerName(), "function", function.name());
+              checkReplaceable(function, scope);
               scope
                   .transaction()
                   .remove(

@@ -16,6 +16,7 @@ import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.vector.DataType;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -42,7 +43,8 @@ final class DroppedErrorTables {
 
   /**
    * Returns the name of the ordinary table. It has no grants, because reading an error table also
-   * required SELECT on the sink's inputs; if the owner lacks that, a superuser gets the table.
+   * required SELECT on the sink's inputs; if the owner or one of its members lacks that, a
+   * superuser gets the table.
    */
   String detachTable(StreamOutput sink, Relation errorTable, Predicate<String> isNameUsed) {
     String baseName = requireNonNull(sink.sinkName()).name() + NAME_SUFFIX;
@@ -50,19 +52,27 @@ final class DroppedErrorTables {
     for (int number = 2; isNameUsed.test(name); number++) {
       name = baseName + "_" + number;
     }
-    String ownerName =
-        new AccessControl(transaction, errorTable.ownerName()).canSelect(errorTable)
-            ? errorTable.ownerName()
-            : transaction.list(Role.KEYSPACE).values().stream()
-                .filter(Role::isSuperuser)
-                .findFirst()
-                .orElseThrow()
-                .name();
+    String ownerName = selectOwner(errorTable);
     Relations.removeRelation(transaction, errorTable);
     Relations.putRelation(
         transaction, errorTable.withJobId(null).withOwnerName(ownerName).withName(name));
     Garbage.addDirectory(transaction, sink.spec().stateDirectory());
     return name;
+  }
+
+  /** A member of a superuser role inherits its ownership, but not its right to read the inputs. */
+  private String selectOwner(Relation errorTable) {
+    Collection<Role> roles = transaction.list(Role.KEYSPACE).values();
+    List<AccessControl> deniedRoles =
+        roles.stream()
+            .map(role -> new AccessControl(transaction, role.name()))
+            .filter(access -> !access.canSelect(errorTable))
+            .toList();
+    List<String> superuserNames = roles.stream().filter(Role::isSuperuser).map(Role::name).toList();
+    return Stream.concat(Stream.of(errorTable.ownerName()), superuserNames.stream())
+        .filter(name -> deniedRoles.stream().noneMatch(access -> access.canActAs(name)))
+        .findFirst()
+        .orElseGet(superuserNames::getFirst);
   }
 
   /** Returns the table of one of {@code predecessors} that {@code userName} can take as it is. */
