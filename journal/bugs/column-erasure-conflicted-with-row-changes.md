@@ -7,8 +7,8 @@
 **Cause.** The call ran an `UPDATE` of every row, which conflicts with every other row change and kept no progress.
 
 **Fix.** `ColumnErasure` rewrites only the files that have the column, in transactions of its own, and halves the set after a
-conflict. Those commits change no row, but outlast a rollback of the call. A transaction that has already written, has read the
-table or has a fixed snapshot would conflict with them, and still runs the `UPDATE`. The call reads the footers once more.
+conflict. Those commits change no row, but outlast a rollback of the call. A transaction that has already changed the
+table would conflict with them, and still runs the `UPDATE`. The call reads the footers once more.
 
 **Test.** `TimeTravelTest.erasesADroppedColumnBesideARowChange` and `erasureOfAColumnDoesNotConflictWithItsOwnTransaction`.
-`RowChangeTest.erasesADroppedColumnBesideARowChangeUnderRepeatableRead` is an expected failure.
+`RowChangeTest.erasesADroppedColumnBesideARowChangeUnderRepeatableRead` covers a fixed snapshot.

@@ -50,7 +50,6 @@ class RowChangeTest {
   }
 
   @Test
-  @ExpectedFailure("another write changed the rows")
   void erasesADroppedColumnBesideARowChangeUnderRepeatableRead() throws SQLException {
     try (Connection eraser = CLUSTER.connectAdmin();
         Connection writer = CLUSTER.connectAdmin()) {
@@ -61,6 +60,20 @@ class RowChangeTest {
       executeSql(writer, "UPDATE narrowed SET id = 3 WHERE id = 2");
       executeSql(eraser, "COMMIT");
       assertRows(writer, "narrowed", "1", "3");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("another write changed the rows")
+  void updatesUnderRepeatableReadAfterAnAppendAndACompaction() throws SQLException {
+    try (Connection updater = CLUSTER.connectAdmin();
+        Connection writer = CLUSTER.connectAdmin()) {
+      executeSql(writer, "CREATE TABLE compacted AS SELECT 1 AS id");
+      executeSql(updater, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      executeSql(writer, "INSERT INTO compacted VALUES (2)");
+      executeSql(writer, "CALL system.rewrite_data_files('compacted', true)");
+      executeSql(updater, "UPDATE compacted SET id = 3; COMMIT");
+      assertRows(writer, "compacted", "2", "3");
     }
   }
 

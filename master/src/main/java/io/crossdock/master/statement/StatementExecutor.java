@@ -40,8 +40,10 @@ import io.crossdock.master.statement.stream.ViewRefresh;
 import io.crossdock.master.system.CatalogMemory;
 import io.crossdock.master.system.NodeVersions;
 import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.backup.BackupWriter;
 import io.crossdock.metastore.catalog.Grants;
+import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.settings.SessionSettings;
@@ -459,18 +461,29 @@ public final class StatementExecutor {
     StatementScope scope = firstScope;
     List<String> locations = erasure.findFiles(scope);
 
-    if (!locations.isEmpty() && canCommitSeparately(erasure.tableName(), scope)) {
+    if (!locations.isEmpty() && isCommitted(scope.getWritableTable(erasure.tableName()), scope)) {
       transaction.getStatementPin().narrowTo(List.of());
       new RewriteCommitter(erasure.tableName(), false)
           .commitRewrites(sql, locations, scope, cancellation);
       transaction.getStatementPin().widen();
       transaction.getReads().discardStatementReads();
       scope = scope.withTransaction(transaction.refreshView());
-      locations = erasure.findFiles(scope);
+      // The view of a REPEATABLE READ transaction lacks the separate commits.
+      locations =
+          erasure.findFiles(
+              scope.withTransaction(
+                  new MetadataTransaction(services.context().log().getLocalSnapshot())));
     }
     if (!locations.isEmpty()) {
       var _ = executeWrite(erasure.buildUpdate(scope), List.of(), scope, cancellation);
     }
+  }
+
+  /** Returns false if this transaction has changed {@code table}. */
+  private static boolean isCommitted(Relation table, StatementScope scope) {
+    return Relations.findRelation(
+            scope.transaction().getSnapshot(), table.schemaName(), table.name())
+        .equals(Optional.of(table));
   }
 
   /** A separate commit changes no row, but would conflict with what this transaction has done. */

@@ -111,6 +111,21 @@ class TableMaintenanceTest {
   }
 
   @Test
+  void compactionDoesNotFailARowChangeUnderRepeatableRead() {
+    runSql(session, "CREATE TABLE isolated AS SELECT 1 AS id; INSERT INTO isolated VALUES (2)");
+    try (Session writer = cluster.openSession("master-1")) {
+      runSql(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE isolated");
+      runSql(session, "CALL system.rewrite_data_files('isolated', true)");
+      runSql(writer, "UPDATE isolated SET id = 3 WHERE id = 2");
+      runSql(session, "INSERT INTO isolated VALUES (4)");
+      assertThat(runSql(writer, "SELECT id FROM isolated ORDER BY id")).containsExactly("1", "3");
+      runSql(writer, "COMMIT");
+    }
+    assertThat(runSql(session, "SELECT id FROM isolated ORDER BY id"))
+        .containsExactly("1", "3", "4");
+  }
+
+  @Test
   void refusesFilesWhoseSpecIdAnotherTransactionHasTaken() {
     runSql(session, "CREATE TABLE raced (a int, b int)");
     try (Session writer = cluster.openSession("master-1")) {

@@ -36,6 +36,23 @@ record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements
   }
 
   /**
+   * Returns this snapshot with the version of a table in {@code latest}, if that has the same rows
+   * and columns. A row change could not remove the files that a compaction has replaced.
+   */
+  FixedSnapshot skipCompactions(String tableId, MetadataSnapshot latest, TableStore store) {
+    Map<String, Relation> advanced = new HashMap<>();
+    Maps.filterValues(snapshot.list(Relations.KEYSPACE), table -> table.id().equals(tableId))
+        .forEach((key, table) ->
+            latest
+                .get(Relations.KEYSPACE, key)
+                .map(Relation::metadataLocation)
+                .filter(location -> !location.equals(table.metadataLocation()))
+                .filter(location -> store.hasSameContent(table.metadataLocation(), location))
+                .ifPresent(location -> advanced.put(key, table.withMetadataLocation(location))));
+    return new FixedSnapshot(pin, snapshot.withEntries(Relations.KEYSPACE, advanced));
+  }
+
+  /**
    * Returns the relations of the snapshot that have another owner in {@code latest}, with that
    * owner. A replaced table has the owner of its successor, and a swapped view that of its name.
    */

@@ -452,6 +452,10 @@ public final class SqlTransaction {
   public MetadataTransaction suspendCompaction(String writeId, WriteIntent intent) {
     changedTableId = intent.rewrittenTableId();
     beginWrite(writeId, intent);
+    if (fixedSnapshot != null && changedTableId != null) {
+      fixedSnapshot =
+          fixedSnapshot.skipCompactions(changedTableId, log.getLocalSnapshot(), tableStore);
+    }
     MetadataTransaction later = refreshView();
     stageChange(next -> next.remove(WriteIntent.KEYSPACE, writeId));
     return later;
