@@ -10,7 +10,7 @@
 the decay of a disk. `RequiredFiles` lists what else must be present: restore points, replaced tables, pinned versions, stored plans, state files and unpublished messages.
 
 Two related faults were found by reading. Each file is now read from its own location, which can be in an earlier warehouse. The first backups of a cluster and of its restored copy
-could overwrite each other's files in one location, so each writes `manifests/clusters/ID` before it lists that directory.
+could overwrite each other's files in one location, so each writes `_cluster_ids/ID` before it lists that directory.
 
 **Test.** In `OnlineBackupTest`, `restoresEachBackupIntoAnotherDirectory`, `omitsTemporaryTablesAndFailsWithoutAFileOfTheHistory` and
 `refusesALocationThatOverlapsTheWarehouseOrThatAnotherClusterIsWriting`.

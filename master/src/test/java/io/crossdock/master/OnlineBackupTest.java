@@ -356,7 +356,7 @@ class OnlineBackupTest {
       assertSqlState(session, "BACKUP TO '%s'".formatted(directory), "22023");
       runSql(session, "BACKUP TO '%s'".formatted(directory.resolve("files")));
 
-      Path claims = Files.createDirectories(directory.resolve("backup/manifests/clusters"));
+      Path claims = Files.createDirectories(directory.resolve("backup/_cluster_ids"));
       Files.createFile(claims.resolve(UUID.randomUUID().toString()));
       assertSqlState(session, formatBackup(), "55006");
     }

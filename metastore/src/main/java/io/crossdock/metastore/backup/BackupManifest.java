@@ -80,7 +80,7 @@ record BackupManifest(
 
   /** Returns the directory with an empty file for the id of the cluster that uses the location. */
   static String getClaimDirectory(String backupLocation) {
-    return getManifestDirectory(backupLocation) + "clusters/";
+    return resolveDirectory(backupLocation, "/_cluster_ids/");
   }
 
   /** Returns the directories to which a backup writes. */
@@ -113,7 +113,11 @@ record BackupManifest(
   }
 
   private static String getManifestDirectory(String backupLocation) {
-    return BlobStores.normalizeScheme(backupLocation).replaceFirst("/+$", "") + DIRECTORY;
+    return resolveDirectory(backupLocation, DIRECTORY);
+  }
+
+  private static String resolveDirectory(String backupLocation, String directory) {
+    return BlobStores.normalizeScheme(backupLocation).replaceFirst("/+$", "") + directory;
   }
 
   static BackupManifest readFrom(BlobStore blobStore, String location) throws IOException {
