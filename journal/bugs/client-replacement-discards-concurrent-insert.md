@@ -8,7 +8,11 @@
 
 **Fix.** The location of the new manifest list names the version that the client loaded. The table must have the same content at
 the request and at the commit. The snapshot's sequence number was rejected as evidence, because a rollback or a column change
-keeps it. The catalog cannot tell whether the query read the table, so a replacement that did not read it gets 409 too. Nor can it
-see a read that precedes the client's load for the replacement.
+keeps it. The catalog cannot tell whether the query read the table, so a replacement that did not read it gets 409 too.
 
-**Test.** `ExternalCommitTest.replacementFailsAfterAConcurrentChange`.
+That missed a read of a version that precedes the client's load for the replacement. A trace showed that Spark 4.1 refreshes its query after that load, unless its catalog cache is on,
+which is the default. The commit does not name the version that was read, but Iceberg's library reports each scan to a catalog that offers the endpoint for metrics. `ClientReads` refuses the
+commit if the scan was of the version that the session had before that load. Refusing every scan of an older snapshot was rejected, because that is how users restore a table.
+The catalog gives each client a session header for this. Nothing is detected if the cached table never had a row, if the client sends no reports, or if its requests go to several masters.
+
+**Test.** `ExternalCommitTest.replacementFailsAfterAConcurrentChange`, `replacementFailsWhileItsQueryReadsACachedVersion` and `replacementCanReadAnOlderSnapshotByItsId`.

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -129,6 +130,12 @@ public final class IcebergTable {
     }
     return TableOptions.createWriteTarget(
         metadata, columns, getRootDirectory() + "/data/" + writeId);
+  }
+
+  /** Returns nothing for a table that never had a row. */
+  public OptionalLong findSnapshotId() {
+    Snapshot snapshot = metadata.currentSnapshot();
+    return snapshot == null ? OptionalLong.empty() : OptionalLong.of(snapshot.snapshotId());
   }
 
   /** Returns the {@code WITH} options that give a new table the layout of this one. */

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -47,11 +49,16 @@ final class IcebergRestCatalog {
           "HEAD /v1/{prefix}/namespaces/{namespace}",
           "GET /v1/{prefix}/namespaces/{namespace}/tables",
           "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
-          "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}");
+          "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}",
+          "POST /v1/{prefix}/namespaces/{namespace}/tables/{table}/metrics");
+
+  /** Each reply to a request for the configuration has a new value, which the client repeats. */
+  private static final String SESSION_HEADER = "X-Crossdock-Session";
 
   private static final Reply NO_CONTENT = new Reply(204, "application/json", new byte[0]);
 
   private static final int MAX_BODY_BYTES = 4 << 20;
+  private static final int MAX_SESSION_ID_LENGTH = 36;
   private static final int MAX_FORM_BYTES = 16 << 10;
   private static final JsonMapper JSON = new JsonMapper();
 
@@ -77,7 +84,9 @@ final class IcebergRestCatalog {
       }
       Optional<String> userName = login.findUserName(address, authorization);
       return userName.isPresent()
-          ? routeRequest(exchange, new ExternalCatalog.Client(userName.get(), address))
+          ? routeRequest(
+              exchange,
+              new ExternalCatalog.Client(userName.get(), address, findSessionId(exchange)))
           : createError(
               401,
               "NotAuthorizedException",
@@ -89,6 +98,11 @@ final class IcebergRestCatalog {
       }
       return createError(failure);
     }
+  }
+
+  private static @Nullable String findSessionId(HttpExchange exchange) {
+    String id = exchange.getRequestHeaders().getFirst(SESSION_HEADER);
+    return id != null && id.length() <= MAX_SESSION_ID_LENGTH ? id : null;
   }
 
   private Reply routeRequest(HttpExchange exchange, ExternalCatalog.Client client)
@@ -115,12 +129,34 @@ final class IcebergRestCatalog {
     return switch (route.toString()) {
       case "GET /v1/config" ->
           Reply.ofJson(
-              200, Map.of("defaults", Map.of(), "overrides", Map.of(), "endpoints", ENDPOINTS));
+              200,
+              Map.of(
+                  "defaults",
+                  Map.of(),
+                  "overrides",
+                  Map.of("header." + SESSION_HEADER, UUID.randomUUID().toString()),
+                  "endpoints",
+                  ENDPOINTS));
       case "GET /v1/namespaces" -> listNamespaces(exchange.getRequestURI());
       case "GET /v1/namespaces/*" -> loadNamespace(segments.get(2), isHead);
       case "GET /v1/namespaces/*/tables" -> listTables(segments.get(2));
-      case "GET /v1/namespaces/*/tables/*" ->
-          loadTable(client, segments.get(2), segments.get(4), isHead);
+      case "GET /v1/namespaces/*/tables/*" -> {
+        // Iceberg's Java library omits the parameter when it refreshes a table.
+        if (QueryParameters.findValue(exchange.getRequestURI(), "snapshots").isPresent()) {
+          catalog.startStatement(client, new QualifiedName(segments.get(2), segments.get(4)));
+        }
+        yield loadTable(client, segments.get(2), segments.get(4), isHead);
+      }
+      case "POST /v1/namespaces/*/tables/*/metrics" -> {
+        JsonNode report = parseJson(body);
+        if (report.path("report-type").asString("").equals("scan-report")) {
+          catalog.recordScan(
+              client,
+              new QualifiedName(segments.get(2), segments.get(4)),
+              report.path("snapshot-id").asLong(-1));
+        }
+        yield NO_CONTENT;
+      }
       case "POST /v1/namespaces" -> {
         String schemaName = parseSchemaName(parseJson(body));
         catalog.createSchema(client, schemaName);

@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.catalog.ExternalDefinition;
 import io.crossdock.catalog.ExternalUpdate;
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.PortableMetadata;
 import io.crossdock.catalog.StagingDirectory;
 import io.crossdock.master.history.AuditEvent;
@@ -51,8 +52,12 @@ public final class ExternalCatalog implements AutoCloseable {
   /** One version of a table: the location and the content of its metadata file. */
   public record TableVersion(String metadataLocation, String metadataJson) {}
 
-  /** The authenticated user of a request, and its address. */
-  public record Client(String userName, String address) {
+  /**
+   * The authenticated user of a request, and its address.
+   *
+   * @param sessionId that of the client's catalog instance; null if it sends none
+   */
+  public record Client(String userName, String address, @Nullable String sessionId) {
     /** Adds a row to the audit log. {@code failure} is null for a success. */
     void recordRequest(ClusterHistory history, String description, @Nullable SqlState failure) {
       history.recordEvent(
@@ -67,6 +72,7 @@ public final class ExternalCatalog implements AutoCloseable {
   private final StatementServices services;
   private final MasterContext context;
   private final ReaderLeases leases;
+  private final ClientReads reads = new ClientReads();
   private final PeriodicTask leaseTask = new PeriodicTask();
   private final PeriodicTask stagingTask = new PeriodicTask();
 
@@ -125,7 +131,20 @@ public final class ExternalCatalog implements AutoCloseable {
   /** Executes a CommitTableRequest. */
   public void updateTable(Client client, QualifiedName name, String requestJson) {
     new ExternalCommit(services, client, name)
-        .commitUpdate(new ExternalUpdate(requestJson), getStagingDirectory(client.userName()));
+        .commitUpdate(
+            new ExternalUpdate(requestJson),
+            getStagingDirectory(client.userName()),
+            reads.findStaleRead(client, name));
+  }
+
+  /** Precedes a load that starts a statement, unlike one that refreshes the table for a commit. */
+  public void startStatement(Client client, QualifiedName name) {
+    reads.startStatement(client, name);
+  }
+
+  /** Records a client's report that it has planned a scan of {@code snapshotId}. */
+  public void recordScan(Client client, QualifiedName name, long snapshotId) {
+    reads.recordScan(client, name, snapshotId);
   }
 
   public void createSchema(Client client, String schemaName) {
@@ -194,10 +213,12 @@ public final class ExternalCatalog implements AutoCloseable {
       unpackVersion(table.id(), location);
       isWritable = table.kind() == Relation.Kind.TABLE && table.jobId() == null;
     }
+    IcebergTable version = context.tableStore().loadTable(location);
+    reads.recordLoad(client, new QualifiedName(schemaName, tableName), version);
     return new TableVersion(
         location,
         PortableMetadata.formatMetadata(
-            context.tableStore().loadTable(location),
+            version,
             isWritable ? getStagingDirectory(client.userName()).getCurrentLocation() : null));
   }
 

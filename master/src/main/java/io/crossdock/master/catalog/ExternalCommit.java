@@ -53,6 +53,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -105,8 +106,9 @@ final class ExternalCommit {
     commitChanges(() -> stageCreation(null, definition));
   }
 
-  void commitUpdate(ExternalUpdate update, StagingDirectory staging) {
-    commitChanges(() -> stageUpdate(update, staging));
+  /** {@code staleRead} is the result of {@link ClientReads#findStaleRead}. */
+  void commitUpdate(ExternalUpdate update, StagingDirectory staging, Optional<String> staleRead) {
+    commitChanges(() -> stageUpdate(update, staging, staleRead));
     if (isRepairOnly) {
       // After a conflict, Iceberg's Java library would remove the same files in its next attempt.
       throw new QueryException(
@@ -170,7 +172,8 @@ final class ExternalCommit {
     }
   }
 
-  private void stageUpdate(ExternalUpdate update, StagingDirectory staging) {
+  private void stageUpdate(
+      ExternalUpdate update, StagingDirectory staging, Optional<String> staleRead) {
     StatementScope scope = createScope();
     Relation table = update.createsTable() ? null : scope.getWritableTable(name);
     if (table != null) {
@@ -200,6 +203,7 @@ final class ExternalCommit {
         checkRewritable(scope.loadTable(table).getColumns());
       }
       if (update.addsSnapshot()) {
+        staleRead.ifPresent(location -> checkReadIsCurrent(location, table));
         stageReplacementCheck(table, scope);
       }
     } else if (table != null && files.removesUncountedFile(scope.loadTable(table))) {
@@ -270,6 +274,13 @@ final class ExternalCommit {
     transaction.stageChange(
         view -> repair.applyTo(view, scope.withTransaction(view).getWritableTable(name)));
     isRepairOnly = true;
+  }
+
+  private void checkReadIsCurrent(String readLocation, Relation table) {
+    if (!services.context().tableStore().hasSameContent(readLocation, table.metadataLocation())) {
+      throw createConflict(
+          "the query has read an outdated version from the client's cache; run REFRESH TABLE and repeat the statement");
+    }
   }
 
   /** The client's query may have read the table, so no write may commit during the copy. */

@@ -244,7 +244,10 @@ class ExternalCommitTest {
   }
 
   private static Transaction stageReplacement(String tableName) throws IOException {
-    IcebergClient client = loadTable(tableName);
+    return stageReplacement(loadTable(tableName));
+  }
+
+  private static Transaction stageReplacement(IcebergClient client) throws IOException {
     Transaction replacement = client.startReplacement(createTextSchema("hub"));
     replacement.newAppend().appendFile(client.writeFile("SELECT 'ab' AS hub")).commit();
     return replacement;
@@ -265,6 +268,39 @@ class ExternalCommitTest {
 
     assertThatThrownBy(replacement::commitTransaction).isInstanceOf(CommitFailedException.class);
     assertThat(runSql(session, "TABLE hubs")).isEqualTo(rows);
+  }
+
+  @Test
+  void replacementFailsWhileItsQueryReadsACachedVersion() throws IOException {
+    runSql(session, "CREATE TABLE cached AS SELECT 'Kiel' AS hub");
+    IcebergClient client = loadTable("cached");
+    long cachedId = client.current().currentSnapshot().snapshotId();
+    runSql(session, "INSERT INTO cached VALUES ('Bonn')");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      client.reloadTable();
+      client.reportScan(cachedId);
+      assertThatThrownBy(stageReplacement(client)::commitTransaction)
+          .hasMessageContaining("REFRESH TABLE");
+    }
+
+    client.reloadTable();
+    stageReplacement(client).commitTransaction();
+    assertThat(runSql(session, "TABLE cached")).containsExactly("ab");
+  }
+
+  @Test
+  void replacementCanReadAnOlderSnapshotByItsId() throws IOException {
+    runSql(session, "CREATE TABLE restored AS SELECT 'Kiel' AS hub");
+    IcebergClient client = loadTable("restored");
+    long olderId = client.current().currentSnapshot().snapshotId();
+    runSql(session, "DELETE FROM restored");
+    // One load is for the query, and one for the replacement.
+    client.reloadTable();
+    client.reloadTable();
+    client.reportScan(olderId);
+
+    stageReplacement(client).commitTransaction();
+    assertThat(runSql(session, "TABLE restored")).containsExactly("ab");
   }
 
   @Test

@@ -77,7 +77,10 @@ final class IcebergClient implements TableOperations {
     this.session = session;
     this.tableName = tableName;
     login =
-        new ExternalCatalog.Client(runSql(session, "SELECT current_user").getFirst(), "127.0.0.1");
+        new ExternalCatalog.Client(
+            runSql(session, "SELECT current_user").getFirst(),
+            "127.0.0.1",
+            UUID.randomUUID().toString());
     metadata = loadMetadata();
   }
 
@@ -93,6 +96,16 @@ final class IcebergClient implements TableOperations {
 
   private void runNextHook() {
     Optional.ofNullable(requestHooks.poll()).ifPresent(Runnable::run);
+  }
+
+  /** Loads the table for a new statement. */
+  void reloadTable() {
+    catalog.startStatement(login, new QualifiedName("public", tableName));
+    refresh();
+  }
+
+  void reportScan(long snapshotId) {
+    catalog.recordScan(login, new QualifiedName("public", tableName), snapshotId);
   }
 
   Table getTable() {

@@ -93,7 +93,8 @@ class ClusterHistoryTest {
         assertSqlState(ana, "WAIT FOR JOB script", "42501");
         assertSqlState(ana, "INSERT INTO t VALUES ('hunter2')", "42501");
         assertThatThrownBy(() ->
-                catalog.loadTable(new ExternalCatalog.Client("ana", "127.0.0.1"), "public", "t"))
+                catalog.loadTable(
+                    new ExternalCatalog.Client("ana", "127.0.0.1", null), "public", "t"))
             .isInstanceOf(QueryException.class);
       }
       Path file = directory.resolve("export.csv");
