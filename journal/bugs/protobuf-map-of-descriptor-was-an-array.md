@@ -8,4 +8,6 @@
 
 **Fix.** It keeps that option. The entry's fields are found by name, in any order.
 
+That fix made every event invalid for a column of the type `ROW(key, value)[]`, as an independent model-run test at ea623adf showed. Such a column now reads a map's entries.
+
 **Test.** `SchemaRegistryTest.protobufHasMapsOfDescriptorsAndBuiltInImports`.

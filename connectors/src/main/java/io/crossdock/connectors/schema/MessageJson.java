@@ -12,6 +12,7 @@ import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.JsonScanner;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
@@ -185,6 +186,8 @@ public final class MessageJson {
       case JsonText(String text) -> json.writeString(text);
       case List<?> entries when type.kind() == TypeKind.MAP ->
           writeMembers(json, collectEntries(entries), type, dialect);
+      case Map<?, ?> entries when isEntryArray(type) ->
+          writeValue(json, listEntries(entries), type, dialect);
       case List<?> elements -> {
         json.writeStartArray();
         for (Object element : elements) {
@@ -228,6 +231,24 @@ public final class MessageJson {
       entries.put(formatKey(entry.get("key")), entry.get("value"));
     }
     return entries;
+  }
+
+  /** A Protobuf map is also a repeated message of a key and a value. */
+  private static boolean isEntryArray(DataType type) {
+    return type.kind() == TypeKind.ARRAY
+        && type.getElementType().fields().stream()
+            .anyMatch(field ->
+                field.name().equalsIgnoreCase("key") || field.name().equalsIgnoreCase("value"));
+  }
+
+  private static List<Map<String, @Nullable Object>> listEntries(Map<?, ?> entries) {
+    List<Map<String, @Nullable Object>> records = new ArrayList<>();
+    entries.forEach((key, value) -> {
+      records.add(new LinkedHashMap<>());
+      records.getLast().put("key", key);
+      records.getLast().put("value", value);
+    });
+    return records;
   }
 
   private static String formatKey(@Nullable Object key) {

@@ -187,6 +187,16 @@ class SchemaRegistryTest {
         "labels['x'], doc, day, price, note, data, part",
         "7|{\"y\": 0}|TUESDAY|1.50|éé|\\xff|{\"a\": 1, \"b\": [2, 3], \"c\": null, \"d\": 4}");
     source.assertErrors("no reference that defines the type");
+    fixture.executeSql(
+        fixture.formatCreateSource(
+            "printed_entries",
+            "printed",
+            "labels ROW(key TEXT, value INTEGER)[]",
+            "format = 'protobuf'",
+            "schema_registry_url = '%s'".formatted(registry.getUrl()),
+            "schema_registry_username = 'reader'",
+            "schema_registry_password = SECRET registry_password"));
+    fixture.assertRows("TABLE printed_entries", "{\"(x,7)\"}", "{}");
   }
 
   @Test
