@@ -1,5 +1,6 @@
 package io.crossdock.connectors.kafka;
 
+import io.crossdock.plan.stream.SourceOffsets;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -16,13 +17,13 @@ public record CompactedRange(long endOffset, long expiryMillis) {
    * Throws 55000 if a reader that was current at {@code syncMillis} can have missed a tombstone.
    */
   public void checkTombstones(String topic, int partitionId, long syncMillis) {
-    if (expiryMillis > syncMillis) {
+    if (expiryMillis > syncMillis || syncMillis == SourceOffsets.EXPIRED_SYNC_MILLIS) {
       throw new MissingOffsetsException(
           topic,
           Map.of(
               partitionId,
-              "compaction has removed unread records before offset %d, which can include tombstones because the reader is further behind than delete.retention.ms; read the topic again from its start"
-                  .formatted(endOffset)),
+              "compaction has removed unread records before offset %d, %s because the reader was further behind than delete.retention.ms; read the topic again from its start"
+                  .formatted(endOffset, SourceOffsets.TOMBSTONE_ERROR)),
           null);
     }
   }

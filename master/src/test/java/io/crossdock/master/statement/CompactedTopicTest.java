@@ -9,6 +9,7 @@ import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -78,6 +79,13 @@ class CompactedTopicTest {
     broker.appendChange("1", null);
     appendRow(3, 30);
     broker.compactRecords(0, 2);
+    runSql(session, "RESUME JOB item_values");
+    waitForValue("30");
+    assertThat(listErrors()).singleElement().asString().contains("delete.retention.ms");
+
+    // A longer retention does not restore the tombstone.
+    broker.setTombstoneRetentionMillis(Duration.ofDays(7).toMillis());
+    runSql(session, "PAUSE JOB item_values");
     runSql(session, "RESUME JOB item_values");
     waitForValue("30");
     assertThat(listErrors()).singleElement().asString().contains("delete.retention.ms");

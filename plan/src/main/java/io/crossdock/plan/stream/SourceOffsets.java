@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param positions by partition id; an absent partition starts at offset 0
  */
 public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> positions) {
+  /** Part of the error of an output that can have missed a tombstone. */
+  public static final String TOMBSTONE_ERROR = "which can include tombstones";
+
+  /** The sync time of such an output, which no later delete.retention.ms covers. */
+  public static final long EXPIRED_SYNC_MILLIS = 0;
+
   public static final SourceOffsets UNRESOLVED = new SourceOffsets(null, Map.of());
 
   /** The id that a Kafka client reports for every topic of a broker without topic ids. */

@@ -189,6 +189,8 @@ final class CheckpointLog {
                   .get(StreamCatalog.OUTPUTS, outputId)
                   .orElseThrow()
                   .withStatus(StreamOutput.Status.FAILED, error)));
+      outputErrors.forEach(
+          (outputId, error) -> Watermarks.recordFailure(transaction, outputId, error));
     });
   }
 

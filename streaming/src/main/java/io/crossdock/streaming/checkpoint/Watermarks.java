@@ -9,6 +9,7 @@ import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.metastore.stream.ViewCursor;
 import io.crossdock.metastore.stream.Watermark;
 import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.StreamReport;
@@ -57,6 +58,16 @@ final class Watermarks {
     return view.get(StreamCatalog.WATERMARKS, StreamCatalog.buildSyncTimeKey(outputId))
         .map(time -> TimeUnit.MICROSECONDS.toMillis(time.micros()))
         .orElse(null);
+  }
+
+  /** Makes the failure at a missed tombstone repeat, also after the topic's retention is raised. */
+  static void recordFailure(MetadataTransaction transaction, String outputId, String error) {
+    if (error.contains(SourceOffsets.TOMBSTONE_ERROR)) {
+      transaction.put(
+          StreamCatalog.WATERMARKS,
+          StreamCatalog.buildSyncTimeKey(outputId),
+          new Watermark(TimeUnit.MILLISECONDS.toMicros(SourceOffsets.EXPIRED_SYNC_MILLIS)));
+    }
   }
 
   /** Returns the times of {@code keyspace} by output id. */
