@@ -16,6 +16,6 @@
 **Fix.** `ErasedChanges` keeps those timestamps. A change that one of them can supersede goes to the error table, unless it is later than its key's stored row.
 
 **Backdated records.** A large erasure fills most buckets. In an independent model-run test with 5,000 erased keys in 2 partitions, 904 of 1,000 new keys with one-hour-old timestamps were rejected.
-No rule is exact for all topics: one that told a new key from an erased one would also confirm a guessed key. A rule for topics that use Kafka's default partitioner is possible; see [its entry](erasure-rejected-backdated-records-of-new-keys.md).
+No rule is exact for all topics: one that told a new key from an erased one would also confirm a guessed key. The rule for Kafka's default partitioners, and fingerprints under the node secret, are in [its entry](erasure-rejected-backdated-records-of-new-keys.md).
 
 **Test.** `DeletedKeyErasureTest`.

@@ -12,6 +12,16 @@ Two changes that agree in it can have one key only in one partition, so neither 
 An earlier attempt added the column to every plan, and was reverted because it changed stored state. Now only a source that is created with cluster version 5 has it, by an internal option, so stored plans and state keep their layout.
 With `$position`, it adds 16 bytes before compression to each stored change, and two hashes of each record key.
 
-**Still open.** Earlier sources, other partitioners, and keys that are Protobuf or have other types than integers, text and UUIDs keep the rejection. `DeletedKeyErasureTest.acceptsOlderChangesOfNewKeys` is expected to fail for those.
+**Fingerprints.** That left earlier sources, other partitioners and key types, and topics that had gained partitions. Only the key's identity tells a new key from an erased one, so `ErasedChanges` now keeps an HMAC of the key's hash
+under the node secret, in a store of its own, from cluster version 5. The state files and backups alone confirm no guessed key; with the node secret they do.
 
-**Test.** `KeyPartitioningTest`, `DeletedKeyErasureTest.acceptsOlderChangesOfNewKeysWithTheSamePartitioning` and `ErasureTest.acceptsBackdatedRecordsOfNewKeysAfterAnErasure`.
+| Rejected option | Problem |
+| --- | --- |
+| The hash without a secret | Anyone with the files could enumerate integer keys |
+| Assuming that any partitioner is a function of the key | A deleted row would silently return from a producer that sets partitions itself |
+| Storing the deletion's offset, and reading it from Kafka | The keyed operator would block on Kafka for each backdated record |
+
+**Still open.** The fingerprints are in memory, and are written again at each restore, so a bucket keeps at most 256: about 12 MB for a view. Earlier changes, those that were erased before version 5, and all after a change of the node secret
+have only the rule for default partitioners. `DeletedKeyErasureTest.acceptsOlderChangesOfNewKeysWithoutFingerprints` is expected to fail.
+
+**Test.** `KeyPartitioningTest`, `DeletedKeyErasureTest` and `ErasureTest.acceptsBackdatedRecordsOfNewKeysAfterAnErasure`.

@@ -15,6 +15,7 @@ import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StreamStage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the receiving and the sending side of each {@link KeyedFunction}. */
 public final class KeyedOperators {
@@ -27,6 +28,7 @@ public final class KeyedOperators {
    * @param checkpointId the next checkpoint; the ids of later ones are consecutive
    * @param firstUnreadMicros the record timestamp up to which all sources with a primary key are
    *     read
+   * @param nodeSecret the key of the fingerprints of erased keys; null before cluster version 5
    */
   public static KeyedOperator createOperator(
       StateContext context,
@@ -34,7 +36,8 @@ public final class KeyedOperators {
       List<StateFileManifest> manifests,
       long checkpointId,
       long nowMicros,
-      long firstUnreadMicros) {
+      long firstUnreadMicros,
+      @Nullable String nodeSecret) {
     return switch (getFunction(context.stage())) {
       case KeyedFunction.Aggregation _ ->
           new KeyedAggregation(context, operatorContext, manifests, checkpointId, nowMicros);
@@ -42,7 +45,8 @@ public final class KeyedOperators {
           new KeyedMaterialization(context, function, manifests, checkpointId, nowMicros);
       case KeyedFunction.Recomputation function
           when LastChangeStore.storesLastChanges(context, function) ->
-          new KeyedUpsert(context, function, manifests, checkpointId, nowMicros, firstUnreadMicros);
+          new KeyedUpsert(
+              context, function, manifests, checkpointId, nowMicros, firstUnreadMicros, nodeSecret);
       case KeyedFunction.Recomputation function ->
           new KeyedRecomputation(
               context, function, operatorContext, manifests, checkpointId, nowMicros);

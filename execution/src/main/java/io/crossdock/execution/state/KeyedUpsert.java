@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains the last change of each primary key of a source. Its result is the rows of rank 1 of
@@ -53,14 +54,15 @@ final class KeyedUpsert extends BufferedOperator {
       List<StateFileManifest> manifests,
       long checkpointId,
       long nowMicros,
-      long firstUnreadMicros) {
+      long firstUnreadMicros,
+      @Nullable String nodeSecret) {
     super(context, checkpointId, nowMicros);
     columns = StreamPlan.findLeaf(function.plan()).getOutputColumns();
     offsetIndex =
         columns.stream().map(Column::name).toList().indexOf(SourceDefinition.OFFSET.name());
     boolean hasOriginColumns =
         StreamPlan.getSource(LastChangeStore.getSender(context)).hasOriginColumns();
-    erasedChanges = new ErasedChanges(shared, manifests, hasOriginColumns);
+    erasedChanges = new ErasedChanges(shared, manifests, hasOriginColumns, nodeSecret);
     store =
         addStore(
             new LastChangeStore(

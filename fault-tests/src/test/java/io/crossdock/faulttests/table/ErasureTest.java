@@ -263,13 +263,13 @@ class ErasureTest {
     fixture.assertRows("SELECT count(*) FROM card_values", "201");
   }
 
-  /** The producer's default partitioner selects the partition. */
+  /** Selects the partition as no default partitioner does. */
   private static void sendCard(String key, @Nullable String value, long timestampMillis)
       throws Exception {
     fixture.sendRecord(
         new ProducerRecord<>(
             "cards",
-            null,
+            key.hashCode() & 1,
             timestampMillis,
             key.getBytes(ISO_8859_1),
             value == null ? null : value.getBytes(ISO_8859_1)));

@@ -7,6 +7,7 @@ import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -103,6 +104,7 @@ class DeletedKeyErasureTest {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
       SimulatedOutput view = job.createOutput("totals", ORIGIN_QUERY, SimulatedJob.VIEW);
       commitChanges(job, 0, 3000, 0, 30, true, new Origin(0, 0b101));
+      view.setNodeSecret(null);
       for (int keyGroupCount : new int[] {1, 3}) {
         view.restoreCheckpoint(keyGroupCount, false, true, TIME);
         job.commitStep(Map.of(), TIME);
@@ -133,11 +135,63 @@ class DeletedKeyErasureTest {
   }
 
   @Test
-  @ExpectedFailure("the view after older changes of new keys")
   void acceptsOlderChangesOfNewKeys(@TempDir Path directory) throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
       SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
       commitChanges(job, 0, 3000, 0, 30, true);
+      for (int keyGroupCount : new int[] {1, 3, 2}) {
+        view.restoreCheckpoint(keyGroupCount, false, true, TIME);
+        job.commitStep(Map.of(), TIME);
+      }
+      commitChanges(job, 2990, 4000, 1, 20, false);
+      assertThat(view.readRows())
+          .as("the view after older changes of new keys")
+          .isEqualTo(job.runQuery(QUERY));
+      assertThat(view.readErrors()).hasSize(10);
+    }
+  }
+
+  @Test
+  void erasedKeysStayDeletedWithoutTheirFingerprints(@TempDir Path directory) throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      long endKey = 0;
+      for (String secret : Arrays.asList(null, "first", "second")) {
+        commitChanges(job, endKey, endKey + 100, 0, 30, true);
+        endKey += 100;
+        view.setNodeSecret(secret);
+        view.restoreCheckpoint(1, false, true, TIME);
+        job.commitStep(Map.of(), TIME);
+      }
+      commitChanges(job, 0, endKey, 1, 20, false);
+      assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
+      assertThat(view.readErrors()).hasSize(300);
+    }
+  }
+
+  @Test
+  void erasedKeysStayDeletedBeyondTheLimitOfFingerprints(@TempDir Path directory)
+      throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 2000, 0, 30, true);
+      commitChanges(job, 2000, 270_000, 0, 40, true);
+      for (int keyGroupCount : new int[] {1, 2}) {
+        view.restoreCheckpoint(keyGroupCount, false, true, TIME);
+        job.commitStep(Map.of(), TIME);
+      }
+      commitChanges(job, 0, 2000, 1, 20, false);
+      assertThat(view.readErrors()).hasSize(2000);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the view after older changes of new keys")
+  void acceptsOlderChangesOfNewKeysWithoutFingerprints(@TempDir Path directory) throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 3000, 0, 30, true);
+      view.setNodeSecret(null);
       view.restoreCheckpoint(1, false, true, TIME);
       commitChanges(job, 3000, 4000, 1, 20, false);
       assertThat(view.readRows())

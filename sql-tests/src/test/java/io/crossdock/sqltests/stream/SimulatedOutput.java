@@ -48,6 +48,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs all stages and key groups of a view or sink on one thread, with real state files, in the
@@ -75,6 +76,7 @@ final class SimulatedOutput implements AutoCloseable {
   private boolean hasReaders;
   private long checkpointId;
   private StepTime time;
+  private @Nullable String nodeSecret = "secret";
 
   /** The clock and the watermark of a checkpoint. */
   record StepTime(long nowMicros, long watermarkMicros) {}
@@ -141,6 +143,11 @@ final class SimulatedOutput implements AutoCloseable {
     if (rewritesState) {
       manifests.replaceAll((_, file) -> file.withStaleRows());
     }
+  }
+
+  /** Applies from the next restore. Null stands for a cluster version before 5. */
+  void setNodeSecret(@Nullable String newSecret) {
+    nodeSecret = newSecret;
   }
 
   /**
@@ -300,7 +307,7 @@ final class SimulatedOutput implements AutoCloseable {
             new StepQueue(),
             () -> budgetBytes);
     return KeyedOperators.createOperator(
-        stateContext, context, files, checkpointId, time.nowMicros(), time.nowMicros());
+        stateContext, context, files, checkpointId, time.nowMicros(), time.nowMicros(), nodeSecret);
   }
 
   private List<RowBatch> combineRows(ChannelFormat format, List<RowBatch> batches) {

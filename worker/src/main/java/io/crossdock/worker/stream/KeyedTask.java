@@ -23,6 +23,7 @@ import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.protocol.stream.StoredState;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.WorkloadClass;
@@ -135,7 +136,10 @@ final class KeyedTask extends StreamTask {
             stored.files(),
             interval.checkpointId(),
             interval.getNowMicros(id.outputId()),
-            findFirstUnreadMicros());
+            findFirstUnreadMicros(),
+            job.getDeploy().clusterVersion() >= VersionRange.VERSION_5
+                ? job.getWorker().config().nodeSecret()
+                : null);
     if (!stored.ranges().isEmpty()) {
       migration = new RangeMigration(stateContext, (KeyedAggregation) operator);
       stored.ranges().forEach(migration::addMigrationSteps);
