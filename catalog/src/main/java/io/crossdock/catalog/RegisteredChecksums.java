@@ -88,10 +88,11 @@ final class RegisteredChecksums {
           CHECKSUM_ID,
           ParquetFooter.readFooter(blobStore, file.location(), file.fileSizeInBytes()).checksum());
     } catch (QueryException failure) {
-      if (failure.getSqlState() == SqlState.IO_ERROR) {
+      // A missing or damaged file fails only the scans that select it.
+      if (failure.getSqlState() != SqlState.UNDEFINED_FILE
+          && failure.getSqlState() != SqlState.DATA_CORRUPTED) {
         throw failure;
       }
-      // A missing or damaged file fails only the scans that select it.
     }
     return DataFiles.builder(spec)
         .copy(file)

@@ -3,6 +3,7 @@ package io.crossdock.formats;
 import com.google.common.base.Splitter;
 import io.crossdock.plan.HeaderEvidence;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -58,8 +59,8 @@ final class HeaderWording {
       return !HeaderDetector.canBeName(text) || PLACEHOLDER.matcher(text).matches();
     }
 
-    boolean startsInUpperCase() {
-      return new Style(text).startsInUpperCase();
+    boolean recursInColumn() {
+      return values.contains(text);
     }
 
     boolean hasStyleOfValues() {
@@ -87,30 +88,37 @@ final class HeaderWording {
       }
     }
     List<Field> names = typedFields.stream().filter(field -> !field.isPlaceholder()).toList();
-    if (names.stream()
+    boolean hasNamedTextColumn = textFields.stream().anyMatch(Field::isOnlyNameOfColumn);
+    boolean hasNamedTypedColumn =
+        names.stream()
             .flatMap(field -> WORD_SPLITTER.splitToStream(field.text()))
-            .anyMatch(HeaderWording::isNameWord)
-        || textFields.stream().anyMatch(Field::isOnlyNameOfColumn)
+            .anyMatch(HeaderWording::isNameWord);
+    if ((hasNamedTypedColumn && (hasNamedTextColumn || names.size() > 1))
         || header.getNames().stream().allMatch(LETTER_NAME.asMatchPredicate())) {
       return HeaderEvidence.NAMES;
     }
+    boolean hasPlaceholders = names.size() * 2 < typedFields.size();
     // The names of one header usually start in the same letter case.
-    boolean looksLikeData =
-        names.size() * 2 < typedFields.size()
-            || (!textFields.isEmpty()
-                && textFields.stream()
-                    .allMatch(field ->
-                        names.stream()
-                            .noneMatch(
-                                name -> name.startsInUpperCase() == field.startsInUpperCase())));
-    if (textFields.stream().anyMatch(field -> field.values().contains(field.text()))) {
+    boolean hasMixedCase =
+        !textFields.isEmpty()
+            && Collections.disjoint(listInitialCases(textFields), listInitialCases(typedFields));
+    boolean hasStyleOfValues = textFields.stream().allMatch(Field::hasStyleOfValues);
+    boolean hasNameWord = hasNamedTextColumn || hasNamedTypedColumn;
+    if ((hasPlaceholders && hasMixedCase)
+        || (!hasNameWord && textFields.stream().anyMatch(Field::recursInColumn))) {
       return HeaderEvidence.DATA;
-    } else if (!textFields.stream().allMatch(Field::hasStyleOfValues)) {
-      return looksLikeData ? HeaderEvidence.NONE : HeaderEvidence.NAMES;
-    } else if (looksLikeData) {
-      return HeaderEvidence.DATA;
+    } else if (!hasPlaceholders && !hasMixedCase) {
+      return hasNameWord || !hasStyleOfValues || names.size() > 1
+          ? HeaderEvidence.NAMES
+          : HeaderEvidence.NONE;
+    } else if (hasNameWord) {
+      return hasStyleOfValues ? HeaderEvidence.NONE : HeaderEvidence.NAMES;
     }
-    return names.size() > 1 ? HeaderEvidence.NAMES : HeaderEvidence.NONE;
+    return hasStyleOfValues ? HeaderEvidence.DATA : HeaderEvidence.NONE;
+  }
+
+  private static List<Boolean> listInitialCases(List<Field> fields) {
+    return fields.stream().map(field -> new Style(field.text()).startsInUpperCase()).toList();
   }
 
   private static boolean hasOnlyNameWords(String text) {

@@ -117,6 +117,52 @@ class ExistingDataTest {
     assertThat(listFiles()).isEqualTo(foreignFiles);
   }
 
+  /** A registration rewrites the manifests, from which these columns take their values. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void registrationKeepsPartitionValues(int formatVersion) throws Exception {
+    Table table = createForeignTable(formatVersion);
+    table
+        .updateSchema()
+        .addColumn("tenant", Types.UUIDType.get())
+        .addColumn("price", Types.DecimalType.of(9, 2))
+        .addColumn("code", Types.FixedType.ofLength(2))
+        .addColumn("hub", Types.StringType.get())
+        .commit();
+    table
+        .updateSpec()
+        .addField("tenant")
+        .addField("price")
+        .addField("code")
+        .addField("hub")
+        .commit();
+    String tenant = "079c3e09-677c-4bbd-a479-3f349cb785e7";
+    Path file = writeParquet("partitioned.parquet", "SELECT 20::bigint AS id");
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(file.toString())
+                .withFileSizeInBytes(Files.size(file))
+                .withRecordCount(1)
+                .withPartitionValues(List.of(tenant, "-1.50", "ab", "Kiel"))
+                .build())
+        .commit();
+    table.updateSpec().removeField("hub").commit();
+    try (Connection connection = CLUSTER.connectAdmin()) {
+      executeSql(
+          connection, "CALL system.register_table('public', 'tenants', '%s')".formatted(directory));
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT id, price, encode(code, 'escape'), hub FROM tenants WHERE tenant = '%s'"
+                      .formatted(tenant)))
+          .containsExactly("20|-1.50|ab|Kiel");
+      assertThat(queryRows(connection, "SELECT count(*) FROM tenants")).containsExactly("21");
+      executeSql(connection, "DROP TABLE tenants");
+    }
+  }
+
   /** The manifest has no column bounds, and the table has no name mapping. */
   @ParameterizedTest
   @CsvSource({

@@ -105,6 +105,8 @@ final class FileLoadTest {
         "Kiel,ausstehend\nUlm,5\n",
         "Kiel,Offen\nUlm,5\nKiel,6\n",
         "Status,Open\nCount,5\n",
+        "Max,pending\nAnna,5\n",
+        "Kiel,pending\nULM,5\n",
         "pending,Kiel\n5,Ulm\n"
       })
   void firstRowThatResemblesDataNeedsAnOptionInEveryStatement(String content) throws IOException {
@@ -115,6 +117,14 @@ final class FileLoadTest {
     }
     assertThat(runSql(session, "SELECT * FROM read_csv('%s', header => true)".formatted(file)))
         .hasSize((int) content.lines().count() - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Kiel,next week\nUlm,2026-03-15\n", "pallet,pending\nbox,5\n"})
+  void commonNameInRowThatResemblesDataConfirmsNoHiddenHeader(String content) throws IOException {
+    Path file = writeFile(content);
+    listStatementsThatHideNames(file).forEach(sql -> assertRefused(sql, HEADER_ERROR));
+    assertThat(runSql(session, "SELECT * FROM read_csv('%s')".formatted(file))).hasSize(1);
   }
 
   @Test
@@ -138,8 +148,9 @@ final class FileLoadTest {
   @ValueSource(
       strings = {
         "hub,gates\nulm,5\n",
-        "Hub,Pending\nUlm,5\n",
-        "Fahrer,weightKg\nAnna,5\n",
+        "hub,pending\nUlm,5\n",
+        "Fahrer,WeightKg\nAnna,5\n",
+        "Name,age\nAnna,5\n",
         "lager,bestand\nUlm,5\n",
         "Lager,Bestand\nULM7,5\n",
         "Soll,Haben\n4,5\n",
