@@ -13,7 +13,7 @@ scripts/profile-stages.py record /var/tmp/dense 300 >samples.jsonl
 scripts/profile-stages.py report 'CREATE TABLE' <samples.jsonl
 ```
 
-- **4 workers** of one pinned core: the dense run, with the user's data per core. Tests ran on the other cores, and so shared the memory bandwidth and the disk.
+- **4 workers** of one pinned core: the dense run, with the user's data per core. Tests ran on the other cores, and so shared the memory bandwidth and the disk. Every check held.
 - **20 workers** of one pinned core and 1.5 GB, with a fifth of that data each: 1 query/s, 100,000 events/s, 180 + 180 s. **Tests used about a quarter of these cores at one check,**
   which this run counted as waiting. The script now shows other processes apart. The run's answers were not compared; no statement failed.
 
