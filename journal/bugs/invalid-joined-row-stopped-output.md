@@ -14,10 +14,11 @@ and a valid table costs nothing more.
 
 A repeated condition cannot pass an aggregation. `DeferredErrors` has since replaced it: the row carries the error's message in a column, through projections,
 aggregations and joins. The output still stops if the failed value decides which events match, because rejecting all events would be worse. It also stops in another
-role's view, if an aggregate itself fails, and below a window function or another step that the rewrite does not know.
+role's view, if an aggregate itself fails, and below a limit or a window function that the join key does not partition, where the row affects every event.
+A union passes the error column on, and a window function gives it to the row's whole partition.
 
 **Test.** `StreamIsolationTest.rejectsOnlyTheEventsThatMatchAnInvalidJoinedRow`.
 `resumesSinkAfterItsJoinedRowIsCorrectedUnlessItHasASuccessor` now fails its sinks with a join key.
-`rejectsOnlyTheEventsThatMatchAFailedValueOrGroup` covers the error column. `survivesInvalidRowBelowAJoinedWindowFunction` is an expected failure.
+`rejectsOnlyTheEventsThatMatchAFailedValueOrGroup` covers the error column. `survivesInvalidRowBelowAJoinedLimit` is an expected failure.
 
 **Mistake.** The first version removed `is_true_or_error`, which stored plans of `20858241` call. `UpgradedStreamTest` found that, and the function remains.

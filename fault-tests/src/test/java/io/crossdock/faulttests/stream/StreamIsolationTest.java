@@ -348,7 +348,17 @@ class StreamIsolationTest {
                 "3|2"),
             Map.entry(
                 "SELECT id AS v, count(*) AS total FROM items JOIN prices ON id = v AND code::int + id > 11 GROUP BY id",
-                "1|1"));
+                "1|1"),
+            Map.entry(
+                "SELECT v, sum(code::int) OVER (PARTITION BY v) AS total FROM prices", "3|60"),
+            Map.entry(
+                "SELECT DISTINCT ON (v) v, code::int AS total FROM prices ORDER BY v, code::int",
+                "2|10"),
+            Map.entry(
+                "SELECT v, code::int AS total FROM prices UNION ALL SELECT id, 100 FROM items",
+                "6|330"),
+            Map.entry(
+                "SELECT v, code::int AS total FROM prices UNION SELECT id, 0 FROM items", "5|30"));
     for (int i = 0; i < expectedResults.size(); i++) {
       fixture.executeSql(
           "CREATE MATERIALIZED VIEW priced_%d AS SELECT count(*), sum(total) FROM priced JOIN (%s) p USING (v)"
@@ -364,12 +374,12 @@ class StreamIsolationTest {
 
   @Test
   @ExpectedFailure("invalid input syntax")
-  void survivesInvalidRowBelowAJoinedWindowFunction() throws Exception {
+  void survivesInvalidRowBelowAJoinedLimit() throws Exception {
     fixture.createSource("graded", 1, "v INTEGER");
     fixture.sendValues("graded", 1);
     fixture.executeSql(
         "CREATE TABLE grades AS SELECT * FROM (VALUES (1, '1'), (2, 'x')) t(v, code)",
-        "CREATE MATERIALIZED VIEW summed AS SELECT total FROM graded JOIN (SELECT v, sum(code::int) OVER (PARTITION BY v) AS total FROM grades) g USING (v)");
+        "CREATE MATERIALIZED VIEW summed AS SELECT total FROM graded JOIN (SELECT v, code::int AS total FROM grades ORDER BY 2 LIMIT 5) g USING (v)");
     fixture.waitUntilCommitted("summed");
     fixture.assertRows("TABLE summed", "1");
   }

@@ -10,6 +10,7 @@ import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.PlanNode.AggregateStep;
+import io.crossdock.plan.WindowCall;
 import io.crossdock.vector.DataType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,13 @@ import org.jspecify.annotations.Nullable;
  * view shows, and so never get a substitute value.
  */
 final class DeferredErrors {
+  private static final WindowCall.Frame WHOLE_PARTITION =
+      new WindowCall.Frame(
+          WindowCall.FrameMode.ROWS,
+          new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, null),
+          new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, null),
+          WindowCall.Exclusion.NO_OTHERS);
+
   /** Outside every plan's ids. */
   private int nextColumnId = 1 << 30;
 
@@ -73,6 +82,13 @@ final class DeferredErrors {
       case PlanNode.Project project -> rewriteProject(project, exactColumns);
       case PlanNode.Aggregate aggregate -> rewriteAggregate(aggregate, exactColumns);
       case PlanNode.Join join -> rewriteJoin(join, exactColumns);
+      case PlanNode.Sort sort -> {
+        Rewrite input = rewriteNode(sort.input(), exactColumns);
+        yield new Rewrite(
+            new PlanNode.Sort(input.plan(), sort.keys()), input.errors(), input.undefinedColumns());
+      }
+      case PlanNode.Window window -> rewriteWindow(window, exactColumns);
+      case PlanNode.UnionAll union -> rewriteUnion(union, exactColumns);
       default -> new Rewrite(node);
     };
   }
@@ -115,9 +131,7 @@ final class DeferredErrors {
     List<Expression> messages = new ArrayList<>(input.errors());
     messages.add(catchError(predicate));
     List<PlanNode.Assignment> assignments = passColumns(input.plan().getOutputColumns());
-    assignments.add(
-        new PlanNode.Assignment(
-            error, messages.size() == 1 ? messages.getFirst() : new Expression.Coalesce(messages)));
+    assignments.add(new PlanNode.Assignment(error, selectFirstMessage(messages)));
     return new Rewrite(
         new PlanNode.Filter(
             new PlanNode.Project(input.plan(), assignments),
@@ -175,6 +189,71 @@ final class DeferredErrors {
         new PlanNode.Aggregate(input.plan(), aggregate.groupKeys(), calls, aggregate.step()),
         errors,
         Sets.union(input.undefinedColumns(), results));
+  }
+
+  /** A partition has failed if one of its rows has. */
+  private Rewrite rewriteWindow(PlanNode.Window window, Set<Column> exactColumns) {
+    Set<Column> results =
+        window.calls().stream().map(WindowCall::output).collect(Collectors.toSet());
+    Rewrite input =
+        rewriteNode(window.input(), Sets.union(exactColumns, Set.copyOf(window.partitionKeys())));
+    if (input.errors().isEmpty()
+        || Collections.disjoint(window.partitionKeys(), exactColumns)
+        || !Collections.disjoint(results, exactColumns)) {
+      return new Rewrite(window);
+    }
+    List<WindowCall> errorCalls =
+        input.errors().stream()
+            .map(error ->
+                new WindowCall(
+                    createErrorColumn(), "min", List.of(error), null, false, WHOLE_PARTITION))
+            .toList();
+    return new Rewrite(
+        new PlanNode.Window(
+            input.plan(),
+            window.partitionKeys(),
+            window.sortKeys(),
+            Stream.concat(window.calls().stream(), errorCalls.stream()).toList()),
+        errorCalls.stream().map(WindowCall::output).toList(),
+        Sets.union(input.undefinedColumns(), results));
+  }
+
+  private Rewrite rewriteUnion(PlanNode.UnionAll union, Set<Column> exactColumns) {
+    List<PlanNode> inputs = new ArrayList<>();
+    Set<Column> undefinedColumns = new HashSet<>();
+    boolean hasErrors = false;
+    for (PlanNode branch : union.inputs()) {
+      List<Column> columns = branch.getOutputColumns();
+      Rewrite input = rewriteNode(branch, mapColumns(exactColumns, union.outputs(), columns));
+      undefinedColumns.addAll(mapColumns(input.undefinedColumns(), columns, union.outputs()));
+      hasErrors |= !input.errors().isEmpty();
+      List<Expression> messages = new ArrayList<>(input.errors());
+      messages.add(Expression.Literal.ofNull(DataType.TEXT));
+      List<PlanNode.Assignment> assignments = passColumns(columns);
+      assignments.add(new PlanNode.Assignment(createErrorColumn(), selectFirstMessage(messages)));
+      inputs.add(new PlanNode.Project(input.plan(), assignments));
+    }
+    if (!hasErrors) {
+      return new Rewrite(union);
+    }
+    List<Column> errors = List.of(createErrorColumn());
+    return new Rewrite(
+        new PlanNode.UnionAll(inputs, uniteColumns(union.outputs(), errors)),
+        errors,
+        undefinedColumns);
+  }
+
+  /** Returns the {@code targets} at the indexes at which {@code origins} has a selected column. */
+  private static Set<Column> mapColumns(
+      Set<Column> selected, List<Column> origins, List<Column> targets) {
+    return IntStream.range(0, origins.size())
+        .filter(index -> selected.contains(origins.get(index)))
+        .mapToObj(targets::get)
+        .collect(Collectors.toSet());
+  }
+
+  private static Expression selectFirstMessage(List<Expression> messages) {
+    return messages.size() == 1 ? messages.getFirst() : new Expression.Coalesce(messages);
   }
 
   private Rewrite rewriteJoin(PlanNode.Join join, Set<Column> exactColumns) {
