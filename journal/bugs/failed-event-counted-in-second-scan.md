@@ -8,4 +8,4 @@
 
 **Fix.** If there are several, each scan runs once without output, to find the events that fail or are late, and every scan then skips those. That doubles their stateless work. An event whose window the retention has deleted in one scan still counts in the longer window of another.
 
-**Test.** `TableViewTest.anEventThatFailsInOneScanHasNoEffectInAnother`.
+**Test.** `TableViewTest.anEventThatFailsInOneScanHasNoEffectInAnother` and `BoundedStreamTest.retentionKeepsAnEventInTheLongerWindowOfAUnion`.

@@ -73,6 +73,24 @@ class BoundedStreamTest {
     waitForRows("TABLE recent", "2");
   }
 
+  @Test
+  void retentionKeepsAnEventInTheLongerWindowOfAUnion() throws Exception {
+    fixture.createSource("visits", 1, "v INTEGER");
+    String windows =
+        "SELECT %1$d AS days, window_end FROM TABLE(TUMBLE(TABLE visits, DESCRIPTOR(ts), INTERVAL '%1$d days'))";
+    String shortWindows = windows.formatted(1);
+    String longWindows = windows.formatted(99999);
+    String create =
+        "CREATE MATERIALIZED VIEW %s WITH (retention = '1 hour') AS SELECT days, window_end, count(*) AS n FROM (%s UNION ALL %s) w GROUP BY 1, 2";
+    fixture.executeSql(
+        create.formatted("short_first", shortWindows, longWindows),
+        create.formatted("long_first", longWindows, shortWindows));
+    fixture.sendEvents("visits", 0, "{'ts': '2020-01-01 00:00:00'}");
+    fixture.waitUntilCommitted("short_first", "long_first");
+    fixture.assertRows("SELECT days, n FROM short_first", "99999|1");
+    fixture.assertRows("SELECT days, n FROM long_first", "99999|1");
+  }
+
   /**
    * The first rows of a view on a view come from Parquet files, and their retractions from the
    * operator.
