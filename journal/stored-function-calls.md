@@ -54,7 +54,4 @@ Only the last was built. It reads the plan and not the state, so it also stops a
 
 In an upgrade of 12 views from a running 20858241, the one with a changed key stopped. Two stopped without need: `to_char` and `round(x, 1)` ignore the scale of `sum(coalesce(n, 0))`, which the rule did not know.
 The rule now ends at `to_char` and at the functions that set their result's scale, such as `round` and `floor`. It still follows a cast to `numeric(p, s)`, which the earlier planner also added by itself.
-Two continued with equal values in their stored column types, `0.00` for `0` and `'ab'` for `'ab  '`. The other seven had the text of their queries.
-
-The commit "Continue upgraded views whose functions ignore a NUMERIC scale" ends the rule at `to_char`, `round` and similar functions. It passed `OutdatedTextTest`, and was reverted because
-`UpgradedStreamTest` and `ReplannedStreamTest` had not run. Until it is restored, `RESUME JOB` continues such a view.
+Two continued with equal values in their stored column types, `0.00` for `0` and `'ab'` for `'ab  '`, and [now stop too](bugs/upgraded-view-kept-scale-and-padding.md). The other seven had the text of their queries.

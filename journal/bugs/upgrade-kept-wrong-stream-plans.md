@@ -10,3 +10,6 @@
 The inputs get their recorded names for that, so a rename hides nothing. It misses the rows that an erasure has already duplicated.
 
 **Test.** `ReplannedStreamTest.stopsExactlyTheOutputsWithWrongPlans`.
+
+Of 107 views of 5caccb41 with ordinary queries, the check stopped 6 without need: the planner guards `% 10`, `/ 10` and `||`, which fail for no event. Those no longer count.
+Each start also stopped an output again after `RESUME JOB`, so the log now records the first stop.

@@ -30,6 +30,8 @@ VIEW_QUERIES = {
     f"wrong_windows {RETENTION}": f"SELECT window_start, percentile_disc(0.5) WITHIN GROUP (ORDER BY hub_id) FROM {WINDOWS}",
     "wrong_guard": "SELECT CASE WHEN code ~ '^[0-9]+$' THEN (SELECT name FROM hubs WHERE hub_id = code::int) END FROM scans",
     "wrong_erasure": "SELECT (SELECT count(*) FROM claims) AS claim_count, (SELECT count(*) FROM hubs) AS hub_count",
+    "wrong_renamed": "SELECT code, (SELECT max(name) FROM depots d WHERE d.hub_id <= s.hub_id) FROM scans s",
+    "right_guard": "SELECT code FROM scans s WHERE hub_id = 0 OR EXISTS (SELECT FROM hubs h WHERE h.hub_id = s.hub_id % 10 AND h.name = s.code || 'x')",
     "right_clock": f"SELECT name FROM scans JOIN hubs USING (hub_id) WHERE {RECENT}",
     "right_outer_join": f"SELECT name, code FROM hubs LEFT JOIN scans USING (hub_id) WHERE {RECENT}",
     "right_exists": "SELECT name, EXISTS (SELECT FROM scans s WHERE s.hub_id = h.hub_id) FROM hubs h",
@@ -50,6 +52,7 @@ def create_objects(cluster: Cluster) -> None:
     execute(f"""CREATE SOURCE scans (hub_id INTEGER, code TEXT, ts TIMESTAMP, WATERMARK FOR ts AS ts - INTERVAL '5' SECOND)
         WITH (connector = 'kafka', bootstrap_servers = '{bootstrap_servers}', topic = 'scans', checkpoint_interval = '500 milliseconds')""")
     execute("CREATE TABLE hubs AS SELECT i AS hub_id, 'hub ' || i AS name FROM generate_series(0, 2) t(i)")
+    execute("CREATE TABLE depots AS TABLE hubs")
     execute("CREATE TABLE claims AS SELECT 1 AS id")
     execute("CREATE TABLE codes (code TEXT)")
     execute("""CREATE SINK wrong_sink INTO codes AS
@@ -62,10 +65,13 @@ def create_objects(cluster: Cluster) -> None:
         execute(change)
     execute("REFRESH MATERIALIZED VIEW wrong_erasure")
     wait_until(lambda: execute("SELECT DISTINCT committed_offset FROM system.source_offsets").fetchall() == [(1,)])
+    execute("ALTER TABLE depots RENAME TO former_depots")
 
 
 def main(launcher: str) -> None:
     options = "--base-port 6000 --masters 1 --workers 1 --worker-cores 2 --worker-memory 2GB --brokers 1"
+    # A test leaves its extracted archive there.
+    shutil.rmtree(DIRECTORY, ignore_errors=True)
     cluster = Cluster(DIRECTORY, launcher, *options.split())
     try:
         create_objects(cluster)

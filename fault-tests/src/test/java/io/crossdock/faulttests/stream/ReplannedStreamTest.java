@@ -18,13 +18,14 @@ class ReplannedStreamTest {
     checkArchive(
         "3-text",
         fixture -> {
-          fixture.executeSql("RESUME JOB by_label", "RESUME JOB settings");
+          fixture.executeSql("RESUME JOB by_label", "RESUME JOB settings", "RESUME JOB labels");
           sendEvent(fixture);
 
           fixture.assertRows("SELECT label, amount FROM labels WHERE id = 3", "ab  .|0.00");
           fixture.assertRows("SELECT * FROM history WHERE id = 3", "3|ab  .|0|0|null");
           fixture.assertRows("SELECT label, region FROM regions WHERE id = 3", "ab  .|mart");
           fixture.assertRows("SELECT * FROM extremes", "1|2|cd    .");
+          fixture.waitForRows("TABLE rounded", "ab  |0.0|0.0|0.00|cd  ");
           // These two keep their plans.
           fixture.assertRows("SELECT scan_count FROM by_label", "2");
           fixture.assertRows("SELECT DISTINCT path FROM settings", "mart, public");
@@ -37,7 +38,9 @@ class ReplannedStreamTest {
         "3-text",
         fixture -> {
           assertThat(fixture.queryRows("SELECT name FROM system.streams WHERE state = 'failed'"))
-              .containsExactlyInAnyOrder("by_label", "settings");
+              .containsExactlyInAnyOrder("by_label", "settings", "labels", "codes");
+          assertThat(fixture.waitForFailure("labels")).contains("\"amount\"", "scale", "SWAP");
+          assertThat(fixture.waitForFailure("codes")).contains("\"code\"", "padding", "SWAP");
           assertThat(fixture.waitForFailure("by_label")).contains("padding", "SWAP", "RESUME JOB");
 
           fixture.executeSql(
@@ -45,7 +48,8 @@ class ReplannedStreamTest {
               CREATE MATERIALIZED VIEW rebuilt AS
               SELECT concat(least(short_code::char(4), long_code::char(6)), '.') AS label, count(*) AS scan_count FROM scans GROUP BY 1\
               """,
-              "RESUME JOB settings");
+              "RESUME JOB settings",
+              "RESUME JOB labels");
           fixture.sendEvents("scans", 0, "{'id': 2, 'short_code': 'ab', 'long_code': 'cd'}");
           fixture.waitUntilCommitted("rebuilt");
           fixture.executeSql("ALTER MATERIALIZED VIEW by_label SWAP WITH rebuilt");
@@ -64,8 +68,8 @@ class ReplannedStreamTest {
               "SELECT name FROM system.streams WHERE (state = 'failed') <> (name LIKE 'wrong%')");
           fixture.assertRows(
               "SELECT left(name, 5), state, count(*) FROM system.streams GROUP BY 1, 2",
-              "right|running|8",
-              "wrong|failed|10");
+              "right|running|9",
+              "wrong|failed|11");
           assertThat(fixture.waitForFailure("wrong_lookup")).contains("correlated", "SWAP");
           String createView =
               "CREATE MATERIALIZED VIEW rebuilt AS SELECT code, (SELECT max(name) FROM hubs h WHERE h.hub_id <= s.hub_id) FROM scans s";
@@ -78,6 +82,11 @@ class ReplannedStreamTest {
           fixture.waitForCheckpoints("wrong_lookup", 3);
           fixture.sendEvents("scans", 0, "{'hub_id': 1, 'code': '2', 'ts': '2026-03-15'}");
           fixture.waitForRows("SELECT * FROM wrong_lookup", "1|hub 1", "2|new hub");
+
+          fixture.executeSql("RESUME JOB wrong_guard");
+          fixture.getCluster().restartCluster();
+          fixture.assertRows(
+              "SELECT state FROM system.streams WHERE name = 'wrong_guard'", "running");
         });
   }
 

@@ -10,8 +10,10 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
+import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.stream.PlanDefects;
+import io.crossdock.streaming.migration.OutdatedColumns;
 import io.crossdock.streaming.migration.OutputUpgrade;
 import java.util.List;
 import java.util.Optional;
@@ -45,12 +47,19 @@ final class DefectivePlanUpgrade {
       return;
     }
     for (StreamOutput output : snapshot.list(StreamCatalog.OUTPUTS).values()) {
-      findDefect(snapshot, output)
-          .ifPresent(defect -> log.update(transaction -> stopOutput(transaction, output, defect)));
+      // RESUME JOB accepts a defect, so it stops an output only once.
+      if (snapshot.get(CHECKS, buildKey(output)).isEmpty()) {
+        findDefect(snapshot, output)
+            .ifPresent(
+                defect -> log.update(transaction -> stopOutput(transaction, output, defect)));
+      }
     }
     int version = ClusterVersion.getVersion(snapshot);
     if (version >= VersionRange.VERSION_5) {
-      log.update(transaction -> transaction.put(CHECKS, KEY, new PlanCheck(version)));
+      log.update(transaction -> {
+        transaction.list(CHECKS).keySet().forEach(key -> transaction.remove(CHECKS, key));
+        transaction.put(CHECKS, KEY, new PlanCheck(version));
+      });
     }
   }
 
@@ -62,15 +71,19 @@ final class DefectivePlanUpgrade {
             .stream()
             .map(file -> file.segment().stageId())
             .collect(Collectors.toSet());
-    return PlanDefects.findDefect(
-        output.spec().plan(),
-        stageIdsWithState,
-        () ->
-            OutputUpgrade.listSearchPaths(transaction, output).stream()
-                .flatMap(searchPath ->
-                    OutputReplanner.planQuery(output, scopeFactory.apply(transaction, searchPath))
-                        .stream())
-                .findFirst());
+    Optional<StreamPlan> current =
+        OutputUpgrade.listSearchPaths(transaction, output).stream()
+            .flatMap(searchPath ->
+                OutputReplanner.planQuery(output, scopeFactory.apply(transaction, searchPath))
+                    .stream())
+            .findFirst();
+    return PlanDefects.findDefect(output.spec().plan(), stageIdsWithState, () -> current)
+        .or(() -> current.flatMap(plan -> OutdatedColumns.findDefect(output, plan)));
+  }
+
+  /** Returns the key that shows that the output has been stopped for its present query. */
+  private static String buildKey(StreamOutput output) {
+    return output.getId() + "/" + output.sql().hashCode();
   }
 
   private static void stopOutput(
@@ -81,6 +94,8 @@ final class DefectivePlanUpgrade {
     }
     String error =
         "the plan of an earlier release %s; %s".formatted(defect, output.describeRebuild());
+    transaction.put(
+        CHECKS, buildKey(output), new PlanCheck(ClusterVersion.getVersion(transaction)));
     if (!error.equals(output.error())) {
       transaction.remove(StreamCatalog.FAILED_JOINS, output.getId());
       transaction.put(

@@ -3,8 +3,10 @@ package io.crossdock.sql.stream;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.AggregateCall;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
@@ -17,6 +19,8 @@ import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.sql.decorrelation.OuterColumns;
 import io.crossdock.sql.decorrelation.SubqueryGuard;
+import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.TypeKind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -153,7 +157,29 @@ public final class PlanDefects {
                 : Stream.of(stage.transform()))
         .flatMap(root -> root.findNodes(PlanNode.class).stream())
         .flatMap(node -> OuterColumns.getExpressions(node).stream())
-        .anyMatch(
-            expression -> Expressions.containsMatch(expression, SubqueryGuard::isGuardedValue));
+        .anyMatch(expression ->
+            Expressions.containsMatch(
+                expression,
+                value ->
+                    SubqueryGuard.isGuardedValue(value)
+                        && Expressions.containsMatch(value, PlanDefects::canFailItself)));
+  }
+
+  /** The planner also guards a concatenation, and a division by a positive integer constant. */
+  private static boolean canFailItself(Expression expression) {
+    if (expression instanceof Expression.Call call
+        && ((call.name().equals("||") && call.type().kind() == TypeKind.TEXT)
+            || (Set.of("/", "%", "mod").contains(call.name())
+                && call.type().isInteger()
+                && call.arguments().getLast()
+                    instanceof Expression.Literal(_, ScalarValue.LongValue(long divisor))
+                && divisor > 0))) {
+      return false;
+    }
+    return FunctionRegistry.canFail(
+        expression.mapChildren(operand ->
+            operand instanceof Expression.Literal
+                ? operand
+                : new Column(0, "operand", operand.type())));
   }
 }

@@ -54,6 +54,16 @@ final class OutdatedText {
             readsPadding(expression) || readsScale(expression, PlanReplacement::isConditional));
   }
 
+  /** Returns whether a conditional NUMERIC decides the scale of a column of the result. */
+  boolean hasConditionalScale(int columnIndex) {
+    AggregationPlan aggregation = plan.findFinalAggregation();
+    PlanNode result = aggregation == null ? plan.getStage(0).transform() : aggregation.output();
+    return listOperands(
+            List.of(result.getOutputColumns().get(columnIndex)), OutdatedText::propagatesScale)
+        .stream()
+        .anyMatch(PlanReplacement::isConditional);
+  }
+
   /** Returns a function whose result of 39e6f95 or 6420d16 can be in a stored key or aggregate. */
   Optional<String> findCorrectedFunctionInState() {
     AggregationPlan aggregation = plan.findFinalAggregation();
