@@ -10,4 +10,4 @@
 neither remove a later file nor all files, nor write to a partition that has lost a file. Overwrites of different partitions still commit side by side. The request
 lacks its filter, so a partial overwrite of a table without partitions can restore rows whose whole file was deleted meanwhile. The catalog cannot tell whether the query read the table, so an overwrite that did not read it gets 409 too.
 
-**Test.** `ExternalCommitTest.overwriteDiscardsNoChangeThatItsClientHasNotLoaded`.
+**Test.** `ExternalCommitTest.overwriteDiscardsNoChangeThatItsClientHasNotLoaded`. `compactionOfAPartitionCommitsInSteps` covers a client's compaction, which the first fix refused.

@@ -141,7 +141,7 @@ public final class ExternalUpdate {
             update instanceof MetadataUpdate.AddSnapshot addition
                 ? Stream.of(addition.snapshot())
                 : Stream.empty())
-        .filter(snapshot -> !isAppend(snapshot))
+        .filter(ExternalUpdate::mayRemoveRows)
         .anyMatch(snapshot -> NullCounts.lackedCountsBefore(table, snapshot.sequenceNumber()));
   }
 
@@ -192,7 +192,7 @@ public final class ExternalUpdate {
         conflicts.checkReplacement(addedSnapshots);
       } else {
         conflicts.checkSameTable(files.getAddedFiles());
-        if (!addedSnapshots.stream().allMatch(ExternalUpdate::isAppend)) {
+        if (addedSnapshots.stream().anyMatch(ExternalUpdate::mayRemoveRows)) {
           conflicts.checkOverwrite(files.getAddedFiles(), files.getRemovedFiles());
         }
         conflicts.checkColumnsExist(files.getAddedFiles());
@@ -214,8 +214,10 @@ public final class ExternalUpdate {
         base == null ? null : new ExternalDefinition(base), new ExternalDefinition(target), files);
   }
 
-  private static boolean isAppend(Snapshot snapshot) {
-    return DataOperations.APPEND.equals(snapshot.operation());
+  /** A compaction, whose operation is {@code replace}, names its files and keeps their rows. */
+  private static boolean mayRemoveRows(Snapshot snapshot) {
+    return !DataOperations.APPEND.equals(snapshot.operation())
+        && !DataOperations.REPLACE.equals(snapshot.operation());
   }
 
   private static boolean overwritesPartitions(Snapshot snapshot) {

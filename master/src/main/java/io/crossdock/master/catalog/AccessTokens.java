@@ -77,6 +77,10 @@ public final class AccessTokens {
       return Optional.empty();
     }
     String userName = new String(HexFormat.of().parseHex(parts.group(2)), UTF_8);
+    // A directory user got such a token before the finalization, and can have left the directory.
+    if (parts.group(4) == null && supportsCredentials() && !hasPassword(userName)) {
+      return Optional.empty();
+    }
     return signToken(userName, parts.group(1))
         .filter(expected -> MessageDigest.isEqual(expected.getBytes(UTF_8), token.getBytes(UTF_8)))
         .map(_ ->
@@ -85,6 +89,10 @@ public final class AccessTokens {
                 parts.group(4) == null
                     ? null
                     : cipher.decryptValue(parts.group(4)).stripTrailing()));
+  }
+
+  private boolean hasPassword(String userName) {
+    return metadataReader.get().get(Role.KEYSPACE, userName).map(Role::verifier).isPresent();
   }
 
   private Optional<String> signToken(String userName, String payload) {

@@ -12,9 +12,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -176,6 +179,41 @@ class ExternalCommitTest {
     }
     assertThat(runSql(session, "SELECT hub FROM depots ORDER BY 1"))
         .isEqualTo(hubLimit == 3 && !isConflict ? List.of("1") : rows);
+  }
+
+  @Test
+  void compactionOfAPartitionCommitsInSteps() throws IOException {
+    runSql(
+        session,
+        "CREATE TABLE stepped WITH (partitioning = 'hub', snapshot_retention = '1 day') AS SELECT 1 AS hub");
+    runSql(session, "INSERT INTO stepped VALUES (1)");
+    IcebergClient client = loadTable("stepped");
+    Table table = client.getTable();
+    Map<DataFile, DataFile> replacements = new HashMap<>();
+    try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
+      for (FileScanTask task : tasks) {
+        replacements.put(task.file(), client.writeFile("SELECT 1 AS hub", 1));
+      }
+    }
+
+    long startId = table.currentSnapshot().snapshotId();
+    replacements.forEach((old, copy) ->
+        table.newRewrite().validateFromSnapshot(startId).deleteFile(old).addFile(copy).commit());
+    assertThat(runSql(session, "TABLE stepped")).containsExactly("1", "1");
+  }
+
+  @Test
+  void refusesATokenWithoutCredentialsOfARoleWithoutAPassword() {
+    runSql(session, "CREATE USER directory_user; CREATE USER local_user PASSWORD 'secret'");
+    AccessTokens tokens = catalog.getAccessTokens();
+    Instant now = Instant.now();
+
+    assertThat(
+            Stream.of("directory_user", "local_user")
+                .map(name -> tokens.issueToken(new AccessTokens.Claims(name, null), now))
+                .flatMap(token -> tokens.findClaims(token.orElseThrow(), now).stream()))
+        .extracting(AccessTokens.Claims::userName)
+        .containsExactly("local_user");
   }
 
   private static DataFile getOnlyFile(Table table) throws IOException {

@@ -9,6 +9,7 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -55,6 +56,12 @@ final class IcebergClient implements TableOperations {
 
     @Override
     public OutputFile newOutputFile(String location) {
+      // The library fails if another of its threads creates the directory at the same time.
+      try {
+        Files.createDirectories(requireNonNull(Path.of(location).getParent()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       return org.apache.iceberg.Files.localOutput(location);
     }
 
