@@ -12,6 +12,8 @@ snapshot expired at once. The commit also moved all entries of Iceberg's snapsho
 as the source: it prefers the earlier clock, so it accepts a master that starts behind. If all clocks are behind from their start, nothing can correct the date, but
 the retention counts from the later of a version's start and end.
 
-Costs: after a true correction of most clocks backwards, versions are dated too late for 5 minutes. A master that starts with one worker, whose clock is ahead, adopts that clock.
+An independent model-run test of the first fix found that one fast worker, which registered first, dated the versions for 5 minutes. A result is now kept only once most clocks have agreed.
+
+Costs: after a true correction of most clocks backwards, versions are dated too late for 5 minutes. A master whose only worker has been ahead since the master's start adopts that clock, because two clocks have no majority.
 
 **Test.** `CommitClockTest` and `RetentionClockTest.datesVersionsByTheCorrectedClock`, which need the new classes and so could not run before the fix. The script that showed the bug on processes passes.

@@ -28,7 +28,10 @@ public final class CommitClock {
   private final Ticker ticker;
   private final Supplier<List<Long>> workerClocks;
 
-  /** The previous result minus the monotonic time. Empty until a worker has reported its clock. */
+  /**
+   * The previous result minus the monotonic time. Empty until most clocks, and at least two, have
+   * agreed.
+   */
   private OptionalLong originMillis = OptionalLong.empty();
 
   /** The monotonic time since which the median is behind the result. */
@@ -51,22 +54,33 @@ public final class CommitClock {
     }
     List<Long> offsets = new ArrayList<>(List.of(0L));
     workerMillis.forEach(millis -> offsets.add(millis - wallMillis));
-    long previousOffset;
+    long offset;
     if (originMillis.isPresent()) {
-      previousOffset = originMillis.getAsLong() + monotonicMillis - wallMillis;
+      long previousOffset = originMillis.getAsLong() + monotonicMillis - wallMillis;
       if (offsets.size() % 2 == 0 || workerMillis.isEmpty()) {
         offsets.add(previousOffset);
       }
+      offset =
+          roundToZero(delayStepBack(previousOffset, computeUpperMedian(offsets), monotonicMillis));
     } else {
       long median = computeUpperMedian(offsets);
-      previousOffset = median < -MAX_HEARTBEAT_DELAY_MILLIS ? median : 0;
-    }
-    long offset = delayStepBack(previousOffset, computeUpperMedian(offsets), monotonicMillis);
-    if (Math.abs(offset) <= TOLERANCE_MILLIS) {
-      offset = 0;
+      offset = median >= -MAX_HEARTBEAT_DELAY_MILLIS ? roundToZero(Math.max(0, median)) : median;
+      if (!hasMajority(offsets, offset)) {
+        // The first worker to register can be the only one whose clock is wrong.
+        return Duration.ofMillis(offset);
+      }
     }
     originMillis = OptionalLong.of(wallMillis + offset - monotonicMillis);
     return Duration.ofMillis(offset);
+  }
+
+  private static long roundToZero(long offset) {
+    return Math.abs(offset) <= TOLERANCE_MILLIS ? 0 : offset;
+  }
+
+  private static boolean hasMajority(List<Long> offsets, long offset) {
+    return offsets.stream().filter(other -> Math.abs(other - offset) <= TOLERANCE_MILLIS).count()
+        > offsets.size() / 2;
   }
 
   private long delayStepBack(long previousOffset, long offset, long monotonicMillis) {

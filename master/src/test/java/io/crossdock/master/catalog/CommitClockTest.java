@@ -41,13 +41,24 @@ class CommitClockTest {
   @Test
   void correctsAMasterThatStartsBehind() {
     assertThat(measureError(-20, 0)).isZero();
-    assertThat(measureError(-20)).isZero();
     assertThat(measureError(0, 0)).isZero();
   }
 
   @Test
   void correctsAMasterThatStartsAheadOfMostClocks() {
     assertThat(measureError(3600, 0, 0)).isZero();
+  }
+
+  @Test
+  void doesNotKeepTheTimeOfAFastWorkerThatRegistersFirst() {
+    measureError(0, 3600);
+    assertThat(measureError(0, 3600, 0)).isZero();
+  }
+
+  @Test
+  void keepsItsTimeWithoutWorkers() {
+    assertThat(measureError(0, 0)).isZero();
+    assertThat(measureError(-20)).isZero();
   }
 
   @Test
@@ -76,6 +87,7 @@ class CommitClockTest {
   @Test
   void ignoresDelayedHeartbeats() {
     assertThat(measureError(0, -5, -5)).isZero();
+    assertThat(measureError(0, 0, 0)).isZero();
     assertThat(measureError(0, -90, -90)).isZero();
   }
 }
