@@ -61,7 +61,18 @@ final class FromParser {
     while (cursor.acceptTokens(",")) {
       from = appendItem(from, parseJoinedItems());
     }
+    // Validation, which precedes the count of the whole query, takes quadratic time for a clause.
+    Queries.checkFromItemCount(countItems(from));
     return from;
+  }
+
+  /** Recurses only into right operands, whose depth the nesting limit bounds. */
+  private static int countItems(SqlNode from) {
+    int itemCount = 1;
+    for (SqlNode item = from; item instanceof SqlJoin join; item = join.getLeft()) {
+      itemCount += countItems(join.getRight());
+    }
+    return itemCount;
   }
 
   SqlNode parseTableName() throws ParseException {

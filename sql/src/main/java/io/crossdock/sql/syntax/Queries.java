@@ -1,5 +1,7 @@
 package io.crossdock.sql.syntax;
 
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -14,7 +16,18 @@ public final class Queries {
   /** The only column of an empty select list, because Calcite requires one. A star omits it. */
   public static final String PLACEHOLDER_COLUMN = "*NO COLUMNS*";
 
+  private static final int MAX_FROM_ITEM_COUNT = 10_000;
+
   private Queries() {}
+
+  /** Throws if a query must not have {@code itemCount} FROM items. */
+  public static void checkFromItemCount(int itemCount) {
+    if (itemCount > MAX_FROM_ITEM_COUNT) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "query expands to more than " + MAX_FROM_ITEM_COUNT + " FROM items");
+    }
+  }
 
   public static SqlNodeList createList(List<? extends SqlNode> nodes) {
     return new SqlNodeList(new ArrayList<>(nodes), SqlParserPos.ZERO);

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import io.crossdock.sql.PlanningGuard;
 import io.crossdock.sql.syntax.Construct;
 import io.crossdock.sql.syntax.ConstructCall;
+import io.crossdock.sql.syntax.Queries;
 import io.crossdock.sql.syntax.WorkTable;
 import io.crossdock.sql.validation.AlgebraNodes.WithQuery;
 import io.crossdock.sql.validation.QueryAnalyzer.ResolvedRelation;
@@ -44,7 +45,6 @@ import org.jspecify.annotations.Nullable;
  * Calcite's converter without its rewrites: subqueries stay in their expressions, and no rule runs.
  */
 final class AlgebraConverter extends SqlToRelConverter {
-  private static final int MAX_FROM_ITEM_COUNT = 10_000;
   private static final RexBuilder REX_BUILDER = new RexBuilder(RowTypes.TYPE_FACTORY);
   private static final HepProgram EMPTY_PROGRAM = HepProgram.builder().build();
   private static final Config CONFIG =
@@ -134,11 +134,7 @@ final class AlgebraConverter extends SqlToRelConverter {
       return;
     }
     // Each reference expands a WITH query again, so the count can be exponential in the text.
-    if (++fromItemCount > MAX_FROM_ITEM_COUNT) {
-      throw new QueryException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "query expands to more than " + MAX_FROM_ITEM_COUNT + " FROM items");
-    }
+    Queries.checkFromItemCount(++fromItemCount);
     SqlValidatorNamespace namespace = queryValidator.getItemNamespace(from);
     SqlNode definition = namespace.resolve().getNode();
     WithQuery withQuery = null;

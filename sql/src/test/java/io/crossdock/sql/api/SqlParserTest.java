@@ -29,6 +29,23 @@ class SqlParserTest {
     assertThat(statements).extracting(ParsedStatement::parameterCount).containsExactly(2, 0);
   }
 
+  /** Validation takes quadratic time for these, so the parser must refuse them. */
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT 1, ' UNION SELECT 1', more than 10000 operands",
+    "SELECT 1, ' INTERSECT SELECT 1', more than 10000 operands",
+    "SELECT 1 FROM t, ', t', more than 10000 FROM items",
+    "SELECT 1 FROM t, ' JOIN t USING (id)', more than 10000 FROM items",
+    "DELETE FROM u USING t, ' CROSS JOIN t', more than 10000 FROM items"
+  })
+  void refusesChainBeyondLimit(String firstItem, String nextItem, String expectedMessage) {
+    String longestSql = firstItem + nextItem.repeat(9_999);
+    assertThat(SqlParser.parseStatements(longestSql + ";" + longestSql)).hasSize(2);
+    assertThatThrownBy(() -> SqlParser.parseStatements(longestSql + nextItem))
+        .isInstanceOf(QueryException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
   @Test
   void parsesSourceWithWatermark() {
     assertThat(
