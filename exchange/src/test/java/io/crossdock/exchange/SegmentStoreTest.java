@@ -549,6 +549,8 @@ class SegmentStoreTest {
 
     writer.store.deleteSegments("job", "");
     waitUntil(() -> writer.listFiles().isEmpty() && secondPeer.listFiles().isEmpty());
+    // The peer deletes the file and updates its reservation on two threads, in either order.
+    waitUntil(() -> secondPeer.memoryPool.getUsedBytes() == 0);
     assertThat(List.of(writer, secondPeer))
         .allSatisfy(node -> {
           assertThat(node.store.listJobs()).isEmpty();
