@@ -8,8 +8,11 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.migration.CatalogUpgrade;
 import io.crossdock.master.session.Session;
 import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.ClusterVersion;
+import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.catalog.ViewBinding;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -336,5 +339,38 @@ class ViewBindingTest {
     assertSqlState(session, "TABLE depots", "42P01");
     assertSqlState(session, "DROP TABLE depots", "42P01");
     assertSqlState(session, "CREATE MATERIALIZED VIEW v AS TABLE public.depots", "3F000");
+  }
+
+  @Test
+  void functionKeepsItsCharacterTypesOnlyAfterFinalization() {
+    String create =
+        "CREATE OR REPLACE FUNCTION is_kiel(code char(4)) RETURNS boolean RETURN code = 'KI  '";
+    getServices()
+        .context()
+        .log()
+        .update(transaction ->
+            transaction.put(
+                new Keyspace<>("cluster_version", ClusterVersion.class),
+                "version",
+                new ClusterVersion(4)));
+    try {
+      runSql(session, create);
+      assertThat(
+              getServices()
+                  .context()
+                  .log()
+                  .readSnapshot()
+                  .get(
+                      StoredFunction.KEYSPACE,
+                      StoredFunction.buildKey("schema_" + schemaCount, "is_kiel"))
+                  .orElseThrow()
+                  .definition()
+                  .parameterTypes())
+          .containsExactly("text");
+    } finally {
+      runSql(session, "ALTER CLUSTER FINALIZE UPGRADE");
+    }
+    runSql(session, create);
+    assertThat(runSql(session, "SELECT is_kiel('KI')::text")).containsExactly("true");
   }
 }

@@ -3,11 +3,13 @@ package io.crossdock.master.statement.ddl;
 import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.StoredFunction;
 import io.crossdock.metastore.catalog.TemporarySchema;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.FunctionDefinition;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.QualifiedName;
@@ -55,7 +57,10 @@ public final class FunctionStatements {
             schemaName,
             name,
             existing.map(StoredFunction::ownerName).orElse(scope.userName()),
-            create.definition());
+            // A master of 5caccb41 would take the character types for another definition.
+            ClusterVersion.getVersion(scope.transaction()) < VersionRange.VERSION_5
+                ? create.definition().eraseCharacterTypes()
+                : create.definition());
     DependencyChecks.checkFunctionReplaceable(
         scope.getAccessControl(), scope.transaction(), created);
     scope
