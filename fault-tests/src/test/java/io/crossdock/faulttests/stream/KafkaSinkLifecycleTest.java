@@ -245,6 +245,27 @@ class KafkaSinkLifecycleTest {
     assertThat(topic.readMessages()).hasSize(3);
   }
 
+  @Test
+  void eachSourceOfADroppedSinkCanHaveItsOwnSuccessor() throws Exception {
+    fixture.createSource("east", 1, "v INTEGER");
+    fixture.createSource("west", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "regions", 1);
+    fixture.executeSql(topic.formatCreateSink("SELECT v FROM east UNION ALL SELECT v FROM west"));
+    fixture.sendValues("east", 1);
+    assertThat(topic.readMessages()).hasSize(1);
+    fixture.executeSql(
+        "DROP SINK regions",
+        topic
+            .formatCreateSink("SELECT v FROM west", RESUME)
+            .replace("SINK regions", "SINK western"));
+    fixture.sendValues("west", 2);
+    fixture.waitUntilCommitted("western");
+    fixture.executeSql("DROP SINK western", topic.formatCreateSink("SELECT v FROM east", RESUME));
+    fixture.sendValues("east", 3);
+    assertThat(topic.readMessages())
+        .containsExactly("null {'v':1}", "null {'v':2}", "null {'v':3}");
+  }
+
   private static void recreateTopic(String topic) throws Exception {
     fixture.getAdmin().deleteTopics(List.of(topic)).all().get();
     TestCluster.waitUntil(

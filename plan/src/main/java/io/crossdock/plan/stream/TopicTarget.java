@@ -30,8 +30,12 @@ public record TopicTarget(
     boolean isWeighted,
     int maxMessageBytes,
     List<Predecessor> predecessors) {
-  /** A dropped sink, with the last checkpoint that it published, or 0. */
-  public record Predecessor(String transactionalId, long publishedId) {}
+  /**
+   * A dropped sink, with the last checkpoint that it published, or 0.
+   *
+   * @param hasSeveralInputs whether several sinks can continue it, each with some of its inputs
+   */
+  public record Predecessor(String transactionalId, long publishedId, boolean hasSeveralInputs) {}
 
   /** Starts the error of a sink whose progress record contradicts the log. */
   public static final String PROGRESS_ERROR = "the progress record is not that of the sink";
@@ -76,11 +80,11 @@ public record TopicTarget(
   }
 
   /** Returns the predecessors of a sink that resumes this one after {@code publishedId}. */
-  public List<Predecessor> listPredecessorsAfterDrop(long publishedId) {
+  public List<Predecessor> listPredecessorsAfterDrop(long publishedId, int inputCount) {
     // Only a publication records in Kafka that the earlier sinks were continued.
     return Stream.concat(
             publishedId == 0 ? predecessors.stream() : Stream.empty(),
-            Stream.of(new Predecessor(transactionalId, publishedId)))
+            Stream.of(new Predecessor(transactionalId, publishedId, inputCount > 1)))
         .toList();
   }
 

@@ -134,10 +134,14 @@ public final class TopicInspector {
       if (e.getSqlState() != SqlState.UNDEFINED_OBJECT) {
         throw e;
       }
-      NewTopic progress = defineProgressTopic(target.progressTopic(), topic);
       callAdmin(
           target.connection(),
           (admin, _) -> {
+            NewTopic progress =
+                defineProgressTopic(
+                    target.progressTopic(),
+                    topic,
+                    readDefaultReplicaCount(admin, target.progressTopic(), timeout));
             try {
               admin
                   .createTopics(
@@ -155,17 +159,34 @@ public final class TopicInspector {
     }
   }
 
+  /** Returns 1 if the login may not know the default, or too few brokers are running for it. */
+  private static int readDefaultReplicaCount(Admin admin, String topicName, Duration timeout)
+      throws InterruptedException {
+    try {
+      return admin
+          .createTopics(
+              List.of(new NewTopic(topicName, Optional.of(1), Optional.empty())),
+              new CreateTopicsOptions().validateOnly(true).timeoutMs((int) timeout.toMillis()))
+          .replicationFactor(topicName)
+          .get();
+    } catch (ExecutionException _) {
+      return 1;
+    }
+  }
+
   /**
    * Returns a progress topic that survives the loss of as many brokers as the sink's {@code topic}.
-   * With one replica there, the brokers' default is at least as safe.
+   * It has at least the brokers' {@code defaultReplicaCount}, which their min.insync.replicas
+   * assumes.
    */
-  static NewTopic defineProgressTopic(String name, TopicDescription topic) {
+  static NewTopic defineProgressTopic(
+      String name, TopicDescription topic, int defaultReplicaCount) {
     Optional<Short> replicaCount =
         topic.partitions().stream()
             .map(partition -> (short) partition.replicas().size())
             // A partition has further replicas while it is reassigned.
             .min(Comparator.naturalOrder())
-            .filter(count -> count > 1);
+            .filter(count -> count > defaultReplicaCount);
     // Kafka compacts only full segments, and each new publisher reads the whole topic.
     return new NewTopic(name, Optional.of(1), replicaCount)
         .configs(Map.of("cleanup.policy", "compact", "segment.bytes", "1048576"));

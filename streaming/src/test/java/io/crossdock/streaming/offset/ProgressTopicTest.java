@@ -13,8 +13,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProgressTopicTest {
   /** Kafka's protocol requests the brokers' default with -1. */
   @ParameterizedTest
-  @CsvSource({"3, 3", "2, 2", "1, -1"})
-  void hasTheReplicationFactorOfTheSinksTopic(int replicaCount, short expectedFactor) {
+  @CsvSource({"1, 1, -1", "2, 1, 2", "3, 1, 3", "2, 3, -1", "5, 3, 5"})
+  void hasTheReplicationFactorOfTheSinksTopic(
+      int replicaCount, int defaultCount, short expectedFactor) {
     List<Node> replicas =
         IntStream.range(0, replicaCount).mapToObj(id -> new Node(id, "broker", 9092)).toList();
     TopicDescription topic =
@@ -22,7 +23,8 @@ class ProgressTopicTest {
             "output",
             false,
             List.of(new TopicPartitionInfo(0, replicas.getFirst(), replicas, replicas)));
-    assertThat(TopicInspector.defineProgressTopic("progress", topic).replicationFactor())
+    assertThat(
+            TopicInspector.defineProgressTopic("progress", topic, defaultCount).replicationFactor())
         .isEqualTo(expectedFactor);
   }
 }

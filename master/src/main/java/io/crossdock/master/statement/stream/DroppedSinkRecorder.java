@@ -145,7 +145,8 @@ final class DroppedSinkRecorder {
               topic == null
                   ? List.of()
                   : topic.listPredecessorsAfterDrop(
-                      Outbox.getPublishedId(transaction.getSnapshot(), sink.getId())));
+                      Outbox.getPublishedId(transaction.getSnapshot(), sink.getId()),
+                      inputs.size()));
       ranges.put(
           ranges.isEmpty() ? key : key + "/" + ranges.size(),
           new DroppedSink(
