@@ -16,8 +16,7 @@ One task parsed a file, because an offset can be inside a quoted value.
 
 A quote after a delimiter or line feed, and before ordinary text, opens a value: it is not escaped or literal, and text after a closing quote is an error.
 More characters without a quote than the record size limit also prove that an offset is outside a value. Both neighbors compute the same boundary and read
-exactly up to it, so no byte is skipped or repeated even in an invalid file. If no quoted value of a file starts with ordinary text, the search reaches the file's
-start, and the total work is quadratic in the number of parts.
+exactly up to it, so no byte is skipped or repeated even in an invalid file. A quote between ordinary ASCII text and a separator [ends the search too](bugs/csv-boundary-search-was-quadratic.md).
 
 In JSON, `}`, a line break and `{` can only separate top-level objects. An array has no such boundary, and stays with one task.
 A part counts the lines before it only when it reports an error.

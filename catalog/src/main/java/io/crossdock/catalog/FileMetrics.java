@@ -28,6 +28,10 @@ final class FileMetrics {
     this.schema = schema;
   }
 
+  /**
+   * Iceberg's evaluator excludes a file from {@code x > 1} by its upper bound, or if it has only
+   * NaN, although SQL orders NaN above all numbers. So such a file lacks that bound or count.
+   */
   Metrics convertMetrics(WrittenFile file) {
     List<ColumnMetrics> columns = file.columns();
     Map<Integer, ColumnMetrics> all = indexColumns(columns, _ -> true);
@@ -40,10 +44,12 @@ final class FileMetrics {
             indexColumns(
                 columns,
                 column ->
-                    IcebergTypes.toSqlType(schema.findType(column.fieldId())).isFloatingPoint()),
+                    IcebergTypes.toSqlType(schema.findType(column.fieldId())).isFloatingPoint()
+                        && (column.nanCount() == 0 || column.nanCount() < file.rowCount())),
             ColumnMetrics::nanCount),
         encodeBounds(columns, ColumnMetrics::lowerBound),
-        encodeBounds(columns, ColumnMetrics::upperBound));
+        encodeBounds(
+            columns, column -> column.nanCount() > 0 ? ScalarValue.ofNull() : column.upperBound()));
   }
 
   /** Like {@link #compactMap}, without a buffer object per value. */

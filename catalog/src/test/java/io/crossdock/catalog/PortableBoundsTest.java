@@ -13,10 +13,14 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +34,34 @@ class PortableBoundsTest {
         List.of(new ScalarValue.LongValue(1), new ScalarValue.Int128Value(uuidHighBits, 0));
     return new WrittenFile(
         directory + "/data/" + fileCount++, 1, 1, partition, List.of(), List.of());
+  }
+
+  /** Spark orders NaN above all numbers, and selects files with Iceberg's evaluator. */
+  @Test
+  void fileWithNanCanMatchAnyLowerLimit() {
+    Schema schema =
+        IcebergTypes.createSchema(
+            List.of(TableColumn.of("ratio", DataType.DOUBLE)), new HashMap<>());
+    for (int nanCount = 0; nanCount <= 2; nanCount++) {
+      ScalarValue bound = nanCount == 2 ? ScalarValue.ofNull() : new ScalarValue.DoubleValue(1);
+      WrittenFile.ColumnMetrics column =
+          new WrittenFile.ColumnMetrics(1, 1, 0, nanCount, bound, bound, new byte[0]);
+      DataFile file =
+          DataFiles.builder(PartitionSpec.unpartitioned())
+              .withPath("a.parquet")
+              .withFileSizeInBytes(1)
+              .withMetrics(
+                  new FileMetrics(schema)
+                      .convertMetrics(
+                          new WrittenFile(
+                              "a.parquet", 1, 2, List.of(), List.of(), List.of(column))))
+              .build();
+      assertThat(
+              new InclusiveMetricsEvaluator(schema, Expressions.greaterThan("ratio", 100.0))
+                  .eval(file))
+          .as("%d of 2 values are NaN", nanCount)
+          .isEqualTo(nanCount > 0);
+    }
   }
 
   @Test

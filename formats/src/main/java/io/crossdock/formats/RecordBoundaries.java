@@ -32,7 +32,7 @@ final class RecordBoundaries {
   /**
    * The quotes that decide whether an offset is within a quoted value.
    *
-   * @param fieldStart an earlier offset at which a field is known to start
+   * @param fieldStart an earlier offset at which a field is known to start or end
    * @param lastQuote the last quote after it that can open or close a value, or -1
    */
   private record QuoteRange(long fieldStart, long lastQuote) {}
@@ -149,8 +149,8 @@ final class RecordBoundaries {
   }
 
   /**
-   * Searches backwards from {@code lineStart} for a quote that can only open a value. The search
-   * also ends after more characters without a quote than a record can have.
+   * Searches backwards from {@code lineStart} for a quote that can only open a value, or only end a
+   * field. The search also ends after more characters without a quote than a record can have.
    */
   private QuoteRange findQuotes(long lineStart, TextFormat format, char delimiter)
       throws IOException {
@@ -185,8 +185,14 @@ final class RecordBoundaries {
           continue;
         }
         lastQuote = Math.max(lastQuote, readStart + i);
-        if (readStart + i >= maxHeaderBytes && isOpeningQuote(block, i, delimiter)) {
+        if (readStart + i < maxHeaderBytes) {
+          continue;
+        } else if (isOpeningQuote(block, i, delimiter)) {
           return new QuoteRange(readStart + i, lastQuote);
+        }
+        int fieldEnd = findFieldEnd(block, i, end, delimiter);
+        if (fieldEnd >= 0) {
+          return new QuoteRange(readStart + fieldEnd, lastQuote);
         }
       }
       blockEnd -= blockBytes;
@@ -207,6 +213,28 @@ final class RecordBoundaries {
       position--;
     } while (position >= start && block[position] != value);
     return position >= start ? position : -1;
+  }
+
+  /**
+   * Returns the index of the separator that follows an odd number of quotes from {@code index}, or
+   * -1. After ordinary text, such quotes close a value or are literal, so the separator is
+   * unquoted.
+   */
+  private static int findFieldEnd(byte[] block, int index, int end, char delimiter) {
+    byte quote = block[index];
+    int previous = index > 0 ? block[index - 1] : 0;
+    int next = index;
+    while (next < end && block[next] == quote) {
+      next++;
+    }
+    boolean followsText =
+        previous > ' ' && previous != delimiter && previous != quote && previous != '\\';
+    return followsText
+            && (next - index) % 2 == 1
+            && next < end
+            && (block[next] == delimiter || block[next] == '\n' || block[next] == '\r')
+        ? next
+        : -1;
   }
 
   /** After a separator a quote is neither literal nor escaped, and before text it cannot close. */

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The parts of a file, parsed from bytes, have the rows that the character parser reads from the
@@ -303,6 +304,25 @@ class FilePartTest {
                     .toList());
     assertThat(parts).hasSize(5);
     assertThat(ImmutableMultiset.copyOf(outcome.rows())).hasToString("[1 x 5000, 2, 3 x 32000]");
+  }
+
+  /** A search that reached the stray quote in line 1 would end within a value. */
+  @ParameterizedTest
+  @ValueSource(strings = {"\" a\nb\"", "\"\"\"a\nb\"\"\""})
+  void boundaryNeedsNoValueThatStartsWithText(String value) throws IOException {
+    String row = "1,%s\n".formatted(value);
+    Path file = Files.writeString(directory.resolve("input"), "0,\"\n" + row.repeat(10));
+    TextFormat format = TextFormat.parseOptions(Map.of(), TextFormat.Kind.CSV, true);
+    long lastRowStart = Files.size(file) - row.length();
+    try (BlobStore blobStore = BlobStores.create(null);
+        TextInput input =
+            new TextInput(
+                blobStore, blobStore.findInfo(file.toString()).orElseThrow(), "input", "UTF-8")) {
+      new RecordBoundaries(input, 0)
+          .selectDelimitedPart(
+              new FilePart(lastRowStart - row.length() + 1, Files.size(file)), format, ",");
+      assertThat(input.getOffset()).isEqualTo(lastRowStart);
+    }
   }
 
   private static <T> T selectElement(SplittableRandom random, List<T> elements) {
