@@ -8,6 +8,7 @@
 
 **Fix.** A task sums the weights of equal errors, and writes the negative sums to files of their own. While it prepares the commit, the master removes those rows from the new and the existing
 files of the error table (`ErrorRetraction`), against the version that it replaces. An error now has as many rows as its row has copies, or one row with their number. It applies from cluster version 5 on.
+A model-run test of this fix found that running jobs kept the earlier version, so the finalization now restarts them (`ReplannedStreamTest`).
 
 | Option | Assessment |
 | --- | --- |

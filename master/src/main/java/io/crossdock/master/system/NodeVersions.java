@@ -2,6 +2,8 @@ package io.crossdock.master.system;
 
 import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamJobs;
 import io.crossdock.metastore.system.SystemTable;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
@@ -47,6 +49,13 @@ public record NodeVersions(MasterContext context, MasterGroup masters) {
                     node.name(),
                     version == null ? "does not answer" : "supports at most version " + version));
       }
+    }
+    if (ClusterVersion.getVersion(transaction) < targetVersion) {
+      // The tasks of a stream job keep the version of their deployment.
+      transaction.list(StreamCatalog.OUTPUTS).values().stream()
+          .map(output -> output.spec().jobId())
+          .distinct()
+          .forEach(jobId -> StreamJobs.advanceEpoch(transaction, jobId));
     }
     ClusterVersion.raiseVersion(transaction);
   }
