@@ -4,12 +4,12 @@ import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -35,24 +35,25 @@ record ExternalConflicts(IcebergTable table, TableStore store) {
    * Spark applies INSERT OVERWRITE to the latest version, although its query may have read the
    * loaded one. So it must neither remove later rows nor restore removed ones.
    */
-  void checkOverwrite(List<DataFile> addedFiles, Collection<DataFile> removedFiles) {
-    if (addedFiles.stream()
+  void checkOverwrite(ExternalFiles files) {
+    if (files.getAddedFiles().stream()
         .flatMap(file -> LoadedVersion.findVersion(file.location()).stream())
         .distinct()
         .filter(version -> !version.hasSameContentAs(table, store))
         .anyMatch(version ->
-            removedFiles.size() == table.countDataFiles()
-                || removedFiles.stream()
-                    .anyMatch(file -> file.dataSequenceNumber() > version.sequenceNumber())
-                || hasLostFiles(version, addedFiles))) {
+            files.getRemovedFiles().size() == table.countDataFiles()
+                || files.removesRowsAfter(version.sequenceNumber())
+                || hasLostFiles(version, files))) {
       throw createConflict("the overwritten rows have changed since the client loaded the table");
     }
   }
 
-  /** Returns whether a file has left a partition of {@code addedFiles} since {@code version}. */
-  private boolean hasLostFiles(LoadedVersion version, List<DataFile> addedFiles) {
+  /**
+   * Returns whether a file has left a partition that {@code files} changes since {@code version}.
+   */
+  private boolean hasLostFiles(LoadedVersion version, ExternalFiles files) {
     PartitionSet partitions = PartitionSet.create(table.getMetadata().specsById());
-    addedFiles.stream()
+    Stream.concat(files.getAddedFiles().stream(), files.getRemovedFiles().stream())
         .filter(
             file -> file.partition().size() > 0 && table.getMetadata().spec(file.specId()) != null)
         .forEach(file -> partitions.add(file.specId(), file.partition()));

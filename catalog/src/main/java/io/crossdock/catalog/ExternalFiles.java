@@ -112,6 +112,16 @@ public final class ExternalFiles {
     return removedFiles.keySet();
   }
 
+  /** Returns whether a removed file has rows that were written after {@code sequenceNumber}. */
+  public boolean removesRowsAfter(long sequenceNumber) {
+    return removedFiles.values().stream()
+        .anyMatch(file -> file.dataSequenceNumber() > sequenceNumber);
+  }
+
+  public boolean addsUnpartitionedFile() {
+    return addedFiles.stream().anyMatch(file -> file.partition().size() == 0);
+  }
+
   Collection<DataFile> getRemovedFiles() {
     return removedFiles.values();
   }

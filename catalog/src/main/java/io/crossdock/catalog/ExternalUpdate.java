@@ -8,6 +8,7 @@ import io.crossdock.vector.SqlState;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -136,13 +137,27 @@ public final class ExternalUpdate {
    * {@link NullCounts}.
    */
   public boolean mayRemoveUncountedFiles(IcebergTable table) {
+    return streamAddedSnapshots()
+        .filter(ExternalUpdate::isRowChange)
+        .anyMatch(snapshot -> NullCounts.lackedCountsBefore(table, snapshot.sequenceNumber()));
+  }
+
+  /** A client keeps this id when it repeats its commit after a conflict. */
+  public Optional<Long> findAddedSnapshotId() {
+    return streamAddedSnapshots().map(Snapshot::snapshotId).findFirst();
+  }
+
+  /** Returns false for an append and for a compaction. */
+  public boolean mayRemoveRows() {
+    return streamAddedSnapshots().anyMatch(ExternalUpdate::isRowChange);
+  }
+
+  private Stream<Snapshot> streamAddedSnapshots() {
     return request.updates().stream()
         .flatMap(update ->
             update instanceof MetadataUpdate.AddSnapshot addition
                 ? Stream.of(addition.snapshot())
-                : Stream.empty())
-        .filter(ExternalUpdate::mayRemoveRows)
-        .anyMatch(snapshot -> NullCounts.lackedCountsBefore(table, snapshot.sequenceNumber()));
+                : Stream.empty());
   }
 
   private boolean hasUpdate(Class<? extends MetadataUpdate> type) {
@@ -192,8 +207,8 @@ public final class ExternalUpdate {
         conflicts.checkReplacement(addedSnapshots);
       } else {
         conflicts.checkSameTable(files.getAddedFiles());
-        if (addedSnapshots.stream().anyMatch(ExternalUpdate::mayRemoveRows)) {
-          conflicts.checkOverwrite(files.getAddedFiles(), files.getRemovedFiles());
+        if (mayRemoveRows()) {
+          conflicts.checkOverwrite(files);
         }
         conflicts.checkColumnsExist(files.getAddedFiles());
         if (addedSnapshots.stream().anyMatch(ExternalUpdate::overwritesPartitions)) {
@@ -215,7 +230,7 @@ public final class ExternalUpdate {
   }
 
   /** A compaction, whose operation is {@code replace}, names its files and keeps their rows. */
-  private static boolean mayRemoveRows(Snapshot snapshot) {
+  private static boolean isRowChange(Snapshot snapshot) {
     return !DataOperations.APPEND.equals(snapshot.operation())
         && !DataOperations.REPLACE.equals(snapshot.operation());
   }

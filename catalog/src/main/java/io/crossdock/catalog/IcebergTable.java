@@ -132,6 +132,11 @@ public final class IcebergTable {
         metadata, columns, getRootDirectory() + "/data/" + writeId);
   }
 
+  /** Returns the highest sequence number that a file of this version can have. */
+  public long getSequenceNumber() {
+    return metadata.lastSequenceNumber();
+  }
+
   /** Returns nothing for a table that never had a row. */
   public OptionalLong findSnapshotId() {
     Snapshot snapshot = metadata.currentSnapshot();

@@ -153,7 +153,8 @@ final class IcebergRestCatalog {
           catalog.recordScan(
               client,
               new QualifiedName(segments.get(2), segments.get(4)),
-              report.path("snapshot-id").asLong(-1));
+              report.path("snapshot-id").asLong(-1),
+              report.at("/metrics/result-data-files/value").asLong(0));
         }
         yield NO_CONTENT;
       }

@@ -2,19 +2,20 @@ package io.crossdock.master.catalog;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.crossdock.catalog.IcebergTable;
+import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.sql.QualifiedName;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects that a client's query reads a cached version of a table, while the same statement has
- * loaded a later one in order to replace it. The commit names only the later one. A query of an
- * older snapshot by its id differs, because it has loaded the current version too. Thread-safe.
+ * The version of a table that a client's query has scanned, which its commit does not name. It can
+ * be a cached one, although the same statement has loaded a later one in order to replace it. A
+ * query of an older snapshot by its id is ignored; it has loaded the current version too.
+ * Thread-safe.
  */
 final class ClientReads {
   private static final int MAX_ENTRY_COUNT = 20_000;
@@ -22,25 +23,74 @@ final class ClientReads {
 
   private record Key(String userName, String sessionId, QualifiedName tableName) {}
 
-  private record Version(String metadataLocation, OptionalLong snapshotId) {}
+  /** {@code lastRewrite} is the table's entry of {@link Relations#LAST_REWRITES}. */
+  record Version(
+      String metadataLocation,
+      OptionalLong snapshotId,
+      long sequenceNumber,
+      Optional<Relations.Rewrite> lastRewrite) {}
 
   /**
-   * The last two versions that a session has received.
+   * A query's read of {@code fileCount} data files.
    *
-   * @param cached an earlier one that it has scanned, and that a repeated statement scans again
-   * @param hasScannedCached whether it has done so since its last statement loaded the table
+   * @param isCached whether the session had already received a later version
    */
-  private record Reads(
-      Version latest, Version previous, @Nullable Version cached, boolean hasScannedCached) {
-    Reads withScan(OptionalLong snapshotId) {
-      if (latest.snapshotId.equals(snapshotId)) {
-        return hasScannedCached ? this : new Reads(latest, previous, null, false);
+  record Scan(Version version, long fileCount, boolean isCached) {}
+
+  /** What one session knows of one table. */
+  private static final class Reads {
+    private Version latest;
+    private Version previous;
+
+    /**
+     * An earlier version that the session has scanned, and that a repeated statement scans again.
+     */
+    private @Nullable Version cached;
+
+    private @Nullable Scan scan;
+    private int loadsSinceScan;
+
+    /** The snapshot of the commit to which {@code scan} belongs. Its retries have the same id. */
+    private OptionalLong committedId = OptionalLong.empty();
+
+    Reads(Version first) {
+      latest = first;
+      previous = first;
+    }
+
+    synchronized void recordLoad(Version version) {
+      previous = latest;
+      latest = version;
+    }
+
+    synchronized void recordScan(OptionalLong snapshotId, long fileCount) {
+      loadsSinceScan = 0;
+      Optional<Version> version =
+          Stream.concat(Stream.of(latest, previous), Stream.ofNullable(cached))
+              .filter(candidate -> candidate.snapshotId.equals(snapshotId))
+              .findFirst();
+      if (version.isEmpty() || (scan != null && scan.isCached && committedId.isEmpty())) {
+        return;
       }
-      return Stream.concat(Stream.of(previous), Stream.ofNullable(cached))
-          .filter(version -> version.snapshotId.equals(snapshotId))
-          .findFirst()
-          .map(version -> new Reads(latest, previous, version, true))
-          .orElse(this);
+      cached = version.filter(Predicate.not(latest::equals)).orElse(null);
+      scan = new Scan(version.get(), fileCount, cached != null);
+      committedId = OptionalLong.empty();
+    }
+
+    synchronized void recordStatementLoad() {
+      scan = null;
+      // A repeated replacement loads once. A second load is that of its query, or of a refresh.
+      if (++loadsSinceScan > 1) {
+        cached = null;
+      }
+    }
+
+    synchronized Optional<Scan> claimScan(long snapshotId) {
+      if (committedId.orElse(snapshotId) != snapshotId) {
+        scan = null;
+      }
+      committedId = OptionalLong.of(snapshotId);
+      return Optional.ofNullable(scan);
     }
   }
 
@@ -50,40 +100,29 @@ final class ClientReads {
           .expireAfterAccess(IDLE_TIMEOUT)
           .build();
 
-  void recordLoad(ExternalCatalog.Client client, QualifiedName name, IcebergTable table) {
-    Version version = new Version(table.getMetadataLocation(), table.findSnapshotId());
+  void recordLoad(ExternalCatalog.Client client, QualifiedName name, Version version) {
     findKey(client, name)
-        .ifPresent(key ->
-            readsByKey
-                .asMap()
-                .merge(
-                    key,
-                    new Reads(version, version, null, false),
-                    (old, _) -> new Reads(version, old.latest, old.cached, old.hasScannedCached)));
+        .map(key -> readsByKey.asMap().computeIfAbsent(key, _ -> new Reads(version)))
+        .ifPresent(reads -> reads.recordLoad(version));
   }
 
-  void recordScan(ExternalCatalog.Client client, QualifiedName name, long snapshotId) {
-    updateReads(client, name, reads -> reads.withScan(OptionalLong.of(snapshotId)));
+  void recordScan(
+      ExternalCatalog.Client client, QualifiedName name, long snapshotId, long fileCount) {
+    findReads(client, name)
+        .ifPresent(reads -> reads.recordScan(OptionalLong.of(snapshotId), fileCount));
   }
 
   void startStatement(ExternalCatalog.Client client, QualifiedName name) {
-    updateReads(
-        client, name, reads -> new Reads(reads.latest, reads.previous, reads.cached, false));
+    findReads(client, name).ifPresent(Reads::recordStatementLoad);
   }
 
-  /** Returns the metadata location of the cached version that the current statement has scanned. */
-  Optional<String> findStaleRead(ExternalCatalog.Client client, QualifiedName name) {
-    return findKey(client, name)
-        .map(readsByKey::getIfPresent)
-        .filter(Reads::hasScannedCached)
-        .map(Reads::cached)
-        .map(Version::metadataLocation);
+  /** Returns the scan of the statement that commits the snapshot {@code snapshotId}. */
+  Optional<Scan> claimScan(ExternalCatalog.Client client, QualifiedName name, long snapshotId) {
+    return findReads(client, name).flatMap(reads -> reads.claimScan(snapshotId));
   }
 
-  private void updateReads(
-      ExternalCatalog.Client client, QualifiedName name, UnaryOperator<Reads> update) {
-    findKey(client, name)
-        .ifPresent(key -> readsByKey.asMap().computeIfPresent(key, (_, old) -> update.apply(old)));
+  private Optional<Reads> findReads(ExternalCatalog.Client client, QualifiedName name) {
+    return findKey(client, name).map(readsByKey::getIfPresent);
   }
 
   private static Optional<Key> findKey(ExternalCatalog.Client client, QualifiedName name) {

@@ -37,6 +37,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -130,11 +131,12 @@ public final class ExternalCatalog implements AutoCloseable {
 
   /** Executes a CommitTableRequest. */
   public void updateTable(Client client, QualifiedName name, String requestJson) {
+    ExternalUpdate update = new ExternalUpdate(requestJson);
     new ExternalCommit(services, client, name)
         .commitUpdate(
-            new ExternalUpdate(requestJson),
+            update,
             getStagingDirectory(client.userName()),
-            reads.findStaleRead(client, name));
+            update.findAddedSnapshotId().flatMap(id -> reads.claimScan(client, name, id)));
   }
 
   /** Precedes a load that starts a statement, unlike one that refreshes the table for a commit. */
@@ -142,9 +144,12 @@ public final class ExternalCatalog implements AutoCloseable {
     reads.startStatement(client, name);
   }
 
-  /** Records a client's report that it has planned a scan of {@code snapshotId}. */
-  public void recordScan(Client client, QualifiedName name, long snapshotId) {
-    reads.recordScan(client, name, snapshotId);
+  /**
+   * Records a client's report that it has planned a scan of {@code fileCount} files of {@code
+   * snapshotId}.
+   */
+  public void recordScan(Client client, QualifiedName name, long snapshotId, long fileCount) {
+    reads.recordScan(client, name, snapshotId, fileCount);
   }
 
   public void createSchema(Client client, String schemaName) {
@@ -203,18 +208,25 @@ public final class ExternalCatalog implements AutoCloseable {
   /** Returns the current version, which requires the privilege SELECT. */
   public TableVersion loadTable(Client client, String schemaName, String tableName) {
     // The first check keeps a user without privileges from delaying the deletion of files.
-    var _ = authorizeRead(client, schemaName, tableName);
+    var _ = authorizeRead(client, context.log().readSnapshot(), schemaName, tableName);
     leases.acquireLease();
     String location;
     boolean isWritable;
+    Optional<Relations.Rewrite> lastRewrite;
     try (SnapshotPins.Pin _ = context.pins().acquirePin()) {
-      Relation table = authorizeRead(client, schemaName, tableName);
+      MetadataSnapshot snapshot = context.log().readSnapshot();
+      Relation table = authorizeRead(client, snapshot, schemaName, tableName);
+      lastRewrite = snapshot.get(Relations.LAST_REWRITES, table.id());
       location = requireNonNull(table.metadataLocation());
       unpackVersion(table.id(), location);
       isWritable = table.kind() == Relation.Kind.TABLE && table.jobId() == null;
     }
     IcebergTable version = context.tableStore().loadTable(location);
-    reads.recordLoad(client, new QualifiedName(schemaName, tableName), version);
+    reads.recordLoad(
+        client,
+        new QualifiedName(schemaName, tableName),
+        new ClientReads.Version(
+            location, version.findSnapshotId(), version.getSequenceNumber(), lastRewrite));
     return new TableVersion(
         location,
         PortableMetadata.formatMetadata(
@@ -251,8 +263,8 @@ public final class ExternalCatalog implements AutoCloseable {
     }
   }
 
-  private Relation authorizeRead(Client client, String schemaName, String tableName) {
-    MetadataSnapshot snapshot = context.log().readSnapshot();
+  private Relation authorizeRead(
+      Client client, MetadataSnapshot snapshot, String schemaName, String tableName) {
     Relation table = getTable(snapshot, schemaName, tableName);
     checkAccess(
         client,

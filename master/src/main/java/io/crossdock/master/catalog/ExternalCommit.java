@@ -106,9 +106,10 @@ final class ExternalCommit {
     commitChanges(() -> stageCreation(null, definition));
   }
 
-  /** {@code staleRead} is the result of {@link ClientReads#findStaleRead}. */
-  void commitUpdate(ExternalUpdate update, StagingDirectory staging, Optional<String> staleRead) {
-    commitChanges(() -> stageUpdate(update, staging, staleRead));
+  /** {@code scan} is the read of the table that the client has reported for this statement. */
+  void commitUpdate(
+      ExternalUpdate update, StagingDirectory staging, Optional<ClientReads.Scan> scan) {
+    commitChanges(() -> stageUpdate(update, staging, scan));
     if (isRepairOnly) {
       // After a conflict, Iceberg's Java library would remove the same files in its next attempt.
       throw new QueryException(
@@ -173,7 +174,7 @@ final class ExternalCommit {
   }
 
   private void stageUpdate(
-      ExternalUpdate update, StagingDirectory staging, Optional<String> staleRead) {
+      ExternalUpdate update, StagingDirectory staging, Optional<ClientReads.Scan> scan) {
     StatementScope scope = createScope();
     Relation table = update.createsTable() ? null : scope.getWritableTable(name);
     if (table != null) {
@@ -203,13 +204,17 @@ final class ExternalCommit {
         checkRewritable(scope.loadTable(table).getColumns());
       }
       if (update.addsSnapshot()) {
-        staleRead.ifPresent(location -> checkReadIsCurrent(location, table));
+        scan.filter(ClientReads.Scan::isCached)
+            .ifPresent(cached -> checkReadIsCurrent(cached, table));
         stageReplacementCheck(table, scope);
       }
     } else if (table != null && files.removesUncountedFile(scope.loadTable(table))) {
       stageRepair(table, scope);
       return;
     } else if (table != null && (files.hasAddedFiles() || !files.getRemovedLocations().isEmpty())) {
+      if (update.mayRemoveRows() && scan.isPresent()) {
+        checkOverwriteAfterScan(scan.get(), files, table, scope.transaction().getSnapshot());
+      }
       stageConflictCheck(table, scope, files.getRemovedLocations().isEmpty());
     }
     if (effect.base() == null || update.replacesTable()) {
@@ -276,8 +281,33 @@ final class ExternalCommit {
     isRepairOnly = true;
   }
 
-  private void checkReadIsCurrent(String readLocation, Relation table) {
-    if (!services.context().tableStore().hasSameContent(readLocation, table.metadataLocation())) {
+  private boolean isOutdated(ClientReads.Scan scan, Relation table) {
+    return !services
+        .context()
+        .tableStore()
+        .hasSameContent(scan.version().metadataLocation(), table.metadataLocation());
+  }
+
+  /**
+   * Covers the overwrites whose files do not show a conflict: one without a result, and one of part
+   * of a table without partitions, whose query can have read rows that were deleted since.
+   */
+  private void checkOverwriteAfterScan(
+      ClientReads.Scan scan, ExternalFiles files, Relation table, MetadataView snapshot) {
+    boolean mayRestoreRows =
+        files.addsUnpartitionedFile()
+            && scan.fileCount() > files.getRemovedLocations().size()
+            && !snapshot
+                .get(Relations.LAST_REWRITES, table.id())
+                .equals(scan.version().lastRewrite());
+    if ((mayRestoreRows || files.removesRowsAfter(scan.version().sequenceNumber()))
+        && isOutdated(scan, table)) {
+      throw createConflict("the overwritten rows have changed since the client's query read them");
+    }
+  }
+
+  private void checkReadIsCurrent(ClientReads.Scan scan, Relation table) {
+    if (isOutdated(scan, table)) {
       throw createConflict(
           "the query has read an outdated version from the client's cache; run REFRESH TABLE and repeat the statement");
     }

@@ -8,6 +8,9 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
+import io.crossdock.parquet.format.ParquetFooter;
+import io.crossdock.storage.BlobStores;
+import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +26,8 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
@@ -33,6 +38,7 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.Transactions;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.transforms.Transforms;
@@ -181,6 +187,44 @@ class ExternalCommitTest {
         .isEqualTo(hubLimit == 3 && !isConflict ? List.of("1") : rows);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overwriteWithoutPartitionsOrResultFailsAfterAChangeOfWhatItRead(boolean hasResult)
+      throws IOException {
+    runSql(session, "CREATE OR REPLACE TABLE queue AS SELECT 1 AS id");
+    runSql(session, "INSERT INTO queue VALUES (2); INSERT INTO queue SELECT generate_series(9, 9)");
+    IcebergClient client = loadTable("queue");
+    client.reportScan(client.current().currentSnapshot().snapshotId(), 2);
+    Expression filter = Expressions.lessThan("id", 5);
+    OverwriteFiles overwrite = client.getTable().newOverwrite().overwriteByRowFilter(filter);
+    if (hasResult) {
+      overwrite.addFile(client.writeFile("SELECT 2 AS id"));
+    }
+    runSql(session, hasResult ? "DELETE FROM queue WHERE id = 2" : "INSERT INTO queue VALUES (3)");
+
+    assertThatThrownBy(overwrite::commit).hasMessageContaining("since the client's query read");
+    client.getTable().newDelete().deleteFromRowFilter(filter).commit();
+    assertThat(runSql(session, "TABLE queue")).containsExactly("9");
+  }
+
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void overwriteDoesNotMoveTheRowsOfADeletedPartition() throws IOException {
+    runSql(
+        session,
+        "CREATE TABLE moved WITH (partitioning = 'hub') AS SELECT i::int AS hub FROM generate_series(1, 3) t(i)");
+    IcebergClient client = loadTable("moved");
+    client.reportScan(client.current().currentSnapshot().snapshotId(), 2);
+    OverwriteFiles overwrite =
+        client.getTable().newOverwrite().overwriteByRowFilter(Expressions.lessThan("hub", 3));
+    for (int i = 0; i < 2; i++) {
+      overwrite.addFile(client.writeFile("SELECT 1 AS hub", 1));
+    }
+    runSql(session, "DELETE FROM moved WHERE hub = 2");
+
+    assertThatThrownBy(overwrite::commit).isInstanceOf(CommitFailedException.class);
+  }
+
   @Test
   void compactionOfAPartitionCommitsInSteps() throws IOException {
     runSql(
@@ -254,6 +298,29 @@ class ExternalCommitTest {
         "CALL system.register_table('public', '%s', '%s')".formatted(tableName, metadataFile));
   }
 
+  @Test
+  @ExpectedFailure("FIXED_LEN_BYTE_ARRAY")
+  void writesAFixedColumnOfARegisteredTableWithItsType() throws IOException {
+    Path metadataFile =
+        Files.writeString(
+            directory.resolve("codes.metadata.json"),
+            TableMetadataParser.toJson(
+                TableMetadata.newTableMetadata(
+                    new Schema(NestedField.optional(1, "code", Types.FixedType.ofLength(4))),
+                    PartitionSpec.unpartitioned(),
+                    directory.resolve("codes").toString(),
+                    Map.of())));
+    runSql(session, "CALL system.register_table('public', 'codes', '%s')".formatted(metadataFile));
+    runSql(session, "INSERT INTO codes VALUES ('abcd')");
+
+    DataFile file = getOnlyFile(loadTable("codes").getTable());
+    ParquetFooter footer =
+        ParquetFooter.readFooter(BlobStores.create(null), file.location(), file.fileSizeInBytes());
+    assertThat(
+            footer.rowGroups().getFirst().getChunk(footer.fields().getFirst().requireLeaf()).type)
+        .hasToString("FIXED_LEN_BYTE_ARRAY");
+  }
+
   private static Schema createTextSchema(String... columnNames) {
     return new Schema(
         Streams.mapWithIndex(
@@ -316,7 +383,7 @@ class ExternalCommitTest {
     runSql(session, "INSERT INTO cached VALUES ('Bonn')");
     for (int attempt = 0; attempt < 2; attempt++) {
       client.reloadTable();
-      client.reportScan(cachedId);
+      client.reportScan(cachedId, 1);
       assertThatThrownBy(stageReplacement(client)::commitTransaction)
           .hasMessageContaining("REFRESH TABLE");
     }
@@ -332,10 +399,12 @@ class ExternalCommitTest {
     IcebergClient client = loadTable("restored");
     long olderId = client.current().currentSnapshot().snapshotId();
     runSql(session, "DELETE FROM restored");
+    client.reloadTable();
+    client.reportScan(olderId, 1);
     // One load is for the query, and one for the replacement.
     client.reloadTable();
     client.reloadTable();
-    client.reportScan(olderId);
+    client.reportScan(olderId, 1);
 
     stageReplacement(client).commitTransaction();
     assertThat(runSql(session, "TABLE restored")).containsExactly("ab");

@@ -111,8 +111,8 @@ final class IcebergClient implements TableOperations {
     refresh();
   }
 
-  void reportScan(long snapshotId) {
-    catalog.recordScan(login, new QualifiedName("public", tableName), snapshotId);
+  void reportScan(long snapshotId, long fileCount) {
+    catalog.recordScan(login, new QualifiedName("public", tableName), snapshotId, fileCount);
   }
 
   Table getTable() {
