@@ -8,7 +8,10 @@ staging_directory=target/package
 distribution_directory=$staging_directory/crossdock
 rm -rf "$staging_directory"
 mkdir -p "$distribution_directory"
-cp -R bin docs journal systemd CHANGELOG.md LICENSE README.md "$distribution_directory"
+# The manual links to the files of the second line.
+tar -cf - bin docs journal systemd CHANGELOG.md LICENSE README.md \
+  examples {bench,execution,parquet}/README.md {exchange,rpc}/src/main/java/io/crossdock/*/package-info.java |
+  tar -xf - -C "$distribution_directory"
 
 for jar in "$build_directory"/*/*.jar; do
   target=$distribution_directory/lib/${jar#"$build_directory"/}

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +21,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** A short run of the main job, with the worker kill and all of its checks. */
 @Timeout(900)
 class MixedWorkloadTest {
+  private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([\\w./-]+)[#)]");
+
   @Test
   void passesEveryCheckFromTheUnpackedDistribution(@TempDir Path installDirectory)
       throws IOException {
@@ -26,6 +30,9 @@ class MixedWorkloadTest {
         Path.of(LocalCluster.getLauncher()).resolveSibling("../scripts/package.sh");
     String archive = CommandResult.readOutput(List.of(packageScript.toString())).strip();
     CommandResult.readOutput(List.of("tar", "-xzf", archive, "-C", installDirectory.toString()));
+    assertThat(listLinkedFiles(installDirectory))
+        .isNotEmpty()
+        .allSatisfy(file -> assertThat(file).exists());
     Path outputDirectory =
         Files.createTempDirectory(Files.createDirectories(Path.of("target", "clusters")), "demo-");
     List<String> command =
@@ -50,5 +57,20 @@ class MixedWorkloadTest {
     assertThat(streams.path("event_count").asLong()).isEqualTo(50_000);
     assertThat(streams.path("checked_state_count").asLong()).isPositive();
     assertThat(streams.path("resume_seconds").asDouble()).isPositive();
+  }
+
+  private static List<Path> listLinkedFiles(Path directory) throws IOException {
+    List<Path> linkedFiles = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+        if (!directory.relativize(page).startsWith("crossdock/journal")) {
+          RELATIVE_LINK
+              .matcher(Files.readString(page))
+              .results()
+              .forEach(link -> linkedFiles.add(page.resolveSibling(link.group(1))));
+        }
+      }
+    }
+    return linkedFiles;
   }
 }
