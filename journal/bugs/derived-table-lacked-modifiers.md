@@ -6,8 +6,8 @@
 
 **Cause.** The common type of `CHAR(n)` values is `bpchar`, and the padding call dropped the modifier. Nested values had none.
 
-**Fix.** `DeclaredModifiers` follows the padding, elements and fields, and the final projection casts to the length. A materialized view keeps `bpchar`, so that it can be swapped with an earlier one.
+**Fix.** `DeclaredModifiers` follows the padding, elements, fields and recursion, and the final projection casts to the length. A materialized view keeps `bpchar`, so that it can be swapped with an earlier one.
 
-**Still open.** The columns of a recursive query have no modifier. A computed `NUMERIC` column keeps its inferred scale and precision, and refuses a longer value with 22003. Making it unconstrained would limit it to 18 integer digits, round it for other engines, and change the type of every table that a job replaces, which fails the views that join it.
+**Still open.** A computed `NUMERIC` column keeps its inferred scale and precision, and refuses a longer value with 22003. Making it unconstrained would limit it to 18 integer digits, round it for other engines, and change the type of every table that a job replaces, which fails the views that join it.
 
 **Test.** `type_modifiers.slt`.

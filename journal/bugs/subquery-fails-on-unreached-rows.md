@@ -16,7 +16,7 @@ Before a key such as `v::int = outer_v` is computed, a semi join applies the key
 **Later.** A numeric overflow, as in `(SELECT max(w * 2) FROM weights WHERE k = o)`, and a condition of `EXISTS` or `IN` still failed for the rows of other keys. Both now get the domain, if only equalities correlate the subquery. With an inequality, the domain made a `NOT EXISTS` over a million rows quadratic. The cost: such a subquery reads its outer input twice, and the guarded condition no longer reaches the scan.
 Testing the condition as a join's residual instead would need no domain, but is quadratic in the rows that share a key.
 
-**Still open.** A possible join key that follows no other, and an uncorrelated subquery with a volatile or set-returning function are computed for all rows. The domain is not used against the overflow of a join key, sum or date, in streams, or above an outer plan of 200 nodes, where the copies could exceed the plan's size limit.
+**Still open.** A possible join key that follows no other, and an uncorrelated subquery with a volatile function or the order of a set-returning one are computed for all rows. The domain is not used against the overflow of a join key, sum or date, in streams, or above an outer plan of 200 nodes, where the copies could exceed the plan's size limit.
 
 **Test.** `subquery_guards.slt`. `SqlFileTest` has further forms.
-Its `skipsUnreachedSubqueryWithSetReturningFunction` is an expected failure.
+Its `skipsUnreachedSubqueryWithVolatileFunction` is an expected failure.

@@ -167,10 +167,16 @@ class SqlFileTest {
   }
 
   @Test
-  @ExpectedFailure("invalid input syntax")
   void skipsUnreachedSubqueryWithSetReturningFunction() throws SQLException {
     assertReturnsOne(
         "SELECT min(CASE WHEN k < 0 THEN (SELECT max(x::int) FROM attributes, unnest(ARRAY[v]) x) ELSE 1 END) FROM attributes");
+  }
+
+  @Test
+  @ExpectedFailure("invalid input syntax")
+  void skipsUnreachedSubqueryWithVolatileFunction() throws SQLException {
+    assertReturnsOne(
+        "SELECT min(CASE WHEN k < 0 THEN (SELECT max(v::int + random()) FROM attributes) ELSE 1 END) FROM attributes");
   }
 
   private static void assertReturnsOne(String query) throws SQLException {

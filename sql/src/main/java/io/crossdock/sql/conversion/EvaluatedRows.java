@@ -21,7 +21,9 @@ final class EvaluatedRows {
   private static final int MAX_VALUE_COUNT = 1_000_000;
   private static final int MAX_TEXT_BYTES = 32 << 20;
 
-  private final List<DataType> types;
+  /** Has the type and the declared modifier of each column. */
+  private final List<? extends Expression> declarations;
+
   private final String feature;
   private final List<List<ScalarValue>> rows = new ArrayList<>();
   private final List<Integer> iterationEnds = new ArrayList<>();
@@ -29,16 +31,15 @@ final class EvaluatedRows {
   private long textBytes;
 
   /** {@code feature} names the construct that needs the rows, for an error message. */
-  EvaluatedRows(List<DataType> types, String feature) {
-    this.types = types;
+  EvaluatedRows(List<? extends Expression> declarations, String feature) {
+    this.declarations = declarations;
     this.feature = feature;
   }
 
   /** Returns the values of {@code outputs} for each row of {@code input}. */
   static EvaluatedRows evaluatePlan(
       QueryContext context, PlanNode input, List<? extends Expression> outputs, String feature) {
-    EvaluatedRows result =
-        new EvaluatedRows(outputs.stream().map(Expression::type).toList(), feature);
+    EvaluatedRows result = new EvaluatedRows(outputs, feature);
     runPlan(context, input, outputs, feature, result::addRow);
     return result;
   }
@@ -79,7 +80,12 @@ final class EvaluatedRows {
   }
 
   ConvertedPlan createPlan(QueryContext context) {
-    List<Column> columns = types.stream().map(type -> context.createColumn("value", type)).toList();
+    List<Column> columns =
+        declarations.stream()
+            .map(value ->
+                context.coercions.modifiers.copyModifier(
+                    value, context.createColumn("value", value.type())))
+            .toList();
     return new ConvertedPlan(new PlanNode.Values(columns, List.copyOf(rows)), columns);
   }
 

@@ -13,6 +13,7 @@ import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.ValueOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -29,6 +30,7 @@ final class RecursionEvaluator {
   private final QueryContext context;
   private final RecursiveUnion union;
   private final ConvertedPlan firstTerm;
+  private final List<Column> columns;
   private final List<DataType> types;
   private final EvaluatedRows result;
   private final Set<List<ScalarValue>> distinctRows = new TreeSet<>(this::compareRows);
@@ -37,8 +39,9 @@ final class RecursionEvaluator {
     this.context = context;
     this.union = union;
     firstTerm = new RelationConverter(context).convertNode(union.getLeft());
-    types = deriveTypes();
-    result = new EvaluatedRows(types, FEATURE);
+    columns = deriveColumns();
+    types = columns.stream().map(Column::type).toList();
+    result = new EvaluatedRows(columns, FEATURE);
   }
 
   EvaluatedRows evaluateUnion() {
@@ -65,7 +68,7 @@ final class RecursionEvaluator {
 
   /** Adds the rows of a term to the result, and returns those that are new. */
   private EvaluatedRows evaluateTerm(QueryContext termContext, ConvertedPlan term) {
-    EvaluatedRows newRows = new EvaluatedRows(types, FEATURE);
+    EvaluatedRows newRows = new EvaluatedRows(columns, FEATURE);
     EvaluatedRows.runPlan(
         termContext,
         term.node(),
@@ -85,29 +88,43 @@ final class RecursionEvaluator {
 
   /**
    * The types are those of the first term. A NUMERIC to which the recursive term adds fraction
-   * digits is unconstrained.
+   * digits is unconstrained. A column has a modifier if both terms have it.
    */
-  private List<DataType> deriveTypes() {
-    List<DataType> current =
-        firstTerm.fields().stream().map(Column::type).map(RecursionEvaluator::widenType).toList();
+  private List<Column> deriveColumns() {
+    DeclaredModifiers modifiers = context.coercions.modifiers;
+    List<Column> current =
+        firstTerm.fields().stream()
+            .map(field -> declareColumn(widenType(field.type()), List.of(field)))
+            .toList();
     while (true) {
       ConvertedPlan next =
           new RelationConverter(
                   context.startIteration(union.getWorkTable(), new EvaluatedRows(current, FEATURE)))
               .convertNode(union.getRight());
-      List<DataType> widened = new ArrayList<>();
-      for (DataType type : current) {
-        DataType common = matchType(widened.size(), type, next.getUntypedField(widened.size()));
-        widened.add(
-            common.equals(type)
-                ? type
-                : common.kind() == TypeKind.NUMERIC ? DataType.NUMERIC : common);
+      List<Column> widened = new ArrayList<>();
+      boolean isChanged = false;
+      for (Column column : current) {
+        Expression value = next.getUntypedField(widened.size());
+        DataType common = matchType(widened.size(), column.type(), value);
+        DataType type =
+            common.equals(column.type())
+                ? column.type()
+                : common.kind() == TypeKind.NUMERIC ? DataType.NUMERIC : common;
+        widened.add(declareColumn(type, List.of(column, value)));
+        isChanged |=
+            !type.equals(column.type())
+                || !Objects.equals(
+                    modifiers.findModifier(column), modifiers.findModifier(widened.getLast()));
       }
-      if (widened.equals(current)) {
+      if (!isChanged) {
         return current;
       }
       current = widened;
     }
+  }
+
+  private Column declareColumn(DataType type, List<Expression> values) {
+    return context.coercions.modifiers.recordChoice(values, context.createColumn("value", type));
   }
 
   private static DataType matchType(int index, DataType type, Expression value) {

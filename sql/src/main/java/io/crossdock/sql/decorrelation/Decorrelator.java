@@ -81,12 +81,13 @@ public final class Decorrelator {
         (type == JoinType.INNER || type == JoinType.LEFT)
             && conjuncts.isEmpty()
             && LogicalNodes.hasOneRow(right);
-    // A filter below an Unnest would hide the order of its elements.
+    // A filter below an Unnest would hide the order of its elements, if that matters.
     if (outerColumns.isEmpty()
         && preventsErrors
         && guard != null
         && !Repeatability.containsVolatileCall(right)
-        && right.findNodes(PlanNode.Unnest.class).isEmpty()) {
+        && (right.findNodes(PlanNode.Unnest.class).isEmpty()
+            || Repeatability.isRepeatable(right))) {
       // The domain of a constant has one row if any row passes the guard, and otherwise none.
       Column isReached = ids.createColumn("is_reached", DataType.BOOLEAN);
       left = LogicalNodes.appendColumn(left, isReached, Expression.Literal.ofBoolean(true));
