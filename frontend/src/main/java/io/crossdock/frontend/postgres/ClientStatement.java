@@ -199,7 +199,7 @@ final class ClientStatement {
       return "(%s)::text".formatted(argument);
     }
     String value =
-        "crossdock_assign_parameter(%s, NULL::%s)"
+        "crossdock_assign_parameter(%1$s, NULL::%2$s)::%2$s"
             .formatted(argument, TypeName.formatParameterType(type));
     return type.kind() == TypeKind.TEXT ? value : value + "::text";
   }
