@@ -14,8 +14,11 @@ A column's own unit is trusted, which keeps dates of birth readable.
 | --- | --- |
 | Choosing the unit by magnitude | It silently misreads real dates near 1970 |
 | Requiring a unit for each column | It breaks every correct source with two timestamps |
-| Checking stored sources too | An upgraded view would reject events that it accepted. A statement that sets a unit stores an internal option that enables the check |
+| Rejecting such events of stored sources too | An upgraded view would silently send events that it accepted to its error table |
+
+A statement that sets a unit stores an internal option that enables the rejection. A stored source without it kept returning 1970, as an independent model-run review of this journal at 5caccb41 noted.
+Its readers now stop at such a value, and its outputs take the units that `ALTER SOURCE` then sets.
 
 Outputs shared a decoder if their columns were equal. `ALTER SOURCE` can now change a unit, so the units are part of that key.
 
-**Test.** `JsonDecoderTest.timestampNearTheEpochRequiresItsOwnUnit` and `StreamSafeguardsTest.eachOutputKeepsTheTimestampUnitsOfItsCreation`.
+**Test.** `JsonDecoderTest.timestampNearTheEpochRequiresItsOwnUnit`, `RecordDecoderTest.uncheckedUnitNearTheEpochIsFatalUntilAStatementSetsTheUnits` and `StreamSafeguardsTest.eachOutputKeepsTheTimestampUnitsOfItsCreation`.

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param zone the zone of a TIMESTAMPTZ that has no offset
  * @param unitsByOptionName has {@code timestamp_unit} for the source, and names such as {@code
  *     timestamp_unit.column.field} for columns and the fields of rows
- * @param checksUnits whether an inherited unit must not give a timestamp near the epoch
+ * @param checksUnits whether a timestamp near the epoch with an inherited unit is invalid.
+ *     Otherwise the units predate that rule, and such a timestamp stops its readers
  */
 public record EventFormat(
     ZoneId zone,
@@ -37,7 +38,7 @@ public record EventFormat(
   public static final String DATE_ORDER = "date_order";
   public static final String TIMESTAMP_UNIT = "timestamp_unit";
 
-  /** An internal option. A stored source can lack it, and then rejects no timestamp near 1970. */
+  /** An internal option. A stored source can lack it; see {@link #checksUnits}. */
   private static final String UNIT_CHECK = "timestamp_unit_check";
 
   /** An internal option: the zone of the creating session. A source without it has UTC. */
@@ -92,7 +93,7 @@ public record EventFormat(
       String optionName,
       @Nullable EpochUnit epochUnit,
       boolean isInherited,
-      boolean rejectsNearEpoch,
+      boolean checksUnit,
       List<ColumnUnit> fields) {
     /** A unit that is 1,000 times too small maps the years 971 to 2968 into this distance. */
     private static final long NEAR_EPOCH_MICROS = TimeUnit.DAYS.toMicros(365);
@@ -101,9 +102,11 @@ public record EventFormat(
 
     public long convertToMicros(BigDecimal count) {
       long micros = requireNonNull(epochUnit).convertToMicros(count);
-      if (rejectsNearEpoch && micros != 0 && Math.abs(micros) < NEAR_EPOCH_MICROS) {
+      if (isInherited && micros != 0 && Math.abs(micros) < NEAR_EPOCH_MICROS) {
         throw new QueryException(
-            SqlState.DATETIME_FIELD_OVERFLOW,
+            checksUnit
+                ? SqlState.DATETIME_FIELD_OVERFLOW
+                : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "%s %s is a timestamp in 1969 or 1970, which suggests another unit; set the option \"%s\""
                 .formatted(count, epochUnit.name().toLowerCase(Locale.ROOT), optionName));
       }
@@ -167,6 +170,22 @@ public record EventFormat(
     return storedOptions;
   }
 
+  /**
+   * Returns the definition {@code planned} of an output. If its units predate their check, it has
+   * those of the {@code current} one, so that a statement can correct or confirm them.
+   */
+  public static SourceDefinition adoptCheckedUnits(
+      SourceDefinition planned, SourceDefinition current) {
+    if (planned.options().containsKey(UNIT_CHECK)
+        || !planned.options().containsKey(TIMESTAMP_UNIT)) {
+      return planned;
+    }
+    Map<String, String> options = new TreeMap<>(planned.options());
+    options.putAll(
+        Maps.filterKeys(current.options(), name -> isUnitOption(name) || name.equals(UNIT_CHECK)));
+    return planned.withOptions(options);
+  }
+
   /** Returns the options to store for a source that a session in {@code zone} creates. */
   public static Map<String, String> addTimeZone(Map<String, String> options, ZoneId zone) {
     Map<String, String> storedOptions = new TreeMap<>(options);
@@ -213,7 +232,7 @@ public record EventFormat(
         name,
         unit,
         isInherited,
-        checksUnits && isInherited,
+        checksUnits,
         unwrapCollections(field.type()).fields().stream()
             .map(child -> resolveUnit(child, name, unit))
             .toList());

@@ -120,6 +120,11 @@ final class MessageColumns {
     return errors[recordIndex];
   }
 
+  /** Returns the errors of the latest decoded messages. */
+  List<JsonDecoder.RecordError> getDecoderErrors() {
+    return decoder.getErrors();
+  }
+
   boolean hasRow(int recordIndex) {
     return rowIndexes[recordIndex] >= 0;
   }

@@ -21,7 +21,10 @@ import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +135,14 @@ public final class RecordDecoder {
     if (chunk.getEncoding().skipsUnsupportedChanges()) {
       return Optional.empty();
     }
-    return messages.getUnsupportedChanges().entrySet().stream()
+    NavigableMap<Integer, String> reasons = new TreeMap<>(messages.getUnsupportedChanges());
+    (plainDecoder != null
+            ? plainDecoder.getErrors().stream()
+            : Stream.of(messages.getNewRows(), messages.getKeys(), messages.getOldKeys())
+                .flatMap(columns -> columns.getDecoderErrors().stream()))
+        .filter(error -> error.sqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
+        .forEach(error -> reasons.putIfAbsent(error.recordIndex(), error.reason()));
+    return reasons.entrySet().stream()
         .filter(change -> chunk.getOffset(change.getKey()) >= firstOffset)
         .findFirst()
         .map(change ->

@@ -180,12 +180,6 @@ class JsonDecoderTest {
   }
 
   @Test
-  void storedSourceWithoutUnitCheckAcceptsTimestampNearTheEpoch() {
-    assertThat(decodeEvent(DataType.TIMESTAMP, Map.of("timestamp_unit", "seconds"), "{'v':60}"))
-        .isEqualTo("1970-01-01 00:01:00");
-  }
-
-  @Test
   void rejectsNulInTextAtAnyDepth() {
     DataType array = DataType.ofArray(DataType.TEXT);
     Map.of(

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import io.crossdock.kafka.RecordCursor;
+import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.SourceDefinition;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -95,6 +97,24 @@ class RecordDecoderTest {
         .contains("'-infinity'");
   }
 
+  @Test
+  void uncheckedUnitNearTheEpochIsFatalUntilAStatementSetsTheUnits() {
+    String row = "{'v': 1773568800000}";
+    for (String envelope : List.of("none", "upsert")) {
+      SourceDefinition stored =
+          defineSource(DataType.TIMESTAMP, envelope, Map.of("timestamp_unit", "microseconds"));
+      assertThat(decodeRecord(stored, row)).startsWith("fatal").contains("timestamp_unit.v");
+      assertThat(decodeRecord(stored, "{'v': 1773568800000000}")).isEqualTo("2026-03-15 10:00:00");
+      SourceDefinition altered =
+          stored.withOptions(EventFormat.addUnitCheck(Map.of("timestamp_unit.v", "milliseconds")));
+      assertThat(decodeRecord(EventFormat.adoptCheckedUnits(stored, altered), row))
+          .isEqualTo("2026-03-15 10:00:00");
+      SourceDefinition checked = stored.withOptions(EventFormat.addUnitCheck(stored.options()));
+      assertThat(decodeRecord(EventFormat.adoptCheckedUnits(checked, altered), row))
+          .startsWith("invalid");
+    }
+  }
+
   /** A message with a wrapper is always converted. */
   @Test
   void plainChangeEqualsConvertedChange() {
@@ -136,17 +156,26 @@ class RecordDecoderTest {
     return decodeRecord(type, "debezium", wrapper.formatted(change));
   }
 
+  private static SourceDefinition defineSource(
+      DataType type, String envelope, Map<String, String> extraOptions) {
+    Map<String, String> options = new HashMap<>(extraOptions);
+    options.putAll(Map.of("topic", "t", "envelope", envelope));
+    return new SourceDefinition(
+        "s",
+        List.of(new DataType.Field("id", DataType.BIGINT), new DataType.Field("v", type)),
+        null,
+        0,
+        options,
+        List.of(),
+        Map.of(),
+        envelope.equals("none") ? List.of() : List.of("id"));
+  }
+
   private static String decodeRecord(DataType type, String envelope, String value) {
-    SourceDefinition source =
-        new SourceDefinition(
-            "s",
-            List.of(new DataType.Field("id", DataType.BIGINT), new DataType.Field("v", type)),
-            null,
-            0,
-            Map.of("topic", "t", "envelope", envelope),
-            List.of(),
-            Map.of(),
-            List.of("id"));
+    return decodeRecord(defineSource(type, envelope, Map.of()), value);
+  }
+
+  private static String decodeRecord(SourceDefinition source, String value) {
     RecordChunk chunk = new RecordChunk();
     SimpleRecord record =
         new SimpleRecord("1".getBytes(UTF_8), value.replace('\'', '"').getBytes(UTF_8));

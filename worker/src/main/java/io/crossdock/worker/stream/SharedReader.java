@@ -96,7 +96,7 @@ final class SharedReader implements AutoCloseable {
                     Collectors.toList()))
             .values()
             .stream()
-            .map(SharedReader::createGroup)
+            .map(members -> createGroup(members, source))
             .toList();
     Map<Integer, LogPosition> startPositions = new HashMap<>();
     for (EventPipeline pipeline : pipelines) {
@@ -181,8 +181,9 @@ final class SharedReader implements AutoCloseable {
         .toList();
   }
 
-  private static DecodingGroup createGroup(List<EventPipeline> members) {
-    SourceDefinition declared = members.getFirst().getSource();
+  private static DecodingGroup createGroup(List<EventPipeline> members, SourceDefinition current) {
+    SourceDefinition declared =
+        EventFormat.adoptCheckedUnits(members.getFirst().getSource(), current);
     List<String> columnNames =
         Stream.concat(
                 Stream.ofNullable(declared.eventTimeColumn()),
