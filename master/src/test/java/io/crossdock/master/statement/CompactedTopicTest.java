@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
+import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -109,6 +110,37 @@ class CompactedTopicTest {
     runSql(session, "RESUME JOB item_values");
     waitForValue("12");
     assertThat(runSql(session, "TABLE item_values")).containsExactlyInAnyOrder("12", "20");
+  }
+
+  @Test
+  @ExpectedFailure("the errors after a missed tombstone")
+  void viewFailsIfTheRetentionIsRaisedAfterTheTombstoneExpired() {
+    broker.setTombstoneRetentionMillis(0);
+    createPausedView();
+    broker.appendChange("1", null);
+    appendRow(3, 30);
+    broker.compactRecords(0, 2);
+    broker.setTombstoneRetentionMillis(Duration.ofDays(7).toMillis());
+    runSql(session, "RESUME JOB item_values");
+    waitForValue("30");
+    assertThat(listErrors()).as("the errors after a missed tombstone").isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the errors after a missed event")
+  void viewWithoutAPrimaryKeyFailsIfAnUnreadEventIsCompacted() {
+    runSql(session, "DROP SOURCE items");
+    runSql(
+        session,
+        "CREATE SOURCE items (id int, v int) WITH (%s, checkpoint_interval = '100 milliseconds')"
+            .formatted(broker.formatSourceOptions()));
+    createPausedView();
+    appendRow(3, 29);
+    appendRow(3, 30);
+    broker.compactRecords(2);
+    runSql(session, "RESUME JOB item_values");
+    waitForValue("30");
+    assertThat(listErrors()).as("the errors after a missed event").isNotEmpty();
   }
 
   private void createPausedView() {
