@@ -10,7 +10,7 @@
 So a damaged first record of a topic without such a subject stalls its outputs, until a valid one is fetched with it or the source has `on_unsupported_change = 'skip'`.
 
 **A similar registry.** One with a subject of the same topic, or with one of its ids, passed that check. Damage does not repeat an id, so a second value with the same unknown id now stalls the readers too, as does an id whose schema has changed.
-`SchemaHistory` keeps both facts for the life of a worker. After its wait for the registry's replicas, a reader fetches again, so that it sees the second record before it rejects the first.
+`SchemaHistory` keeps both facts for the life of a worker. After its wait for the registry's replicas, a reader fetches again, so that it sees the second record before it rejects the first. The first version gave a new id in that second fetch no wait, as an independent model-run review found (`eachNewSchemaWaitsForTheReplicasOfTheRegistry`).
 
 **Still open.** A record that is the only one with its id for 5 s has the same bytes and replies as a damaged one, and stalling on it would let one damaged record stop its job. A worker that has never read an id cannot tell that its schema is another registry's.
 Comparing the id's subjects with the topic would refuse mirrored topics and `RecordNameStrategy`.

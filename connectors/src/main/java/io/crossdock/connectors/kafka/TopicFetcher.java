@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -150,7 +151,6 @@ final class TopicFetcher implements AutoCloseable {
           Maps.toMap(records.nextOffsets().keySet(), collector::takeBatches);
       for (Map.Entry<TopicPartition, List<RecordBatch>> entry : batches.entrySet()) {
         if (registry != null && !loadSchemas(registry, entry.getKey(), entry.getValue())) {
-          Thread.sleep(REGISTRY_REPLICATION_DELAY);
           partitionsAfterRegistryWait.addAll(batches.keySet());
           replaceConsumer();
           return;
@@ -225,9 +225,9 @@ final class TopicFetcher implements AutoCloseable {
   }
 
   /**
-   * Returns false if the fetch must be repeated after {@link #REGISTRY_REPLICATION_DELAY}, which
-   * also shows the records that follow. This thread can wait for the registry, which the decoder's
-   * thread cannot.
+   * Returns false if the fetch must be repeated, because other records with a value's unknown id
+   * can have arrived during the {@link #REGISTRY_REPLICATION_DELAY}. This thread can wait for the
+   * registry, which the decoder's thread cannot.
    */
   private boolean loadSchemas(
       SchemaRegistry registry, TopicPartition partition, List<RecordBatch> batches)
@@ -248,21 +248,38 @@ final class TopicFetcher implements AutoCloseable {
     if (missingIds.isEmpty()) {
       return true;
     }
-    long newestMillis = batches.stream().mapToLong(RecordBatch::maxTimestamp).max().orElse(0);
-    if (!partitionsAfterRegistryWait.contains(partition)
-        && System.currentTimeMillis() - newestMillis < REGISTRY_REPLICATION_DELAY.toMillis()) {
-      return false;
+    LongAccumulator newestMillis = new LongAccumulator(Math::max, 0);
+    visitRecords(
+        partition,
+        batches,
+        record -> {
+          if (missingIds.contains(SchemaRegistry.findSchemaId(record.getValue()))
+              || (decodesKeys
+                  && missingIds.contains(SchemaRegistry.findSchemaId(record.getKey())))) {
+            newestMillis.accumulate(record.getTimestampMillis());
+          }
+        });
+    Duration delay =
+        REGISTRY_REPLICATION_DELAY.minusMillis(
+            Math.max(0, System.currentTimeMillis() - newestMillis.get()));
+    if (delay.isPositive()) {
+      Thread.sleep(delay);
+      missingIds.retainAll(registry.loadSchemas(topicId, missingIds));
     }
+    AtomicBoolean hasUnknownValue = new AtomicBoolean();
     visitRecords(
         partition,
         batches,
         record -> {
           int schemaId = SchemaRegistry.findSchemaId(record.getValue());
           if (missingIds.contains(schemaId)) {
+            hasUnknownValue.set(true);
             registry.checkUnknownId(topicId, schemaId, partition.partition(), record.getOffset());
           }
         });
-    return true;
+    return !delay.isPositive()
+        || !hasUnknownValue.get()
+        || partitionsAfterRegistryWait.contains(partition);
   }
 
   /** Visits the unpublished records before the stop offset. */

@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class MockSchemaRegistry implements AutoCloseable {
       HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
   private final Map<String, String> bodiesByPath =
       new ConcurrentHashMap<>(Map.of("/subjects", "[\"events-value\"]"));
+  private final Map<String, CompletableFuture<Void>> denialsByPath = new ConcurrentHashMap<>();
   private volatile @Nullable Fault fault;
   private int lastSchemaId;
 
@@ -66,6 +68,13 @@ final class MockSchemaRegistry implements AutoCloseable {
         "/schemas/ids/" + schemaId, requireNonNull(bodiesByPath.get("/schemas/ids/" + otherId)));
   }
 
+  /** Denies the next request for the schema, as a lagging replica does, and then completes. */
+  CompletableFuture<Void> hideSchemaOnce(int schemaId) {
+    CompletableFuture<Void> denial = new CompletableFuture<>();
+    denialsByPath.put("/schemas/ids/" + schemaId, denial);
+    return denial;
+  }
+
   void setFault(@Nullable Fault newFault) {
     fault = newFault;
   }
@@ -85,7 +94,11 @@ final class MockSchemaRegistry implements AutoCloseable {
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     Fault current = fault;
-    String body = bodiesByPath.get(exchange.getRequestURI().getPath());
+    CompletableFuture<Void> denial = denialsByPath.remove(exchange.getRequestURI().getPath());
+    String body = denial == null ? bodiesByPath.get(exchange.getRequestURI().getPath()) : null;
+    if (denial != null) {
+      denial.complete(null);
+    }
     String expectedAuthorization =
         "Basic " + Base64.getEncoder().encodeToString("reader:p:ss".getBytes(UTF_8));
     if (current != null) {

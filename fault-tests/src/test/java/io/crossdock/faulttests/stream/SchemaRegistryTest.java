@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.crossdock.faulttests.stream.MockSchemaRegistry.Fault;
 import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
+import io.crossdock.testing.TestCluster;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
@@ -325,6 +327,31 @@ class SchemaRegistryTest {
     registry.replaceSchema(777, knownId);
     source.assertRows("id", "1", "2", "3");
     source.assertErrors();
+  }
+
+  @Test
+  void eachNewSchemaWaitsForTheReplicasOfTheRegistry() throws Exception {
+    MirroredSource source = createSource("lagging", "id BIGINT", "format = 'avro'");
+    source.sendBytes(
+        null,
+        encodeAvro(
+            registry.registerSchema("lagging-value", "AVRO", ID_RECORD), ID_RECORD, "{'id': 0}"));
+    source.assertRows("id", "0");
+    // With a future timestamp, a record is new however slowly the test runs.
+    long millis = System.currentTimeMillis() + 600_000;
+    for (int id = 1; id <= 2; id++) {
+      int schemaId = registry.registerSchema("lagging-value", "AVRO", ID_RECORD);
+      CompletableFuture<Void> denial = registry.hideSchemaOnce(schemaId);
+      fixture.sendRecord(
+          new ProducerRecord<>(
+              "lagging",
+              0,
+              millis,
+              null,
+              encodeAvro(schemaId, ID_RECORD, "{'id': %d}".formatted(id))));
+      TestCluster.waitUntil("the registry has denied schema " + schemaId, denial::isDone);
+    }
+    source.assertRows("id", "0", "1", "2");
   }
 
   @Test
