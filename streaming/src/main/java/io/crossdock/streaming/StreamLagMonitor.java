@@ -83,7 +83,8 @@ public final class StreamLagMonitor {
             .mapToLong(sample -> originMillis - sample.timeMillis())
             .findFirst()
             .orElse(0);
-    if (lagMillis < RELEASE_LAG.toMillis()) {
+    if (lagMillis < RELEASE_LAG.toMillis()
+        || (lagMillis < BATCH_THROTTLE_LAG.toMillis() && hasCommittedBacklog(output))) {
       return ThrottleLevel.NONE;
     }
     // The least backlog of the period is compared, because each checkpoint lowers it in one step.
@@ -97,6 +98,25 @@ public final class StreamLagMonitor {
     return lagMillis >= QUERY_THROTTLE_LAG.toMillis() || output.level == ThrottleLevel.QUERIES
         ? ThrottleLevel.QUERIES
         : ThrottleLevel.BATCH;
+  }
+
+  /**
+   * Returns whether the last checkpoint covers all offsets that preceded the end of the one before
+   * it. The remaining lag is then the duration of checkpoints, which a slow blob store keeps above
+   * {@link #RELEASE_LAG} with any throttle.
+   */
+  private static boolean hasCommittedBacklog(Output output) {
+    SourceProgress latest = output.samples.getLast().progress();
+    SourceProgress later = latest;
+    int checkpointCount = 0;
+    for (Sample sample : output.samples.reversed()) {
+      if (!sample.progress().committedOffsets().equals(later.committedOffsets())
+          && ++checkpointCount == 2) {
+        return countBacklog(latest, sample.progress()) == 0;
+      }
+      later = sample.progress();
+    }
+    return false;
   }
 
   private static long findLeastBacklog(Output output, long startMillis, long endMillis) {

@@ -28,6 +28,30 @@ class StreamLagMonitorTest {
     assertThat(runStream(300, 100, 200)).containsExactly(QUERIES, NONE);
   }
 
+  /** A checkpoint can take over 10 s while each request to the blob store takes 3 s. */
+  @Test
+  void releasesWhenSlowCheckpointsCommitTheWholeBacklog() {
+    runStream(100, 100, 200);
+    runStream(2, 100, 0);
+    runCheckpoint(20, 0);
+    assertThat(monitor.getLevel()).isEqualTo(BATCH);
+    for (int index = 0; index < 3; index++) {
+      runCheckpoint(12, 0);
+      assertThat(monitor.getLevel()).isEqualTo(NONE);
+    }
+  }
+
+  @Test
+  void throttlesWhileSlowCheckpointsLeaveABacklog() {
+    runStream(100, 100, 200);
+    runStream(2, 100, 0);
+    runCheckpoint(18, 0);
+    for (int index = 0; index < 3; index++) {
+      runCheckpoint(10, 300);
+      assertThat(monitor.getLevel()).isEqualTo(BATCH);
+    }
+  }
+
   @Test
   void ignoresAShrinkingBacklog() {
     endOffset = 1_000_000;
@@ -46,6 +70,14 @@ class StreamLagMonitorTest {
     assertThat(runStream(60, 100, 0)).endsWith(QUERIES);
     monitor.addSamples(timeSeconds * 1000, List.of());
     assertThat(monitor.getLevel()).isEqualTo(NONE);
+  }
+
+  /** Commits all but {@code unreadCount} of the offsets that exist at the checkpoint's start. */
+  private void runCheckpoint(int durationSeconds, int unreadCount) {
+    long barrierOffset = endOffset - unreadCount;
+    runStream(durationSeconds - 2, 100, 0);
+    readOffset = barrierOffset;
+    runStream(2, 100, 0);
   }
 
   /** Returns the sequence of levels. The rates are in events per second. */

@@ -34,6 +34,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -124,6 +125,14 @@ public final class WarehouseOwnership implements AutoCloseable {
   private final String markerLocation;
 
   private final PeriodicTask renewal = new PeriodicTask();
+
+  /**
+   * Commits wait for renewals, but not for this: a slow store takes one request's time per file.
+   */
+  private final PeriodicTask cleanup = new PeriodicTask();
+
+  private final AtomicReference<List<String>> supersededLocations =
+      new AtomicReference<>(List.of());
   private final TakeoverDelay takeoverDelay;
   private final WarehouseLease lease;
   private final ClaimReserve reserve;
@@ -300,6 +309,7 @@ public final class WarehouseOwnership implements AutoCloseable {
    * because a copy of its cluster has claimed the warehouse.
    */
   public void startRenewal(Consumer<ForeignWarehouseException> lossListener) {
+    cleanup.start("warehouse-claim-cleanup", RENEWAL_INTERVAL, this::deleteSupersededFiles);
     renewal.start(
         "warehouse-claim-renewal",
         RENEWAL_INTERVAL,
@@ -334,14 +344,30 @@ public final class WarehouseOwnership implements AutoCloseable {
         lease.recordRenewal(logIndex, isStored);
       }
     }
-    List<String> supersededLocations =
+    List<String> locations =
         findGenerationFiles(files).descendingMap().values().stream().skip(1).toList();
-    if (!supersededLocations.isEmpty() && log.isLeader()) {
-      blobStore.deleteAll(supersededLocations);
+    if (!locations.isEmpty() && log.isLeader()) {
+      supersededLocations.set(locations);
+      cleanup.requestRun();
     }
     if (claimVersionCount >= MAX_CLAIM_VERSION_COUNT) {
       claimVersionCount = 0;
       blobStore.deleteOldVersions(ownClaimLocation);
+    }
+  }
+
+  /** After a failure, the next check of the claims lists the files again. */
+  private void deleteSupersededFiles() {
+    List<String> locations = supersededLocations.getAndSet(List.of());
+    try {
+      if (!locations.isEmpty()) {
+        blobStore.deleteAll(locations);
+      }
+    } catch (IOException e) {
+      LOGGER.warn(
+          "The deletion of superseded files in {} failed and will be repeated: {}",
+          claimDirectory,
+          e.getMessage());
     }
   }
 
@@ -571,6 +597,7 @@ public final class WarehouseOwnership implements AutoCloseable {
   @Override
   public void close() {
     renewal.close();
+    cleanup.close();
     lease.revokeLease("master %s is stopping".formatted(config.name()));
     var _ = Uninterruptibles.tryAcquireUninterruptibly(writePermit, CLOSE_TIMEOUT);
   }

@@ -452,6 +452,38 @@ class WarehouseOwnershipTest {
   }
 
   @Test
+  void confirmsCommitsWhileSupersededGenerationsAreDeleted() throws Exception {
+    BlobStore delegate = BlobStores.create(null);
+    CompletableFuture<Boolean> deletionStart = new CompletableFuture<>();
+    CompletableFuture<Boolean> deletionPermit = new CompletableFuture<>();
+    blobStore =
+        Reflection.newProxy(
+            BlobStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("deleteAll")
+                  && arguments[0].toString().contains(".generation")) {
+                deletionStart.complete(true);
+                deletionPermit.join();
+              }
+              return method.invoke(delegate, arguments);
+            });
+    try (WarehouseOwnership original = claimWarehouse(log, HOST, "original")) {
+      Path supersededFile = Files.createFile(directory.resolve("warehouse/_owner/0.generation"));
+      Files.createFile(directory.resolve("warehouse/_owner/1.generation"));
+      original.startRenewal(_ -> {});
+      deletionStart.get(1, TimeUnit.MINUTES);
+
+      long logIndex = commitChange();
+      CompletableFuture.runAsync(
+              () -> original.getLease().confirmCommit(logIndex), Thread::startVirtualThread)
+          .get(1, TimeUnit.MINUTES);
+
+      deletionPermit.complete(true);
+      Polling.waitUntil(() -> Files.notExists(supersededFile));
+    }
+  }
+
+  @Test
   void acceptsATrustedLogThatLacksRenewals() throws IOException {
     WarehouseOwnership original = claimWarehouse(log, HOST, "original");
     MetadataLog survivor = copyLog();
