@@ -41,14 +41,22 @@ public final class TestPorts {
 
   private TestPorts() {}
 
-  /** Returns the first of 100 ports. A range is reused after two other calls. */
+  /** Returns the first of 100 free ports. A range is reused after two others. */
   public static synchronized int takeBasePort() throws IOException {
     if (firstPort == 0) {
       firstPort =
           lockPorts(
               "CROSSDOCK_TEST_BASE_PORT", DEFAULT_FIRST_PORT, CLUSTERS_PER_JVM * PORTS_PER_CLUSTER);
     }
-    return firstPort + clusterCount++ % CLUSTERS_PER_JVM * PORTS_PER_CLUSTER;
+    for (int attempt = 0; attempt < CLUSTERS_PER_JVM; attempt++) {
+      int basePort = firstPort + clusterCount++ % CLUSTERS_PER_JVM * PORTS_PER_CLUSTER;
+      if (arePortsFree(basePort, PORTS_PER_CLUSTER)) {
+        return basePort;
+      }
+    }
+    throw new IOException(
+        "each of the %d port ranges from %d has a running server"
+            .formatted(CLUSTERS_PER_JVM, firstPort));
   }
 
   /** Returns a free loopback port for a server of this JVM. A port is reused after 49 others. */
@@ -63,14 +71,23 @@ public final class TestPorts {
     for (int attempt = 0; attempt < IN_PROCESS_PORTS_PER_JVM; attempt++) {
       // Ports below the ephemeral range are not taken by outgoing connections during a restart.
       int port = firstInProcessPort + inProcessPortCount++ % IN_PROCESS_PORTS_PER_JVM;
-      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      if (arePortsFree(port, 1)) {
         return port;
-      } catch (BindException _) {
-        // The port is in use, so the loop tries the next.
       }
     }
     throw new IOException(
         "all %d ports from %d are in use".formatted(IN_PROCESS_PORTS_PER_JVM, firstInProcessPort));
+  }
+
+  private static boolean arePortsFree(int basePort, int portCount) throws IOException {
+    try {
+      for (int port = basePort; port < basePort + portCount; port++) {
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      }
+      return true;
+    } catch (BindException _) {
+      return false;
+    }
   }
 
   private static int lockPorts(String variableName, int defaultBasePort, int portCount)
