@@ -18,6 +18,9 @@ the generation files.
 
 **Cost.** If batch jobs make checkpoints take 10 to 17 s, but the streams keep up, the throttle now applies only while the lag exceeds 15 s.
 
+**Afterwards.** In one run with the same slow requests and a similar load, the slowest statement of that fault took 61 s. That does not measure the fixes: three checkpoint commits took 30 to 43 s,
+for a reason that we did not find, and kept the throttle on for most of the fault.
+
 **What remains.** Every request still takes 3 s. An `INSERT` with 12 writer tasks spent 25 s in them, because a task keeps its slot during its upload, and the scenario's
 workers have two batch slots each. A commit then makes one or two writes in its table's queue, and up to five requests for a renewal.
 
