@@ -42,3 +42,8 @@ We did not raise that share, because a runaway query would take it from all shor
 | `PlanningCancellationTest` needs each call to outlast 500 ms | Each call was still running after 10 s, and load only slows it. A faster algorithm would fail the test in every run |
 | `HttpEndpointsTest` depends on the order of its tests | `@Order` fixes that order, and no module runs the tests of a class in parallel |
 | `.ci/run` installs other client versions on a new machine | The clients and oracles are pinned, but most of their dependencies are not. A complete lock would fail on a mirror that lacks one of those versions, so we added none |
+
+## On an overloaded machine
+
+At load averages of 120 to 170, with the scenarios on 8 shared cores, queries did reach the 90 s: the self-join in statements that began before the first fault, and another query after a
+restart of all nodes. The full run therefore needs a machine without other clusters.
