@@ -99,26 +99,33 @@ final class HeaderWording {
     }
     boolean hasPlaceholders = names.size() * 2 < typedFields.size();
     // The names of one header usually start in the same letter case.
+    List<Boolean> textCases = listInitialCases(textFields);
+    List<Boolean> typedCases = listInitialCases(typedFields);
     boolean hasMixedCase =
-        !textFields.isEmpty()
-            && Collections.disjoint(listInitialCases(textFields), listInitialCases(typedFields));
+        !textCases.isEmpty()
+            && !typedCases.isEmpty()
+            && Collections.disjoint(textCases, typedCases);
     boolean hasStyleOfValues = textFields.stream().allMatch(Field::hasStyleOfValues);
     boolean hasNameWord = hasNamedTextColumn || hasNamedTypedColumn;
-    if ((hasPlaceholders && hasMixedCase)
-        || (!hasNameWord && textFields.stream().anyMatch(Field::recursInColumn))) {
-      return HeaderEvidence.DATA;
+    if (hasPlaceholders && hasMixedCase) {
+      return names.isEmpty() ? HeaderEvidence.DATA : HeaderEvidence.NONE;
+    } else if (!hasNameWord && textFields.stream().anyMatch(Field::recursInColumn)) {
+      return HeaderEvidence.NONE;
     } else if (!hasPlaceholders && !hasMixedCase) {
       return hasNameWord || !hasStyleOfValues || names.size() > 1
           ? HeaderEvidence.NAMES
           : HeaderEvidence.NONE;
-    } else if (hasNameWord) {
-      return hasStyleOfValues ? HeaderEvidence.NONE : HeaderEvidence.NAMES;
     }
-    return hasStyleOfValues ? HeaderEvidence.DATA : HeaderEvidence.NONE;
+    return hasNameWord && !hasStyleOfValues ? HeaderEvidence.NAMES : HeaderEvidence.NONE;
   }
 
+  /** Returns whether each field starts in upper case, except for scripts without letter case. */
   private static List<Boolean> listInitialCases(List<Field> fields) {
-    return fields.stream().map(field -> new Style(field.text()).startsInUpperCase()).toList();
+    return fields.stream()
+        .map(field -> field.text().codePointAt(0))
+        .filter(initial -> Character.isUpperCase(initial) || Character.isLowerCase(initial))
+        .map(Character::isUpperCase)
+        .toList();
   }
 
   private static boolean hasOnlyNameWords(String text) {

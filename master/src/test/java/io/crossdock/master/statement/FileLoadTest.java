@@ -100,11 +100,7 @@ final class FileLoadTest {
   @ValueSource(
       strings = {
         "Kiel,pending\nUlm,5\nJena,6\n",
-        "KIEL,TBD\nULM,5\n",
         "Kiel,not set\nUlm,2026-03-15\n",
-        "Kiel,ausstehend\nUlm,5\n",
-        "Kiel,Offen\nUlm,5\nKiel,6\n",
-        "Status,Open\nCount,5\n",
         "Max,pending\nAnna,5\n",
         "Kiel,pending\nULM,5\n",
         "pending,Kiel\n5,Ulm\n"
@@ -120,11 +116,36 @@ final class FileLoadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Kiel,next week\nUlm,2026-03-15\n", "pallet,pending\nbox,5\n"})
+  @ValueSource(
+      strings = {
+        "Kiel,next week\nUlm,2026-03-15\n",
+        "pallet,pending\nbox,5\n",
+        "KIEL,TBD\nULM,5\n",
+        "Kiel,ausstehend\nUlm,5\n",
+        "Kiel,Offen\nKiel,6\n",
+        "Status,Open\nCount,5\n"
+      })
   void commonNameInRowThatResemblesDataConfirmsNoHiddenHeader(String content) throws IOException {
     Path file = writeFile(content);
     listStatementsThatHideNames(file).forEach(sql -> assertRefused(sql, HEADER_ERROR));
     assertThat(runSql(session, "SELECT * FROM read_csv('%s')".formatted(file))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "No,名前\n1,太郎\n",
+        "城市,GDP\n北京,5\n",
+        "Model,mpg,cyl,hp\nMazda,21,6,110\n",
+        "Sample,pH\nRiver,7.4\n",
+        "Department,No of employees\nSales,4\n",
+        "suite,passed,failed,skipped\nunit,1,2,0\n",
+        "Project,Open,Closed\nAlpha,4,1\n",
+        "word,frequency\nword,1\n"
+      })
+  void resultThatShowsTheNamesConfirmsAnUnusualHeader(String content) throws IOException {
+    assertThat(runSql(session, "SELECT * FROM read_csv('%s')".formatted(writeFile(content))))
+        .hasSize(1);
   }
 
   @Test
