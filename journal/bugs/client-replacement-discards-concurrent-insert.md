@@ -16,3 +16,4 @@ commit if the scan was of the version that the session had before that load. Ref
 The catalog gives each client a session header for this. Nothing is detected if the cached table never had a row, if the client sends no reports, or if its requests go to several masters.
 
 **Test.** `ExternalCommitTest.replacementFailsAfterAConcurrentChange`, `replacementFailsWhileItsQueryReadsACachedVersion` and `replacementCanReadAnOlderSnapshotByItsId`.
+`replacementFailsWhileItsQueryReadsACachedVersionWithoutASnapshot` is an expected failure.

@@ -12,3 +12,4 @@ table would conflict with them, and still runs the `UPDATE`. The call reads the 
 
 **Test.** `TimeTravelTest.erasesADroppedColumnBesideARowChange` and `erasureOfAColumnDoesNotConflictWithItsOwnTransaction`.
 `RowChangeTest.erasesADroppedColumnBesideARowChangeUnderRepeatableRead` covers a fixed snapshot.
+`TimeTravelTest.erasesADroppedColumnBesideARowChangeAfterItsOwnInsert` is an expected failure.

@@ -18,6 +18,7 @@ Limit: data whose bytes have the form of an ordinary header, such as `kiel,offen
 
 **Test.** `FileLoadTest.detectedHeaderWhoseNamesAreNeverSeenNeedsAnOption`, `nameInStatementOrTargetConfirmsDetectedHeader`,
 `firstRowThatResemblesDataNeedsAnOptionInEveryStatement`, `firstRowWithoutEvidenceIsTheHeaderOnlyWhereItsNamesAreSeen` and `ordinaryHeaderNeedsNoOption`.
+`queryReturnsOrRefusesAFirstRowWithTheWordingOfAHeader` is an expected failure.
 
 **A regression of that fix.** An independent model-run test found that `SELECT *` refused ordinary headers such as `城市,GDP`, `Sample,pH` and `Project,Open,Closed`, because mixed letter case,
 a placeholder or recurring text alone counted as proof of data. Only placeholders together with mixed case now do. `Kiel,ausstehend` cannot be told from `Sample,pH`, so a result that shows

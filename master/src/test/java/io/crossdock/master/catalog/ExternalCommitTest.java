@@ -16,11 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -30,6 +32,7 @@ import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -41,6 +44,7 @@ import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.metrics.MetricsReport;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -391,6 +395,28 @@ class ExternalCommitTest {
     client.reloadTable();
     stageReplacement(client).commitTransaction();
     assertThat(runSql(session, "TABLE cached")).containsExactly("ab");
+  }
+
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void replacementFailsWhileItsQueryReadsACachedVersionWithoutASnapshot() throws IOException {
+    runSql(session, "CREATE TABLE cached_empty (hub text)");
+    IcebergClient client = loadTable("cached_empty");
+    Table cached =
+        new BaseTable(new StaticTableOperations(client.current(), client.io()), "cached");
+    runSql(session, "INSERT INTO cached_empty VALUES ('Bonn')");
+    client.reloadTable();
+    // Iceberg's library sends no report for a scan of a version without a snapshot.
+    List<MetricsReport> reports = new ArrayList<>();
+    try (CloseableIterable<FileScanTask> tasks =
+        cached.newScan().metricsReporter(reports::add).planFiles()) {
+      assertThat(tasks).isEmpty();
+    }
+    assertThat(reports).isEmpty();
+
+    assertThatThrownBy(stageReplacement(client)::commitTransaction)
+        .isInstanceOf(CommitFailedException.class);
+    assertThat(runSql(session, "TABLE cached_empty")).containsExactly("Bonn");
   }
 
   @Test

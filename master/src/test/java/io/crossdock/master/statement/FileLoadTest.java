@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
+import io.crossdock.testing.ExpectedFailure;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -146,6 +149,19 @@ final class FileLoadTest {
   void resultThatShowsTheNamesConfirmsAnUnusualHeader(String content) throws IOException {
     assertThat(runSql(session, "SELECT * FROM read_csv('%s')".formatted(writeFile(content))))
         .hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("the rows of the file.*could not find.*kiel\\|offen")
+  void queryReturnsOrRefusesAFirstRowWithTheWordingOfAHeader() throws IOException {
+    Path file = writeFile("kiel,offen\nUlm,5\n");
+    try {
+      assertThat(runSql(session, "SELECT * FROM read_csv('%s')".formatted(file)))
+          .as("the rows of the file")
+          .containsExactlyInAnyOrder("kiel|offen", "Ulm|5");
+    } catch (QueryException e) {
+      assertThat(e.getSqlState()).isEqualTo(SqlState.BAD_COPY_FILE_FORMAT);
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
 import io.crossdock.sql.Statement;
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.QueryException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -461,6 +462,19 @@ class PrivilegeTest {
     assertThat(metadataFile).exists();
     runSql(admin, "DROP TABLE erased");
     waitUntil(() -> !Files.exists(metadataFile));
+  }
+
+  @Test
+  @ExpectedFailure("the commit after REVOKE CREATE.*00000")
+  void stagedTableDoesNotCommitAfterRevokeCreate() {
+    runSql(admin, "CREATE SCHEMA staged; GRANT USAGE, CREATE ON SCHEMA staged TO " + userName);
+    try {
+      runSql(user, "BEGIN; CREATE TABLE staged.copied AS SELECT 1 AS id");
+      runSql(admin, "REVOKE CREATE ON SCHEMA staged FROM " + userName);
+      assertThat(tryStatement("COMMIT")).as("the commit after REVOKE CREATE").isEqualTo("42501");
+    } finally {
+      runSql(admin, "DROP SCHEMA staged CASCADE");
+    }
   }
 
   @Test

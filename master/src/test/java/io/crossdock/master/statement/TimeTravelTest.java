@@ -3,10 +3,12 @@ package io.crossdock.master.statement;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
 import io.crossdock.storage.BlobStores;
+import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -215,6 +217,25 @@ class TimeTravelTest {
     }
     runSql("COMMIT");
     assertThat(readRows("")).containsExactly("1", "3");
+    waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
+  }
+
+  @Test
+  @ExpectedFailure("the commit of the erasure.*another write changed the rows")
+  void erasesADroppedColumnBesideARowChangeAfterItsOwnInsert() throws IOException {
+    List<Path> erasedFiles =
+        writeFiles(
+            ".parquet",
+            "CREATE TABLE t WITH (partitioning = 'id') AS SELECT generate_series(1, 2) AS id, 7 AS pin");
+    runSql("ALTER TABLE t DROP COLUMN pin");
+    runSql("BEGIN; INSERT INTO t VALUES (4); CALL system.expire_snapshots('t')");
+    try (Session other = cluster.openSession("master-1")) {
+      InProcessCluster.runSql(other, "UPDATE t SET id = 3 WHERE id = 2");
+    }
+    assertThatCode(() -> runSql("COMMIT"))
+        .as("the commit of the erasure")
+        .doesNotThrowAnyException();
+    assertThat(readRows("")).containsExactly("1", "3", "4");
     waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
   }
 
