@@ -7,6 +7,6 @@
 **Cause.** A resumed sink has a new transactional id, and a publisher read only the progress record of its own.
 
 **Fix.** A resumed sink stores the ids and last checkpoints of its predecessors. Its first transaction requires that their records are unchanged, and marks them as continued. Sharing one id would compare the checkpoint ids of different jobs.
-A sink with several inputs can have a successor for each, so these accept that mark; the first version failed the second of them.
+A sink with several inputs can have a successor for each, so one that resumes only some of them accepts that mark; the first version failed the second of them.
 
 **Test.** `KafkaSinkLifecycleTest.resumedSinkAndItsPredecessorShareTheirProgress`.

@@ -139,7 +139,7 @@ public final class TopicPublisher implements AutoCloseable {
   /** A predecessor has no record if it had another progress topic or Kafka cluster. */
   private void checkPredecessor(TopicTarget.Predecessor sink, Progress progress) {
     if (!progress.equals(Progress.NONE)
-        && !(sink.hasSeveralInputs() && progress.equals(Progress.CONTINUED))
+        && !(sink.isShared() && progress.equals(Progress.CONTINUED))
         && (progress.checkpointId() != sink.publishedId()
             || progress.messageCount() != Long.MAX_VALUE)) {
       throw new QueryException(

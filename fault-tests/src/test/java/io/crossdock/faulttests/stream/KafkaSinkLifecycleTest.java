@@ -223,8 +223,10 @@ class KafkaSinkLifecycleTest {
   void resumedSinkAndItsPredecessorShareTheirProgress() throws Exception {
     fixture.createSource("ticks", 1, "v INTEGER");
     SinkTopic topic = new SinkTopic(fixture, "relayed", 1);
-    String resume = topic.formatCreateSink("SELECT v FROM ticks", RESUME);
-    fixture.executeSql(topic.formatCreateSink("SELECT v FROM ticks"));
+    fixture.createSource("tocks", 1, "v INTEGER");
+    String query = "SELECT v FROM ticks UNION ALL SELECT v FROM tocks";
+    String resume = topic.formatCreateSink(query, RESUME);
+    fixture.executeSql(topic.formatCreateSink(query));
     fixture.sendValues("ticks", 1);
     assertThat(topic.readMessages()).hasSize(1);
     fixture.executeSql("DROP SINK relayed", resume);
@@ -238,7 +240,10 @@ class KafkaSinkLifecycleTest {
 
     fixture.executeSql("DROP SINK relayed", resume, "DROP SINK relayed", resume);
     fixture.sendChange(
-        "crossdock-progress-relayed", 0, progress.getLast().key(), "1000000 other 1");
+        "crossdock-progress-relayed",
+        0,
+        progress.getLast().key(),
+        "-1 continued " + Long.MAX_VALUE);
     fixture.sendValues("ticks", 3);
     assertThat(fixture.waitForFailure("relayed")).contains("another copy of the cluster");
     fixture.executeSql("RESUME JOB relayed SKIP MISSING OFFSETS");

@@ -33,9 +33,17 @@ public record TopicTarget(
   /**
    * A dropped sink, with the last checkpoint that it published, or 0.
    *
-   * @param hasSeveralInputs whether several sinks can continue it, each with some of its inputs
+   * @param inputCount the number of inputs of the sink whose drop stored this record
+   * @param isShared whether another sink of this cluster can continue some of its inputs
    */
-  public record Predecessor(String transactionalId, long publishedId, boolean hasSeveralInputs) {}
+  public record Predecessor(
+      String transactionalId, long publishedId, int inputCount, boolean isShared) {
+    /** Returns the record for a sink that resumes {@code resumedCount} of the inputs. */
+    public Predecessor resumeInputs(int resumedCount) {
+      return new Predecessor(
+          transactionalId, publishedId, inputCount, isShared || resumedCount < inputCount);
+    }
+  }
 
   /** Starts the error of a sink whose progress record contradicts the log. */
   public static final String PROGRESS_ERROR = "the progress record is not that of the sink";
@@ -83,8 +91,16 @@ public record TopicTarget(
   public List<Predecessor> listPredecessorsAfterDrop(long publishedId, int inputCount) {
     // Only a publication records in Kafka that the earlier sinks were continued.
     return Stream.concat(
-            publishedId == 0 ? predecessors.stream() : Stream.empty(),
-            Stream.of(new Predecessor(transactionalId, publishedId, inputCount > 1)))
+            publishedId == 0
+                ? predecessors.stream()
+                    .map(sink ->
+                        new Predecessor(
+                            sink.transactionalId(),
+                            sink.publishedId(),
+                            inputCount,
+                            sink.isShared()))
+                : Stream.empty(),
+            Stream.of(new Predecessor(transactionalId, publishedId, inputCount, false)))
         .toList();
   }
 

@@ -45,6 +45,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -193,11 +194,16 @@ final class OutputCreator {
         startSink(outputId, name, plan, topicTarget, statement.options());
     Relation errorTable = acquireErrorTable(outputId, name, plan, topicTarget, predecessors);
     if (!StreamOptions.allowsDuplicates(statement.options())) {
+      List<TopicTarget.Predecessor> publishers =
+          predecessors.stream()
+              .distinct()
+              .flatMap(dropped -> requireNonNull(dropped.details()).publishers().stream())
+              .toList();
       topic =
           topic.withPredecessors(
-              predecessors.stream()
-                  .flatMap(dropped -> requireNonNull(dropped.details()).publishers().stream())
+              publishers.stream()
                   .distinct()
+                  .map(sink -> sink.resumeInputs(Collections.frequency(publishers, sink)))
                   .toList());
     }
     StreamOutput sink =
