@@ -11,3 +11,4 @@
 **Test.** `inferred_types.slt`.
 
 **Later.** That cast was explicit, so `EXECUTE p(true)` was accepted for an `integer`. An argument is now assigned, and such a call is 42804 (`inferred_types.slt`).
+An independent model-run test of SQL then showed that the assignment alone kept the padding of a `CHAR` argument for a `text` or `varchar` parameter. A cast to the parameter's type now follows it.
