@@ -9,7 +9,7 @@ import sys
 import tempfile
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -88,6 +88,9 @@ class Cluster:
 
     def signal_node(self, name: str, signal_number: int) -> None:
         os.kill(self.get_node(name)["pid"], signal_number)
+
+    def send_events(self, topic: str, lines: Iterable[str]) -> None:
+        self.run_command("send-events", topic, "--partitions", "1", input_text="\n".join(lines) + "\n")
 
 
 def wait_until(condition: Callable[[], object], timeout_seconds: float) -> bool:
