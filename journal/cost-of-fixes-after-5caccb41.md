@@ -12,3 +12,16 @@ All six runs passed their eight checks.
 
 The differences are within the variation between runs. This workload does not reach most of the changed paths, whose costs the entries in [bugs/](bugs) name.
 One of them was timed once, on a busy machine: a new view of an appending view with 10 million rows took 14 s instead of 3.8 s, because its first scan now keeps the order of the rows.
+
+## After further fixes
+
+The same runs of `ff786a5c` had a contended host at first. The first run of `5caccb41` failed its checks of the producer's rate and the batch time; the other five passed.
+
+| Seconds | `5caccb41` | `ff786a5c` |
+| --- | --- | --- |
+| Query p95 | 1.313, 0.237, 0.161 | 0.246, 0.173, 0.154 |
+| Event to visible, p99 | 4.96, 3.09, 2.89 | 3.56, 2.76, 2.99 |
+| Batch job beside the load, median | 1.715, 0.883, 0.875 | 1.157, 0.889, 0.856 |
+| Wait for the host's CPUs | 4,810, 118, 3.2 | 273, 1.2, 0.8 |
+
+No cost shows, but only one run of `5caccb41` is comparable.

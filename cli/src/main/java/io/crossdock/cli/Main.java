@@ -57,6 +57,8 @@ public final class Main {
   public static void main(String[] arguments) {
     if (arguments.length > 0 && arguments[0].equals("cluster")) {
       System.setProperty("crossdock.kafkaNetworkLogLevel", "ERROR");
+    } else if (arguments.length > 0 && arguments[0].equals("master")) {
+      CarrierThreads.raiseCarrierLimit();
     }
     // Unlike picocli's default writer, this one reports the errors of System.out.
     PrintWriter output = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
