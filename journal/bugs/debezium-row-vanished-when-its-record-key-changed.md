@@ -18,6 +18,9 @@ Changes without record keys can tie too. A source of cluster version 5 orders th
 | The log position first | It restarts with a MySQL file or a new database, and an incremental snapshot has none. It decides alone only if an envelope has an `lsn` and no time |
 | A deletion affects only its own partition | A row would return after its topic gains partitions |
 
-A tombstone has no envelope, and takes the time of the deletion at the previous offset. If compaction or a restart hides that, it counts as a minute older than its record.
+A tombstone has no envelope, and takes the time of its partition's last deletion if that has its key. If [compaction or a restart hides that](tombstone-without-its-deletion-restored-row.md), its time is an estimate.
 
-**Test.** `ChangeSourceTest.rowOutlastsTheDeletionUnderItsEarlierRecordKey` and `changesThatAreAppendedLaterKeepTheirOrder`.
+**A mirror with `CreateTime`.** One that sets new timestamps lost the row too. A deletion under a record key with a field outside the primary key is now no later than its envelope's time. Rows keep their timestamps, and so their fast path.
+After compaction has removed that deletion, the tombstone has only the mirror's time: backdating it would restore deleted rows in the topics of exact producers.
+
+**Test.** `ChangeSourceTest.rowOutlastsTheDeletionUnderItsEarlierRecordKey`, `changesThatAreAppendedLaterKeepTheirOrder` and `rowOutlastsTheDeletionThatAMirrorCopiesLater`.

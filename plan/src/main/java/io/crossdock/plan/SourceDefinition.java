@@ -32,6 +32,13 @@ public record SourceDefinition(
   public static final DataType.Field OFFSET = new DataType.Field("$offset", DataType.BIGINT);
   public static final DataType.Field TIMESTAMP =
       new DataType.Field("$timestamp", DataType.TIMESTAMPTZ);
+
+  /**
+   * The microseconds that {@link #TIMESTAMP} adds to the millisecond of a Debezium tombstone whose
+   * reader has not seen its deletion. That time is an estimate, so a view keeps a stored deletion.
+   */
+  public static final int UNPAIRED_TOMBSTONE_RANK = -1;
+
   public static final DataType.Field IS_DELETED = new DataType.Field("$deleted", DataType.BOOLEAN);
 
   /**

@@ -5,6 +5,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes {@link SourceDefinition#TIMESTAMP} and {@link SourceDefinition#POSITION}, which order
  * the changes of different partitions, for the records of a chunk. With LogAppendTime, a record's
- * timestamp depends on its broker, so a Debezium change has the time of its envelope. Not
+ * timestamp depends on its broker, so a Debezium change has the time of its envelope. So has the
+ * deletion under a <em>mutable</em> record key, which has a field outside the primary key: the row
+ * can continue under another record key, in a partition that a mirror has copied earlier. Not
  * thread-safe. See journal/bugs/debezium-row-vanished-when-its-record-key-changed.md.
  */
 final class ChangeOrder {
@@ -35,11 +38,13 @@ final class ChangeOrder {
 
   private static final long NO_TIME = -1;
 
-  private record Deletion(long offset, int keyHash, long timeMillis, long logPosition) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Deletion(long offset, byte @Nullable [] key, long timeMillis, long logPosition) {}
 
   private final boolean hasOriginColumns;
   private final long[] timesMillis = new long[RowBatch.MAX_ROW_COUNT];
   private final long[] logPositions = new long[RowBatch.MAX_ROW_COUNT];
+  private final BitSet unpairedTombstones = new BitSet();
   private final Map<Integer, Deletion> lastDeletionsByPartition = new HashMap<>();
 
   ChangeOrder(SourceDefinition source) {
@@ -53,60 +58,74 @@ final class ChangeOrder {
             ? chunk.getTimestampMillis(recordIndex)
             : NO_TIME;
     logPositions[recordIndex] = 0;
+    unpairedTombstones.clear(recordIndex);
+    if (!chunk.getPayloads().isNull(recordIndex) && findDeletion(chunk, recordIndex) != null) {
+      lastDeletionsByPartition.remove(chunk.getPartitionId());
+    }
   }
 
-  /** Returns true if {@link #readChange} has an effect on the record. */
+  /** Returns true if {@link #readChange} has an effect on an insertion or update. */
   boolean needsEnvelope(RecordChunk chunk, int recordIndex) {
     return chunk.hasLogAppendTime(recordIndex)
         || (hasOriginColumns && chunk.getKey(recordIndex) == null);
   }
 
-  void readChange(RecordChunk chunk, int recordIndex, Map<?, ?> envelope, boolean isDeletion) {
+  void readChange(RecordChunk chunk, int recordIndex, Map<?, ?> envelope) {
     if (!needsEnvelope(chunk, recordIndex)) {
       return;
     }
-    Map<?, ?> origin = envelope.get("source") instanceof Map<?, ?> fields ? fields : Map.of();
+    Map<?, ?> origin = getOrigin(envelope);
     // PostgreSQL's position always increases, whereas MySQL's restarts with each file.
     long sequenceNumber = hasOriginColumns ? readPositive(origin.get("lsn")) : 0;
     logPositions[recordIndex] =
         sequenceNumber > 0 || !hasOriginColumns ? sequenceNumber : readPositive(origin.get("pos"));
-    if (!chunk.hasLogAppendTime(recordIndex)) {
-      return;
+    long envelopeMillis = readTimeMillis(envelope);
+    if (chunk.hasLogAppendTime(recordIndex) && (envelopeMillis != NO_TIME || sequenceNumber > 0)) {
+      timesMillis[recordIndex] = envelopeMillis;
     }
-    long connectorMillis = readPositive(envelope.get("ts_ms"));
-    long millis = connectorMillis > 0 ? connectorMillis : readPositive(origin.get("ts_ms"));
-    if (millis > 0 && millis < MetadataColumn.END_MILLIS) {
-      timesMillis[recordIndex] = millis;
-    } else if (sequenceNumber > 0) {
-      timesMillis[recordIndex] = NO_TIME;
-    } else if (isDeletion) {
+  }
+
+  /** Follows {@link #readChange} for a deletion. */
+  void readDeletion(RecordChunk chunk, int recordIndex, Map<?, ?> envelope, boolean hasMutableKey) {
+    long envelopeMillis = readTimeMillis(envelope);
+    if (hasMutableKey && envelopeMillis != NO_TIME) {
+      timesMillis[recordIndex] = Math.min(timesMillis[recordIndex], envelopeMillis);
+    } else if (hasMutableKey) {
       backdateDeletion(chunk, recordIndex);
     }
-    if (isDeletion) {
+    if (hasMutableKey || chunk.hasLogAppendTime(recordIndex)) {
       lastDeletionsByPartition.put(
           chunk.getPartitionId(),
           new Deletion(
               chunk.getOffset(recordIndex),
-              Arrays.hashCode(chunk.getKey(recordIndex)),
+              chunk.getKey(recordIndex),
               timesMillis[recordIndex],
               logPositions[recordIndex]));
     }
   }
 
-  /** Debezium's tombstone follows its deletion, which compaction or a restart can hide. */
-  void readTombstone(RecordChunk chunk, int recordIndex) {
-    if (!chunk.hasLogAppendTime(recordIndex)) {
-      return;
-    }
-    Deletion deletion = lastDeletionsByPartition.get(chunk.getPartitionId());
-    if (deletion != null
-        && deletion.offset() + 1 == chunk.getOffset(recordIndex)
-        && deletion.keyHash() == Arrays.hashCode(chunk.getKey(recordIndex))) {
+  /** Debezium's tombstone repeats its deletion, which compaction or a restart can hide. */
+  void readTombstone(RecordChunk chunk, int recordIndex, boolean hasMutableKey) {
+    Deletion deletion = findDeletion(chunk, recordIndex);
+    if (deletion != null) {
       timesMillis[recordIndex] = deletion.timeMillis();
       logPositions[recordIndex] = deletion.logPosition();
-    } else {
+      return;
+    }
+    unpairedTombstones.set(recordIndex, hasMutableKey || chunk.hasLogAppendTime(recordIndex));
+    if (hasMutableKey) {
       backdateDeletion(chunk, recordIndex);
     }
+  }
+
+  /** Returns the partition's last deletion if it precedes the record, and has its key. */
+  private @Nullable Deletion findDeletion(RecordChunk chunk, int recordIndex) {
+    Deletion deletion = lastDeletionsByPartition.get(chunk.getPartitionId());
+    return deletion != null
+            && deletion.offset() < chunk.getOffset(recordIndex)
+            && Arrays.equals(deletion.key(), chunk.getKey(recordIndex))
+        ? deletion
+        : null;
   }
 
   /**
@@ -123,7 +142,11 @@ final class ChangeOrder {
         !isDeletion || logPositions[recordIndex] != 0
             ? 1
             : chunk.getKey(recordIndex) == null ? 2 : 0;
-    output.appendLong(TimeUnit.MILLISECONDS.toMicros(timesMillis[recordIndex]) + rank);
+    output.appendLong(
+        TimeUnit.MILLISECONDS.toMicros(timesMillis[recordIndex])
+            + (unpairedTombstones.get(recordIndex)
+                ? SourceDefinition.UNPAIRED_TOMBSTONE_RANK
+                : rank));
   }
 
   /** The deletion and the insertion of one update have the same log position. */
@@ -134,9 +157,20 @@ final class ChangeOrder {
 
   /** Lets the insertion of a row that moves to another record key follow its deletion. */
   private void backdateDeletion(RecordChunk chunk, int recordIndex) {
-    if (chunk.getKey(recordIndex) != null && timesMillis[recordIndex] > MAX_APPEND_DELAY_MILLIS) {
+    if (chunk.hasLogAppendTime(recordIndex) && timesMillis[recordIndex] > MAX_APPEND_DELAY_MILLIS) {
       timesMillis[recordIndex] -= MAX_APPEND_DELAY_MILLIS;
     }
+  }
+
+  private static Map<?, ?> getOrigin(Map<?, ?> envelope) {
+    return envelope.get("source") instanceof Map<?, ?> fields ? fields : Map.of();
+  }
+
+  private static long readTimeMillis(Map<?, ?> envelope) {
+    long connectorMillis = readPositive(envelope.get("ts_ms"));
+    long millis =
+        connectorMillis > 0 ? connectorMillis : readPositive(getOrigin(envelope).get("ts_ms"));
+    return millis > 0 && millis < MetadataColumn.END_MILLIS ? millis : NO_TIME;
   }
 
   /** Returns 0 unless {@code value} is a positive integer. */

@@ -2,6 +2,7 @@ package io.crossdock.connectors.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.crossdock.connectors.json.FieldNames;
 import io.crossdock.connectors.schema.ConnectJson;
 import io.crossdock.connectors.schema.FieldSelection;
 import io.crossdock.connectors.schema.MessageJson;
@@ -51,6 +52,7 @@ final class RecordMessages {
   private final PlainChanges plainChanges;
   private final FieldSelection valueSelection;
   private final FieldSelection keySelection;
+  private final FieldNames keyNames;
 
   RecordMessages(SourceDefinition source, List<String> columnNames) {
     envelope = SourceEncoding.parseOptions(source.options()).envelope();
@@ -70,6 +72,7 @@ final class RecordMessages {
     plainChanges = new PlainChanges(columns, EventFormat.parseOptions(source.options()));
     keys = new MessageColumns(source, keyColumns, _ -> true);
     oldKeys = new MessageColumns(source, keyColumns, _ -> true);
+    keyNames = new FieldNames(keyColumns);
     keySelection = FieldSelection.forType(keys.getRowType());
     valueSelection =
         FieldSelection.forType(
@@ -193,12 +196,15 @@ final class RecordMessages {
     if (value == null) {
       tombstones.set(recordIndex);
       if (envelope == Envelope.DEBEZIUM) {
-        changeOrder.readTombstone(chunk, recordIndex);
+        changeOrder.readTombstone(chunk, recordIndex, hasMutableKey(chunk, recordIndex));
       }
     } else if (envelope != Envelope.DEBEZIUM) {
       newRows.setValue(recordIndex, value, selectDialect(chunk, valueJson));
     } else if (value instanceof Map<?, ?> change && change.get("op") instanceof String operation) {
-      changeOrder.readChange(chunk, recordIndex, change, operation.equals("d"));
+      changeOrder.readChange(chunk, recordIndex, change);
+      if (operation.equals("d")) {
+        changeOrder.readDeletion(chunk, recordIndex, change, hasMutableKey(chunk, recordIndex));
+      }
       readChange(recordIndex, operation, change, selectDialect(chunk, valueJson));
     } else {
       throw MessageJson.createInvalid(
@@ -246,6 +252,31 @@ final class RecordMessages {
     byte[] message = Arrays.copyOfRange(key, SchemaRegistry.PREFIX_BYTES, key.length);
     return key.length != Long.BYTES
         && (startsObject(message) || JSON_SCALAR.matcher(new String(message, UTF_8)).matches());
+  }
+
+  /** Returns true if the record's key can change while the primary key stays the same. */
+  private boolean hasMutableKey(RecordChunk chunk, int recordIndex) {
+    byte[] key = keys.getColumnNames().isEmpty() ? null : chunk.getKey(recordIndex);
+    if (key == null) {
+      return false;
+    }
+    boolean hasPrefix = SchemaRegistry.findSchemaId(ByteBuffer.wrap(key)) > 0;
+    if (!hasPrefix && !startsObject(key)) {
+      return !hasSingleKeyColumn || !MetadataColumn.isText(key);
+    }
+    SchemaRegistry registry = hasPrefix ? chunk.getRegistry() : null;
+    try {
+      Object value =
+          registry == null
+              ? keyJson.decodeMessage(key)
+              : registry.decodeMessage(key, FieldSelection.ALL);
+      return value instanceof Map<?, ?> fields
+          ? fields.keySet().stream().anyMatch(name -> keyNames.findField(name.toString()) < 0)
+          : !hasSingleKeyColumn;
+    } catch (QueryException _) {
+      // readKey reports the error.
+      return true;
+    }
   }
 
   /** A key has fields, or is the value of the primary key's only column. */

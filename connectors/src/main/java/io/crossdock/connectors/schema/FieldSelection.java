@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * is that of its elements. Immutable.
  */
 public final class FieldSelection {
-  static final FieldSelection ALL = new FieldSelection(null, List.of());
+  public static final FieldSelection ALL = new FieldSelection(null, List.of());
 
   /** Null unless the column is a row. */
   private final @Nullable FieldNames names;

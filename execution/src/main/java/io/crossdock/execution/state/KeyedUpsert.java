@@ -198,6 +198,11 @@ final class KeyedUpsert extends BufferedOperator {
   }
 
   private void applyLastRows(int firstChange) {
+    for (int i = 0; i < oldLastRows.getSize(); i++) {
+      if (store.repeatsDeletion(rows, newLastRows.getInt(i), oldLastRows.getInt(i))) {
+        newLastRows.getValues()[i] = oldLastRows.getInt(i);
+      }
+    }
     int oldRow = findLatestRow(oldLastRows);
     int newRow = findLatestRow(newLastRows);
     // The key's current row is later than all its erased changes.

@@ -165,6 +165,18 @@ final class LastChangeStore extends RowStore {
         : Integer.compare(getPartitionId(chunk, row), getPartitionId(chunk, otherRow));
   }
 
+  /** Returns true if {@code row} is a tombstone that repeats the deletion {@code storedRow}. */
+  boolean repeatsDeletion(WeightedRows chunk, int row, int storedRow) {
+    return isUnpairedTombstone(chunk, row)
+        && chunk.getColumn(isDeletedIndex).getBoolean(storedRow)
+        && !isUnpairedTombstone(chunk, storedRow);
+  }
+
+  private boolean isUnpairedTombstone(WeightedRows chunk, int row) {
+    return Math.floorMod(getTimestamp(chunk, row), 1000)
+        == Math.floorMod(SourceDefinition.UNPAIRED_TOMBSTONE_RANK, 1000);
+  }
+
   int getPartitionId(WeightedRows chunk, int row) {
     return ((IntVector) chunk.getColumn(partitionIndex)).getValues()[row];
   }

@@ -233,6 +233,44 @@ class ChangeSourceTest {
     source.assertErrors();
   }
 
+  /** The row is in another partition than its deletion, as after a topic has gained partitions. */
+  @Test
+  void tombstoneThatIsReadWithoutItsDeletionRestoresNoRow() throws Exception {
+    MirroredSource source =
+        new MirroredSource(fixture, "repeats", "id INTEGER PRIMARY KEY", DEBEZIUM);
+    source.enableLogAppendTime();
+    String change = "{'op': '%s', '%s': {'id': %d}, 'ts_ms': %d}";
+    List<String> keys = List.of("{'id': 0}", "{'id': 1}", "{'id': 2, 'hub': 5}");
+    long millis = System.currentTimeMillis() - 1000;
+    for (int id = 0; id < keys.size(); id++) {
+      fixture.sendChange("repeats", 0, keys.get(id), change.formatted("c", "after", id, millis));
+    }
+    // Compaction has removed the deletion of this row.
+    fixture.sendChange("repeats", 1, keys.getFirst(), null);
+    for (int id = 1; id < keys.size(); id++) {
+      fixture.sendChange(
+          "repeats", 1, keys.get(id), change.formatted("d", "before", id, millis + 1));
+      fixture.waitUntilCommitted("repeats_view");
+      fixture.executeSql("PAUSE JOB repeats_view", "RESUME JOB repeats_view");
+      fixture.sendChange("repeats", 1, keys.get(id), null);
+    }
+    source.assertRows("*");
+  }
+
+  /** A mirror gives each record the time at which it copies the record's partition. */
+  @Test
+  void rowOutlastsTheDeletionThatAMirrorCopiesLater() throws Exception {
+    MirroredSource source =
+        new MirroredSource(fixture, "copies", "id INTEGER PRIMARY KEY, hub INTEGER", DEBEZIUM);
+    long millis = System.currentTimeMillis() - 1000;
+    String change = "{'op': '%s', '%s': {'id': 1, 'hub': %d}, 'ts_ms': %d}";
+    String key = "{'id': 1, 'hub': %d}";
+    source.sendChange(1, millis + 10, key.formatted(1), change.formatted("c", "after", 1, millis));
+    source.sendChange(0, millis + 20, key.formatted(0), change.formatted("d", "before", 0, millis));
+    source.sendChange(key.formatted(0), null);
+    source.assertRows("*", "1|1");
+  }
+
   /** Appends a change in a later millisecond than the previous one. The hub is the partition. */
   private static void appendChange(int hub, int id, String operation, String origin)
       throws Exception {
