@@ -13,3 +13,5 @@ initializer needs a lock of an unmounted one, and a starting master initializes 
 **Fix.** `CarrierThreads` lets a master start 128 carriers. Workers are unchanged, because the cost on their pinned cores is not measured; [one hang of a worker](restarted-worker-never-rejoined.md) may have this cause too.
 
 **Test.** `CarrierThreadsTest` builds that deadlock in a JVM with two cores, and hangs with two carriers. It does not show that this was the master's deadlock.
+
+**Cost.** 660 small statements of six clients took a master with `-XX:ActiveProcessorCount=2` 10.6, 11.0 and 9.9 s of CPU with 2 carriers, and 11.6, 10.7 and 11.5 s with 128 (alternating, on a busy machine).

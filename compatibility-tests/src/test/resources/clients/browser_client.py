@@ -1,16 +1,19 @@
 """Checks the web UI in headless Chromium. Arguments: the name of a check function, then its process ids."""
 
 import os
+import re
 import signal
 import sys
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 
 import psycopg
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
 TIMEOUT_SECONDS = 120
 ENDLESS_QUERY = "SELECT sum(a # b) FROM generate_series(1, 100000000) s(a), generate_series(1, 1000000) t(b)"
@@ -109,10 +112,78 @@ def check_statement_rows() -> None:
     wait_for_text(".details tr", "succeeded")
 
 
+@contextmanager
+def run_until_cancelled(sql: str) -> Iterator[None]:
+    """Runs sql on another connection. The body must cancel it."""
+    with ThreadPoolExecutor() as executor, psycopg.connect(autocommit=True) as other:
+        result = executor.submit(other.execute, sql)
+        try:
+            yield
+            assert isinstance(result.exception(TIMEOUT_SECONDS), psycopg.errors.QueryCanceled)
+        finally:
+            other.cancel()
+
+
+def cancel_listed_job() -> None:
+    click_element(".cancel")
+    browser.switch_to.alert.accept()
+    wait_for_text("pre.failed", "CANCEL JOB")
+
+
+def check_recursive_queries() -> None:
+    connection.execute("CREATE TABLE increments AS SELECT 1 AS i")
+    open_page()
+    with run_until_cancelled("WITH RECURSIVE joined(n) AS (SELECT 1::bigint UNION ALL SELECT n + i FROM joined, increments) SELECT count(*) FROM joined"):
+        expand_job("RECURSIVE joined")
+        job_ids = get_texts(".job-name")
+        wait_for_text(".details", "queries are shown", "public.increments")
+        wait_for_change(".details")
+        assert get_texts(".job-name") == job_ids and get_texts(".details")
+        cancel_listed_job()
+        assert get_texts(".job-name") == job_ids
+    # The master evaluates these iterations without a job.
+    with run_until_cancelled("WITH RECURSIVE local_rows(n, hash) AS (SELECT 1, '' UNION ALL "
+                             "SELECT n + 1, md5(repeat(hash, 100000)) FROM local_rows) SELECT count(*) FROM local_rows"):
+        expand_job("RECURSIVE local_rows")
+        wait_until("the query has run for 1 s", lambda: connection.execute(
+            "SELECT 1 FROM system.jobs WHERE sql LIKE 'WITH RECURSIVE local_rows%' AND elapsed_ms > 1000").fetchall())
+        cancel_listed_job()
+    assert connection.execute("SELECT state, elapsed_ms > 1000 FROM system.jobs WHERE sql LIKE 'WITH RECURSIVE local_rows%'").fetchall() == [
+        ("cancelled", True)]
+
+
+def check_scheduled_script() -> None:
+    connection.execute("CREATE JOB two_loads SCHEDULE '0 0 29 2 *' AS $$ "
+                       "CREATE TABLE first_load AS SELECT x FROM generate_series(1, 100000) g(x) WHERE x % 2 = 0; "
+                       "CREATE TABLE second_load AS SELECT x FROM first_load $$")
+    connection.execute("EXECUTE JOB two_loads")
+    connection.execute("WAIT FOR JOB two_loads")
+    connection.execute("PAUSE JOB two_loads")
+    open_page()
+    Select(browser.find_element(By.ID, "state")).select_by_value("queued")
+    expand_job("two_loads")
+    wait_for_text(".details", "Query 1 of 2", "Query 2 of 2", "public.first_load")
+    wait_for_text("#jobs tr:has(> .statement)", "paused", "last run succeeded")
+    connection.execute("DROP JOB two_loads")
+
+
+def check_view_of_table() -> None:
+    connection.execute("CREATE TABLE pallets AS SELECT 1 AS weight")
+    connection.execute("CREATE MATERIALIZED VIEW pallet_total AS SELECT sum(weight) FROM pallets")
+    try:
+        open_page()
+        wait_for_text("#streams tr", "public.pallet_total", "running")
+        wait_for_text("#health", "healthy")
+        assert "unknown" not in get_texts("#streams")[0]
+    finally:
+        connection.execute("DROP MATERIALIZED VIEW pallet_total")
+
+
 def check_interrupted_query() -> None:
     open_page()
     expand_job("interrupted_sum")
     wait_for_text("pre.failed", "master master-1 was lost")
+    wait_for_text("#load", "The query charts omit master-1")
 
 
 def check_many_workers() -> None:
@@ -136,6 +207,9 @@ def check_running_job() -> None:
     expand_job(name)
     wait_for_text(".details tr", "Join", "0 of", " running")
     wait_for_change(".details td.cpu")
+    wait_for_text(".details .time", "Join:", "busy")
+    for task_count, running_count in re.findall(r"of (\d+)\s+(\d+) running", get_texts("#jobs")[0]):
+        assert int(running_count) <= int(task_count), get_texts("#jobs")
     assert browser.execute_script("return document.querySelector('.cancel').getBoundingClientRect().right <= innerWidth")
 
     browser.execute_script("getSelection().selectAllChildren(document.querySelector('#jobs pre'))")
@@ -149,6 +223,7 @@ def check_running_job() -> None:
     confirmation.accept()
     wait_for_text(".details tr", "Join", "cancelled")
     wait_for_text("pre.failed", "cancelled by admin")
+    wait_for_text(".details .time", "Join:", "busy")
     assert not get_texts(".cancel")
     wait_until("the cancelled run has its counters",
                lambda: connection.execute("SELECT 1 FROM system.jobs WHERE name = %s AND task_count > 0", [name]).fetchall())
@@ -165,7 +240,7 @@ def check_time_breakdown() -> None:
         limited.execute("WAIT FOR JOB ratio_job")
     open_page("limited", "secret")
     expand_job("slow_hash")
-    wait_for_text(".details .time", "Project:", "CPU")
+    wait_for_text(".details .time", "Project:", "busy")
     wait_for_text(".details .time", "Slowest task", "worker-1")
     wait_until("the latency chart has the query", lambda: any("p95" in text and "most 0 ms" not in text for text in get_texts("#load figure")))
     open_page("limited", "secret")
@@ -191,6 +266,17 @@ def check_other_role() -> None:
         assert not get_texts(".cancel")
     finally:
         connection.execute("DROP JOB foreign_job")
+
+
+def check_backlogs() -> None:
+    """Requires the paused view arrival_count with 3 unread events, and the sink departures with an unpublished message."""
+    open_page()
+    wait_for_text("#load figure", "backlog", "at most 3 ")
+    wait_for_text("#streams tr", "public.departures", "unpublished checkpoint")
+    wait_until("the sink's lag exceeds 2 s", lambda: any(
+        "public.departures" in row and re.search(r"unpublished checkpoints?\s+([2-9]|\d\d+)\.\d s", row) for row in get_texts("#streams tr")))
+    assert all("since" in title for title in browser.execute_script(
+        "return [...document.querySelectorAll('#streams td:nth-child(7) span')].map(node => node.title)"))
 
 
 def check_faults(master_process_id: int, worker_process_id: int, broker_process_id: int) -> None:

@@ -68,7 +68,7 @@ function renderPage() {
     formatQuantity(page.active_jobs.filter(isUnfinished).length, 'active job')].join(', '));
   getElement('failures').hidden = page.recent_failure_count === 0;
   updateElement('failures', `${formatQuantity(page.recent_failure_count, 'failure')} in the last hour`);
-  updateElement('load', ...renderLoad(snapshot.load_samples));
+  updateElement('load', ...renderLoad(snapshot.load_samples, snapshot.nodes));
   updateElement('usage', renderUsage(snapshot.nodes));
   updateElement('nodes', renderNodes(snapshot.nodes));
   updateElement('streams', renderStreams(snapshot.streams));

@@ -1,4 +1,6 @@
 // Builds and updates elements. Server data enters the page only as text nodes and attribute values.
+import {formatTime} from './format.js';
+
 export function createElement(tagName, properties, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
   element.append(...children);
@@ -37,16 +39,18 @@ export function createBar(segments, label) {
   return createElement('span', {}, bar, label);
 }
 
-export function createChart(values, formatValue) {
-  if (values.length === 0) return '';
+/** A point is [epoch milliseconds, value], oldest first. */
+export function createChart(points, formatValue) {
+  if (points.length === 0) return '';
   const createSvgElement = tagName => document.createElementNS('http://www.w3.org/2000/svg', tagName);
-  const maximum = Math.max(...values);
+  const maximum = Math.max(...points.map(([, value]) => value));
+  const [[startMillis], [endMillis, lastValue]] = [points[0], points.at(-1)];
   const chart = createSvgElement('svg');
-  chart.setAttribute('viewBox', `0 -0.05 ${Math.max(1, values.length - 1)} 1.1`);
+  chart.setAttribute('viewBox', '0 -0.05 1 1.1');
   chart.setAttribute('preserveAspectRatio', 'none');
-  chart.appendChild(createSvgElement('polyline'))
-      .setAttribute('points', values.map((value, index) => `${index},${1 - value / (maximum || 1)}`).join(' '));
-  return createElement('span', {title: `maximum ${formatValue(maximum)}`}, chart, formatValue(values.at(-1)));
+  chart.appendChild(createSvgElement('polyline')).setAttribute('points',
+      points.map(([millis, value]) => `${(millis - startMillis) / (endMillis - startMillis || 1)},${1 - value / (maximum || 1)}`).join(' '));
+  return createElement('span', {title: `maximum ${formatValue(maximum)} since ${formatTime(startMillis)}`}, chart, formatValue(lastValue));
 }
 
 export const createState = state => createElement('span', {className: `state ${state}`}, state);

@@ -8,15 +8,16 @@ const HIDDEN_TEXT = '<insufficient privilege>';
 
 /** The outputs of one source share a job_id, and can have one name in several schemas. */
 export const getJobKey = job => job.kind === 'stream' ? `${job.job_id}/${job.name}/${job.submitted_at}` : job.job_id;
-const isScheduled = job => job.queue_reason?.startsWith('first due') ?? false;
+const isScheduled = job => job.state === 'queued' && /^(first due|due after job)/.test(job.queue_reason ?? '');
+const isPaused = job => job.state !== 'running' && job.queue_reason === 'paused';
 /** The counters of another role's job are null. */
 const hasCounters = job => job.task_count !== null;
-export const isUnfinished = job => job.kind !== 'stream' && !isScheduled(job) && ['running', 'queued'].includes(job.state);
+export const isUnfinished = job => job.kind !== 'stream' && !isScheduled(job) && !isPaused(job) && ['running', 'queued'].includes(job.state);
 
 /** Refines the states 'queued' and 'running' of system.jobs. */
 export function deriveJobState(job, snapshot) {
   if (isScheduled(job)) return 'scheduled';
-  if (job.kind === 'stream' && job.state === 'queued') return 'paused';
+  if (isPaused(job)) return 'paused';
   if (job.state !== 'running') return job.state;
   if (job.kind === 'stream') {
     return snapshot.streams.find(stream => stream.job_id === job.job_id && stream.name === job.name && stream.state === 'running')?.derivedState ?? 'unknown';
@@ -41,6 +42,12 @@ function formatTimes(job) {
   return `${parts.join(', ')}.${counters}`;
 }
 
+function renderState(job, snapshot) {
+  const state = createState(deriveJobState(job, snapshot));
+  return isPaused(job) && job.state !== 'queued'
+      ? createElement('div', {}, state, createElement('div', {className: 'empty'}, `last run ${job.state}`)) : state;
+}
+
 /** stageRows is null until they are loaded. */
 function renderDetails(job, stageRows) {
   return createElement('div', {},
@@ -62,10 +69,10 @@ export function renderJobs(snapshot, stagesByJobKey, {toggleJob, cancelJob}) {
   return createTable(jobs, getJobKey, [
     ['Job', job => createElement('div', {className: 'job-name'}, job.name ?? job.job_id)],
     ['Kind', job => job.kind],
-    ['State', job => createState(deriveJobState(job, snapshot))],
+    ['State', job => renderState(job, snapshot)],
     ['User', job => createElement('div', {className: 'user-name'}, job.user_name)],
     ['Statement', job => createElement('button', {ariaExpanded: String(isExpanded(job)), onclick: () => toggleJob(job)}, job.sql), 'statement'],
-    ['Tasks', job => job.kind === 'stream' || isScheduled(job) || !hasCounters(job) ? '' : createTaskBar(job)],
+    ['Tasks', job => job.kind === 'stream' || (job.state === 'queued' && !isUnfinished(job)) || !hasCounters(job) ? '' : createTaskBar(job)],
     ['CPU', job => hasCounters(job) ? formatCpuTime(job) : '', 'number'],
     ['Submitted', job => formatTime(job.submitted_at), 'number'],
     ['Elapsed', job => formatMillis(job.elapsed_ms), 'number'],

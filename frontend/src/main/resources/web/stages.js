@@ -2,13 +2,16 @@
 import {createBar, createElement, createState, createTable} from './dom.js';
 import {formatBytes, formatCompactCount, formatMillis, sumColumn} from './format.js';
 
+const MAX_SHOWN_QUERY_COUNT = 10;
+
 /** Returns the run number in the job_id of a durable job's stage or task, or 0. */
 const getRunNumber = row => Number(row.job_id.match(/\.r(\d+)(\.|$)/)?.[1] ?? 0);
-export const getBaseJobId = row => row.job_id.replace(/\.r\d+(\..*)?$/, '');
+export const getBaseJobId = row => row.job_id.replace(/(-\d+-\d+)\..*$/, '$1');
 
 /** row is a job or a stage. Its counters cover finished attempts, and row.tasks has the live ones. */
 export function createTaskBar(row) {
-  const runningCount = row.tasks.filter(task => task.state === 'running').length;
+  // A task has one row for each driver of each attempt.
+  const runningCount = new Set(row.tasks.filter(task => task.state === 'running').map(task => `${task.job_id}/${task.stage_id}/${task.task_index}`)).size;
   return createBar([[row.finished_task_count / row.task_count], [runningCount / row.task_count, 'in-progress']],
       createElement('span', {}, `${row.finished_task_count} of ${row.task_count}`,
           createElement('div', {className: 'empty'}, runningCount > 0 ? `${runningCount} running` : '')));
@@ -29,10 +32,10 @@ function describeWait(operatorName) {
   return /Exchange|Remote/.test(operatorName) ? 'earlier stages or the network' : 'memory, disk or other drivers';
 }
 
-/** Lists where the finished tasks of a stage spent their time. */
+/** Lists where the tasks of a stage have spent their time. Unlike CPU time, busy time includes that of a descheduled thread. */
 function renderTimes(stage) {
-  const lines = [...stage.operator_times.matchAll(/(\w+) cpu=(\d+)ms wait=(\d+)ms/g)].map(([, name, cpuMillis, waitMillis]) =>
-      `${name}: ${formatMillis(cpuMillis)} CPU${waitMillis > 0 ? `, ${formatMillis(waitMillis)} waiting for ${describeWait(name)}` : ''}`);
+  const lines = [...stage.operator_times.matchAll(/(\w+) cpu=(\d+)ms wait=(\d+)ms/g)].map(([, name, busyMillis, waitMillis]) =>
+      `${name}: ${formatMillis(busyMillis)} busy${waitMillis > 0 ? `, ${formatMillis(waitMillis)} waiting for ${describeWait(name)}` : ''}`);
   if (stage.slowest_worker) lines.push(`Slowest task: ${formatMillis(stage.slowest_task_ms)} on ${stage.slowest_worker}`);
   return lines.map(line => createElement('div', {className: 'empty time'}, line));
 }
@@ -51,11 +54,22 @@ function flattenStageGraph(stages) {
   return stages.filter(stage => !inputStages.has(stage)).flatMap(stage => visitStage(stage, 0));
 }
 
-/** Renders the latest run among stageRows, with the progress of the job's live tasks. */
+/** Renders the queries of run runNumber among stageRows: the last one, and the slowest of the others. */
 export function renderStages(stageRows, tasks, runNumber) {
-  // A run can have several queries, of which the last is shown.
-  const jobId = stageRows.findLast(stage => getRunNumber(stage) === runNumber)?.job_id;
-  const stagesById = new Map(stageRows.filter(stage => stage.job_id === jobId).map(stage => [stage.stage_id, stage]));
+  const queries = [...Map.groupBy(stageRows.filter(stage => getRunNumber(stage) === runNumber), stage => stage.job_id).values()];
+  if (queries.length <= 1) return renderQuery(queries[0] ?? [], tasks, runNumber);
+  const shownQueries = new Set([queries.at(-1),
+    ...queries.slice(0, -1).sort((left, right) => sumColumn(right, 'elapsed_ms') - sumColumn(left, 'elapsed_ms')).slice(0, MAX_SHOWN_QUERY_COUNT - 1)]);
+  return createElement('div', {},
+      shownQueries.size < queries.length
+          ? createElement('p', {className: 'empty'}, `${shownQueries.size} of the ${queries.length} retained queries are shown: the last one and the slowest.`) : '',
+      ...queries.flatMap((query, index) => shownQueries.has(query)
+          ? [createElement('p', {}, `Query ${index + 1} of ${queries.length}`), renderQuery(query, tasks, runNumber)] : []));
+}
+
+/** Renders the stages of one query, with the progress of the job's live tasks. */
+function renderQuery(stageRows, tasks, runNumber) {
+  const stagesById = new Map(stageRows.map(stage => [stage.stage_id, stage]));
   const stages = flattenStageGraph([...stagesById.values()]).map((stage, index) => ({
     ...stage, index,
     tasks: tasks.filter(task => stage.state === 'running' && task.job_id === stage.job_id && task.stage_id === stage.stage_id),
@@ -73,5 +87,5 @@ export function renderStages(stageRows, tasks, runNumber) {
     ['Spilled', formatSpilledBytes, 'number'],
     ['CPU', formatCpuTime, 'number cpu'],
     ['Elapsed', stage => formatMillis(stage.elapsed_ms), 'number'],
-  ], 'No stages: the job has run no task, its stages have expired, or your role may not see them. The SELECT of a durable job is listed as a job of its own.');
+  ], 'No stages: the job has run no task, its stages have expired, or your role may not see them.');
 }

@@ -1,6 +1,6 @@
 // Derives the state of each view and sink, and renders them.
 import {createChart, createElement, createState, createTable} from './dom.js';
-import {formatBytes, formatCount, formatMillis, sumColumn} from './format.js';
+import {formatBytes, formatCount, formatMillis, formatQuantity, sumColumn} from './format.js';
 import {listLiveWorkers} from './nodes.js';
 
 const CHART_POINT_COUNT = 60;
@@ -34,18 +34,23 @@ export function summarizeStreams(snapshot, previousStreams) {
     // A source's checkpoints do not include its paused and failed outputs.
     const checkpoints = row.state === 'running' ? checkpointsByJobId.get(row.job_id) ?? [] : [];
     const completed = checkpoints.filter(checkpoint => checkpoint.state === 'completed').slice(-CHART_POINT_COUNT);
-    const lagMillis = partitions.length === 0 || partitions.some(partition => partition.lag_seconds === null)
-        ? null : 1000 * Math.max(...partitions.map(partition => partition.lag_seconds));
+    const lagMillis = (row.has_source && partitions.length === 0) || partitions.some(partition => partition.lag_seconds === null)
+        ? null : 1000 * Math.max(row.publication_lag_seconds ?? 0, ...partitions.map(partition => partition.lag_seconds));
     const stream = {
       ...row, partitions, completed, lagMillis,
       qualifiedName: `${row.schema_name}.${row.name}`,
       abortedCount: checkpoints.slice(-CHART_POINT_COUNT).filter(checkpoint => checkpoint.error).length,
       checkpointAgeMillis: completed.length === 0 ? null : Math.max(0, Date.parse(snapshot.job_page.time) - Date.parse(completed.at(-1).completed_at)),
-      lagHistory: lagMillis === null ? [] : [...lagHistoryByKey.get(getStreamKey(row)) ?? [], lagMillis].slice(-CHART_POINT_COUNT),
+      lagHistory: lagMillis === null ? [] : [...lagHistoryByKey.get(getStreamKey(row)) ?? [], [Date.parse(snapshot.job_page.time), lagMillis]].slice(-CHART_POINT_COUNT),
     };
     [stream.derivedState, stream.cause] = deriveState(stream, snapshot);
     return stream;
   }).sort((left, right) => left.qualifiedName.localeCompare(right.qualifiedName));
+}
+
+function renderBacklog({partitions, unpublished_checkpoints: checkpointCount}) {
+  return createElement('div', {}, formatCount(sumColumn(partitions, 'end_offset') - sumColumn(partitions, 'committed_offset')),
+      createElement('div', {className: 'empty'}, checkpointCount > 0 ? formatQuantity(checkpointCount, 'unpublished checkpoint') : ''));
 }
 
 export function renderStreams(streams) {
@@ -57,11 +62,11 @@ export function renderStreams(streams) {
     ['Committed', stream => formatCount(sumColumn(stream.partitions, 'committed_offset')), 'number'],
     ['Rejected', stream => stream.error_row_count === null
       ? '' : createElement('span', {className: stream.error_row_count > 0 ? 'failed' : ''}, formatCount(stream.error_row_count)), 'number'],
-    ['Backlog', renderIfKnown(({partitions}) => formatCount(sumColumn(partitions, 'end_offset') - sumColumn(partitions, 'committed_offset'))), 'number'],
+    ['Backlog', renderIfKnown(renderBacklog), 'number'],
     ['Lag', renderIfKnown(stream => createChart(stream.lagHistory, formatMillis))],
     ['Checkpoint age', stream => stream.checkpointAgeMillis === null ? '' : formatMillis(stream.checkpointAgeMillis), 'number'],
-    ['Checkpoint duration', stream => createChart(stream.completed.map(row => row.duration_ms), formatMillis)],
-    ['Snapshot size', stream => createChart(stream.completed.map(row => row.snapshot_bytes), formatBytes)],
+    ['Checkpoint duration', stream => createChart(stream.completed.map(row => [Date.parse(row.completed_at), row.duration_ms]), formatMillis)],
+    ['Snapshot size', stream => createChart(stream.completed.map(row => [Date.parse(row.completed_at), row.snapshot_bytes]), formatBytes)],
     ['Aborted', stream => stream.state === 'running' ? stream.abortedCount : '', 'number'],
   ], 'No materialized views or sinks.', stream => stream.cause && createElement('pre', {className: stream.derivedState}, stream.cause));
 }

@@ -11,6 +11,7 @@ import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.data.SqlResources;
 import io.crossdock.bench.runtime.Tasks;
 import io.crossdock.testing.Prerequisites;
+import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -198,6 +199,9 @@ class HttpEndpointsTest {
       strings = {
         "check_finished_jobs",
         "check_statement_rows",
+        "check_recursive_queries",
+        "check_scheduled_script",
+        "check_view_of_table",
         "check_many_workers",
         "check_running_job",
         "check_other_role",
@@ -205,6 +209,27 @@ class HttpEndpointsTest {
       })
   void showsJobsInABrowser(String functionName) {
     runBrowserCheck(functionName);
+  }
+
+  @Test
+  void showsTheBacklogsOfPausedViewsAndKafkaSinksInABrowser() throws Exception {
+    StreamFixture fixture = new StreamFixture(cluster);
+    fixture.createSource("arrivals", 1, "v INTEGER");
+    fixture.createTopic("departures", 1);
+    cluster.executeSql(
+        "CREATE MATERIALIZED VIEW arrival_count AS SELECT count(*) FROM arrivals",
+        "PAUSE JOB arrival_count",
+        "CREATE SINK departures WITH (connector = 'kafka', bootstrap_servers = '%s', topic = 'departures') AS SELECT v FROM arrivals"
+            .formatted(cluster.getBootstrapServers()));
+    try {
+      fixture.getAdmin().deleteTopics(List.of("departures")).all().get();
+      fixture.sendValues("arrivals", 1, 2, 3);
+      runBrowserCheck("check_backlogs");
+    } finally {
+      fixture.createTopic("departures", 1);
+      cluster.executeSql("DROP SOURCE arrivals CASCADE");
+      fixture.closeClients();
+    }
   }
 
   @Test

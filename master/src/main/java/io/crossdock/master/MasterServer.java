@@ -345,7 +345,7 @@ public final class MasterServer implements AutoCloseable {
             loadSampling.start(
                 "load-sampler",
                 LoadSampler.INTERVAL,
-                () -> loadSampler.addSample(overload.getMaxBacklog()));
+                () -> loadSampler.addSample(streams.measureMaxBacklog()));
             compactor.start();
             durableJobs.start();
             overload.start();

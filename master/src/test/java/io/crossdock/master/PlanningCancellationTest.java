@@ -116,7 +116,8 @@ class PlanningCancellationTest {
   }
 
   @Test
-  void cancelsARecursiveQueryByAFinishedIteration(@TempDir Path clusterDirectory) throws Exception {
+  void cancelsARecursiveQueryByTheIdOfAnEarlierIteration(@TempDir Path clusterDirectory)
+      throws Exception {
     try (InProcessCluster recursionCluster = new InProcessCluster(clusterDirectory, 1, 1);
         Session admin = recursionCluster.openSession("master-1");
         Session client = recursionCluster.openSession("master-1")) {
@@ -131,7 +132,11 @@ class PlanningCancellationTest {
       String jobQuery = "SELECT job_id FROM system.jobs WHERE finished_task_count > 0";
       Polling.waitUntil(() -> !InProcessCluster.runSql(admin, jobQuery).isEmpty());
       List<String> earlierIds = InProcessCluster.runSql(admin, jobQuery);
-      Polling.waitUntil(() -> !InProcessCluster.runSql(admin, jobQuery).equals(earlierIds));
+      String iterationQuery = "SELECT DISTINCT job_id FROM system.finished_stages";
+      int iterationCount = InProcessCluster.runSql(admin, iterationQuery).size();
+      Polling.waitUntil(
+          () -> InProcessCluster.runSql(admin, iterationQuery).size() > iterationCount);
+      assertThat(InProcessCluster.runSql(admin, jobQuery)).isEqualTo(earlierIds);
       InProcessCluster.runSql(admin, "CANCEL JOB \"%s\"".formatted(earlierIds.getFirst()));
       query.get();
       assertThat(InProcessCluster.runSql(admin, "SELECT state, error FROM system.jobs"))

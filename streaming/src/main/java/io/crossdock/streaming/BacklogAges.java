@@ -20,6 +20,13 @@ final class BacklogAges {
   private final Cache<Key, Observation> firstObservations =
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
 
+  /**
+   * Returns the time since {@code checkpointId} was first seen as a sink's oldest unpublished one.
+   */
+  Duration recordUnpublishedBatch(String outputId, long checkpointId) {
+    return recordBacklog(outputId, outputId, 0, checkpointId);
+  }
+
   /** Returns the time since the partition was first seen to end after {@code committedOffset}. */
   Duration recordBacklog(String outputId, String sourceId, int partitionId, long committedOffset) {
     Observation first =

@@ -55,11 +55,6 @@ public final class OverloadController implements AutoCloseable {
     }
   }
 
-  /** See {@link StreamLagMonitor#getMaxBacklog}. */
-  public long getMaxBacklog() {
-    return lagMonitor.getMaxBacklog();
-  }
-
   private void updateLimits() {
     ThrottleLevel level = lagMonitor.getLevel();
     ClusterBudget budget = ClusterBudget.ofWorkers(workers.listStatuses());

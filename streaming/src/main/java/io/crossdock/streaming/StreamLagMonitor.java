@@ -34,13 +34,6 @@ public final class StreamLagMonitor {
   private Map<String, Output> outputs = Map.of();
   private volatile ThrottleLevel level = ThrottleLevel.NONE;
 
-  private volatile long maxBacklog;
-
-  /** Returns the most offsets that one output had not committed in the last sample. */
-  long getMaxBacklog() {
-    return maxBacklog;
-  }
-
   public ThrottleLevel getLevel() {
     return level;
   }
@@ -57,11 +50,6 @@ public final class StreamLagMonitor {
       highest = output.level.compareTo(highest) > 0 ? output.level : highest;
     }
     outputs = current;
-    maxBacklog =
-        progressList.stream()
-            .mapToLong(progress -> countBacklog(progress, progress))
-            .max()
-            .orElse(0);
     level = highest;
   }
 

@@ -181,6 +181,11 @@ public final class StreamManager implements StreamService {
   }
 
   @Override
+  public long measureMaxBacklog() {
+    return systemTables.measureMaxBacklog();
+  }
+
+  @Override
   public List<SystemTable<?>> getSystemTables() {
     return systemTables.getTables();
   }

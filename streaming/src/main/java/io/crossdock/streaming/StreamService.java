@@ -34,6 +34,9 @@ public interface StreamService extends AutoCloseable {
   /** Returns the progress of the cluster's running outputs whose topics answer. Blocks. */
   List<SourceProgress> listSourceProgress();
 
+  /** Returns the most offsets that one output, also a paused or failed one, lacks. Blocks. */
+  long measureMaxBacklog();
+
   /** Returns {@code checkpoints}, {@code source_offsets}, and the streams' rows of {@code jobs}. */
   List<SystemTable<?>> getSystemTables();
 

@@ -82,7 +82,9 @@ final class StreamSystemTables {
       @Nullable String error,
       long checkpointIntervalMs,
       @Nullable Integer unpublishedCheckpoints,
-      @Nullable Long errorRowCount) {}
+      @Nullable Long errorRowCount,
+      @Nullable Double publicationLagSeconds,
+      boolean hasSource) {}
 
   private final MetadataLog log;
   private final TableStore tableStore;
@@ -198,9 +200,46 @@ final class StreamSystemTables {
               output.spec().topic() == null
                   ? null
                   : Outbox.listBatches(snapshot, output.getId()).size(),
-              errorCounts.get(output.getId())));
+              errorCounts.get(output.getId()),
+              measurePublicationLag(snapshot, output),
+              !ViewCursor.findOffsets(snapshot, output).isEmpty()));
     }
     return rows;
+  }
+
+  /**
+   * Returns the seconds since this master first saw the oldest unpublished checkpoint of a Kafka
+   * sink as the oldest, or null for another output.
+   */
+  private @Nullable Double measurePublicationLag(MetadataSnapshot snapshot, StreamOutput output) {
+    if (output.spec().topic() == null) {
+      return null;
+    }
+    return Outbox.listBatches(snapshot, output.getId()).stream()
+            .findFirst()
+            .map(batch -> backlogAges.recordUnpublishedBatch(output.getId(), batch.checkpointId()))
+            .orElse(Duration.ZERO)
+            .toMillis()
+        / 1000.0;
+  }
+
+  /** See {@link StreamService#measureMaxBacklog}. Also dates the sinks' unpublished checkpoints. */
+  long measureMaxBacklog() {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    snapshot
+        .list(StreamCatalog.OUTPUTS)
+        .values()
+        .forEach(output -> measurePublicationLag(snapshot, output));
+    Map<QualifiedName, Long> backlogs = new HashMap<>();
+    for (SourceOffsetRow row : listOffsets()) {
+      if (row.endOffset() != null) {
+        backlogs.merge(
+            new QualifiedName(row.schemaName(), row.viewName()),
+            row.endOffset() - row.committedOffset(),
+            Long::sum);
+      }
+    }
+    return backlogs.values().stream().max(Long::compare).orElse(0L);
   }
 
   /**

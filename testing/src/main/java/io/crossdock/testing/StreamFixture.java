@@ -276,10 +276,15 @@ public final class StreamFixture implements AutoCloseable {
         });
   }
 
-  @Override
-  public void close() {
+  /** Leaves the cluster running. */
+  public void closeClients() {
     producer.close(Duration.ZERO);
     admin.close(Duration.ZERO);
+  }
+
+  @Override
+  public void close() {
+    closeClients();
     cluster.close();
   }
 }

@@ -104,7 +104,7 @@ final class TaskAttempt {
     /** The rows that its scans and exchange reads have returned so far. */
     private final AtomicLong inputRowCount = new AtomicLong();
 
-    private @Nullable TaskExecutor executor;
+    private volatile @Nullable TaskExecutor executor;
 
     @Override
     public @Nullable CompletableFuture<?> runQuantum(long deadlineNanos) {
@@ -148,7 +148,7 @@ final class TaskAttempt {
         .map(TaskExecutor::listOperatorMetrics)
         .reduce((first, second) ->
             Streams.zip(first.stream(), second.stream(), OperatorMetrics::addMetrics).toList())
-        .orElseThrow();
+        .orElse(List.of());
   }
 
   /** Returns the report of an attempt that has ended, with {@code failure} or successfully. */
@@ -205,9 +205,14 @@ final class TaskAttempt {
     return !id.name().startsWith(AttemptId.getStagePrefix(getId().stageId()));
   }
 
-  /** Any thread may call this, so it omits the metrics of the operators. */
+  /** Omits the metrics of the operators. Any thread may call this. */
   TaskMetrics getMetrics() {
     return createMetrics(0, 0, List.of());
+  }
+
+  /** Includes the metrics of the operators. Any thread may call this. */
+  TaskMetrics getProfile() {
+    return createMetrics(0, 0, sumOperatorMetrics());
   }
 
   /** Returns one element for a queued attempt. The first has the spilled bytes of all drivers. */

@@ -390,7 +390,7 @@ public final class WorkerServer implements AutoCloseable {
                 tasks.listStartedAttempts().stream().map(TaskAttempt::sampleProgress).toList()),
             tasks.listStartedAttempts().stream()
                 .map(attempt ->
-                    new MasterMessage.RunningTask(attempt.getId(), false, attempt.getMetrics()))
+                    new MasterMessage.RunningTask(attempt.getId(), false, attempt.getProfile()))
                 .toList(),
             System.currentTimeMillis());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));

@@ -112,13 +112,11 @@ final class JobPage {
     return runNumbers;
   }
 
-  /** A scheduled job has the state of its last run, and also waits for its next one. */
+  /** A scheduled or paused job has the state of its last run, and also a queue reason. */
   private static boolean matchesFilter(Map<String, @Nullable Object> job, String state) {
     return state.isEmpty()
         || hasState(job, state)
-        || (state.equals("queued")
-            && job.get("queue_reason") instanceof String reason
-            && reason.startsWith("next due at "));
+        || (state.equals("queued") && !hasState(job, "running") && job.get("queue_reason") != null);
   }
 
   private static Object getJobId(Map<String, @Nullable Object> row) {

@@ -204,7 +204,7 @@ public final class WebServer implements AutoCloseable {
             pageIndex));
   }
 
-  /** Returns the finished stages and then the active ones, of all runs of the job. */
+  /** Returns the finished stages and then the active ones, of all runs and queries of the job. */
   private static Reply readJobStages(String jobId, SessionClient client) {
     // In this order, a job that ends between the two reads is in both results and not in neither.
     List<Map<String, @Nullable Object>> activeStages = client.readSystemTable("stages");
@@ -213,7 +213,7 @@ public final class WebServer implements AutoCloseable {
         Stream.concat(client.readSystemTable("finished_stages").stream(), activeStages.stream())
             .filter(stage ->
                 stage.get("job_id") instanceof String id
-                    && (id.equals(jobId) || id.startsWith(jobId + ".r")))
+                    && (id.equals(jobId) || id.startsWith(jobId + ".")))
             .toList());
   }
 

@@ -181,8 +181,9 @@ public final class StatementExecutor {
     try {
       return CatalogMemory.runStatement(action);
     } catch (QueryException e) {
-      if (parsed.statement() instanceof Statement.Query
-          && INVALID_QUERY_CLASSES.contains(e.getSqlState().getCode().substring(0, 2))) {
+      if (services.jobs().isPlanningTracked(cancellation)
+          || (parsed.statement() instanceof Statement.Query
+              && INVALID_QUERY_CLASSES.contains(e.getSqlState().getCode().substring(0, 2)))) {
         services
             .jobs()
             .recordFailure(

@@ -69,7 +69,15 @@ public final class SystemTableReader {
           "tables",
           Set.of("schema_name", "name", "kind", "owner_name", "metadata_location", "job_id"),
           "streams",
-          Set.of("job_id", "schema_name", "name", "state", "user_name", "checkpoint_interval_ms"),
+          Set.of(
+              "job_id",
+              "schema_name",
+              "name",
+              "state",
+              "user_name",
+              "checkpoint_interval_ms",
+              "publication_lag_seconds",
+              "has_source"),
           "checkpoints",
           Set.of(
               "job_id",

@@ -104,6 +104,10 @@ public final class JobRegistry {
   /** A job from its admission request to its end. One thread drives it, but any may finish it. */
   public final class TrackedJob implements TransactionJob {
     private final String jobId;
+
+    /** The id of the statement's row in {@code system.jobs}. */
+    private final String statementId;
+
     private final WorkloadClass workloadClass;
     private final String userName;
     private final @Nullable String roleId;
@@ -118,9 +122,11 @@ public final class JobRegistry {
     private @Nullable JobPlan plan;
     private @Nullable QueryException cancellationError;
     private boolean isCommitting;
+    private boolean isStep;
 
     private TrackedJob(
         String jobId,
+        String statementId,
         WorkloadClass workloadClass,
         String userName,
         @Nullable String roleId,
@@ -128,6 +134,7 @@ public final class JobRegistry {
         Cancellation cancellation) {
       this.cancellation = cancellation;
       this.jobId = jobId;
+      this.statementId = statementId;
       this.workloadClass = workloadClass;
       this.userName = userName;
       this.roleId = roleId;
@@ -138,8 +145,11 @@ public final class JobRegistry {
               : admission.requestAdmission(workloadClass, userName, /* canBeRefused= */ isListed);
     }
 
-    public String getJobId() {
-      return jobId;
+    /**
+     * Declares that the statement, which {@link #trackPlanning} lists, continues after this job.
+     */
+    public synchronized void markAsStep() {
+      isStep = true;
     }
 
     /** Blocks until the job is admitted, then starts its tasks. */
@@ -273,7 +283,7 @@ public final class JobRegistry {
       synchronized (history) {
         activeJobs.remove(jobId);
         if (isListed) {
-          history.finishJob(cancellation, summary, finishedSteps.containsKey(jobId));
+          history.finishJob(cancellation, summary, isStep);
         }
       }
     }
@@ -303,14 +313,6 @@ public final class JobRegistry {
   private final DemandQueue demandQueue;
   private final QueryScheduler scheduler;
   private final RecentQueries recentQueries;
-
-  /**
-   * The finished jobs of statements that still run, such as the iterations of a recursive query.
-   */
-  private final Map<String, FinishedStep> finishedSteps = new ConcurrentHashMap<>();
-
-  private record FinishedStep(
-      String userName, @Nullable String roleId, Cancellation cancellation) {}
 
   private final Map<String, TrackedJob> activeJobs = new ConcurrentHashMap<>();
   private final StatementHistory history = new StatementHistory();
@@ -351,28 +353,60 @@ public final class JobRegistry {
         new QueryException(
             SqlState.QUERY_CANCELED,
             "canceling statement due to CANCEL JOB by " + request.userName());
-    TrackedJob job = activeJobs.get(request.jobId());
-    if (job != null) {
+    Optional<TrackedJob> active =
+        activeJobs.values().stream()
+            .filter(
+                job -> job.jobId.equals(request.jobId()) || job.statementId.equals(request.jobId()))
+            .findAny();
+    if (active.isPresent()) {
+      TrackedJob job = active.get();
       return request.isAllowed(job.userName, job.roleId) && job.tryCancel(error);
     }
-    FinishedStep step = finishedSteps.get(request.jobId());
-    if (step == null || !request.isAllowed(step.userName(), step.roleId())) {
-      return false;
-    }
-    step.cancellation().cancel(error);
-    return true;
+    Optional<Cancellation> statement =
+        history.findPlanningStatement(row ->
+            row.jobId().equals(request.jobId()) && request.isAllowed(row.userName(), row.roleId()));
+    statement.ifPresent(cancellation -> cancellation.cancel(error));
+    return statement.isPresent();
   }
 
-  /** Lets the id of an active job cancel its statement until that ends, also after the job has. */
-  public void retainCancellation(String jobId) {
-    TrackedJob job = activeJobs.get(jobId);
-    if (job != null && job.isListed) {
-      finishedSteps.put(jobId, new FinishedStep(job.userName, job.roleId, job.cancellation));
-      job.cancellation.addEndListener(() -> {
-        finishedSteps.remove(jobId);
-        history.endStatement(job.cancellation);
-      });
+  /**
+   * Lists a statement whose planning evaluates queries, from now until its end. The ids of its jobs
+   * start with {@code statementId}. A later call for the same statement has no effect.
+   */
+  public void trackPlanning(
+      String statementId,
+      String userName,
+      @Nullable String roleId,
+      String sql,
+      Cancellation cancellation) {
+    if (!RunQueries.CURRENT.isBound()
+        && history.startPlanning(
+            cancellation, createEmptyRow(statementId, userName, roleId, sql))) {
+      cancellation.addEndListener(() -> history.endStatement(cancellation));
     }
+  }
+
+  /** Returns whether {@link #trackPlanning} lists the statement, and it has no outcome yet. */
+  public boolean isPlanningTracked(Cancellation cancellation) {
+    return history.findStatementId(cancellation).isPresent();
+  }
+
+  private static JobSummary createEmptyRow(
+      String jobId, String userName, @Nullable String roleId, String sql) {
+    return new JobSummary(
+        jobId,
+        null,
+        JobKind.QUERY,
+        JobState.RUNNING,
+        userName,
+        Ascii.truncate(sql, MAX_REMEMBERED_SQL_LENGTH, "..."),
+        null,
+        null,
+        Instant.now(),
+        0,
+        0,
+        JobCounters.ZERO,
+        roleId);
   }
 
   /** Enqueues an admitted job for memory and disk space. The caller must close the permit. */
@@ -394,9 +428,13 @@ public final class JobRegistry {
       String sql,
       Cancellation cancellation) {
     RunQueries run = RunQueries.CURRENT.isBound() ? RunQueries.CURRENT.get() : null;
+    Optional<String> statementId = history.findStatementId(cancellation);
+    Optional<String> prefix = run == null ? statementId : Optional.of(run.runId);
+    String executionId = prefix.map(id -> id + "." + jobId).orElse(jobId);
     TrackedJob job =
         new TrackedJob(
-            run == null ? jobId : run.runId + "." + jobId,
+            executionId,
+            statementId.orElse(executionId),
             workloadClass,
             userName,
             roleId,
@@ -423,20 +461,8 @@ public final class JobRegistry {
     if (!RunQueries.CURRENT.isBound()) {
       history.failStatement(
           cancellation,
-          new JobSummary(
-              jobId,
-              null,
-              JobKind.QUERY,
-              JobState.FAILED,
-              userName,
-              Ascii.truncate(sql, MAX_REMEMBERED_SQL_LENGTH, "..."),
-              error.getMessage(),
-              null,
-              Instant.now(),
-              0,
-              0,
-              JobCounters.ZERO,
-              roleId));
+          createEmptyRow(jobId, userName, roleId, sql)
+              .withCurrentState(JobState.ofOutcome(error), error.getMessage()));
     }
   }
 

@@ -54,10 +54,13 @@ public record JobSummary(
         null);
   }
 
-  /** Returns this row with the start, and also the queue time and counters, of {@code earlier}. */
+  /**
+   * Returns this row with the id and start, and also the queue time and counters, of {@code
+   * earlier}.
+   */
   JobSummary withEarlierJob(JobSummary earlier) {
     return new JobSummary(
-        jobId,
+        earlier.jobId,
         name,
         kind,
         state,

@@ -8,9 +8,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -36,16 +38,41 @@ final class StatementHistory {
     finishListener = listener;
   }
 
+  /**
+   * Returns false if the statement has a row of steps already. Otherwise it requires a later call
+   * of {@link #endStatement}.
+   */
+  synchronized boolean startPlanning(Cancellation statement, JobSummary row) {
+    if (stepTotals.putIfAbsent(statement, row) != null) {
+      return false;
+    }
+    reportedStatements.remove(statement);
+    return true;
+  }
+
+  synchronized Optional<String> findStatementId(Cancellation statement) {
+    return Optional.ofNullable(stepTotals.get(statement)).map(JobSummary::jobId);
+  }
+
+  synchronized Optional<Cancellation> findPlanningStatement(Predicate<JobSummary> filter) {
+    return stepTotals.entrySet().stream()
+        .filter(entry -> filter.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .findAny();
+  }
+
   synchronized void startJob(Cancellation statement) {
     reportedStatements.add(statement);
   }
 
-  /** A step requires a later call of {@link #endStatement}. */
   synchronized void finishJob(Cancellation statement, JobSummary job, boolean isStep) {
     JobSummary row = addEarlierSteps(statement, job);
-    if (isStep && job.state() == JobState.SUCCEEDED) {
+    if (isStep && job.state() == JobState.SUCCEEDED && stepTotals.containsKey(statement)) {
       stepTotals.put(statement, row);
       reportedStatements.remove(statement);
+      if (statement.findReason() != null) {
+        endStatement(statement);
+      }
     } else {
       addFinishedRow(statement, row);
     }

@@ -1,7 +1,9 @@
 package io.crossdock.scheduler.stage;
 
+import com.google.common.collect.Maps;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobState;
+import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.vector.QueryException;
@@ -68,13 +70,23 @@ final class JobStatistics {
 
   /** Counts the last progress of the attempts that are still running. */
   void recordRunningMetrics() {
-    Map.copyOf(runningMetrics)
-        .forEach((id, metrics) -> {
-          Task task = stages.get(id.stageId()).tasks.get(id.taskIndex());
-          if (task.attempts.stream().anyMatch(attempt -> attempt.id().equals(id))) {
-            recordMetrics(id, metrics);
-          }
-        });
+    Map.copyOf(Maps.filterKeys(runningMetrics, this::isRunning)).forEach(this::recordMetrics);
+  }
+
+  private boolean isRunning(AttemptId id) {
+    Task task = stages.get(id.stageId()).tasks.get(id.taskIndex());
+    return task.attempts.stream().anyMatch(attempt -> attempt.id().equals(id));
+  }
+
+  /** Includes the last progress of the attempts that are still running. */
+  private List<OperatorMetrics> sumOperatorMetrics(int stageId) {
+    StageMetrics total = stageMetrics.get(stageId);
+    for (Map.Entry<AttemptId, TaskMetrics> entry : runningMetrics.entrySet()) {
+      if (entry.getKey().stageId() == stageId && isRunning(entry.getKey())) {
+        total = total.addAttempt(entry.getValue());
+      }
+    }
+    return total.operators();
   }
 
   void setFailedStage(StageRun stage) {
@@ -134,7 +146,7 @@ final class JobStatistics {
         spec.userName(),
         StageSummary.formatOperators(stage.stage),
         StageSummary.formatTableNames(stage.stage),
-        StageSummary.formatOperatorTimes(stage.stage, metrics.operators()),
+        StageSummary.formatOperatorTimes(stage.stage, sumOperatorMetrics(stage.stage.id())),
         TimeUnit.NANOSECONDS.toMillis(metrics.blockedNanos()),
         TimeUnit.NANOSECONDS.toMillis(metrics.maxElapsedNanos()),
         slowestWorkersByStage.get(stage.stage.id()),

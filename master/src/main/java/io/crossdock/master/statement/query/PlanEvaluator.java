@@ -4,6 +4,7 @@ import io.crossdock.metadata.Cancellation;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.IdAllocator;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.scheduler.job.JobRegistry;
 import io.crossdock.sql.LogicalPlan;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ScalarValue;
@@ -97,6 +98,15 @@ public final class PlanEvaluator {
       return;
     }
     cancellation.throwIfCancelled();
+    JobRegistry jobs = scope.services().jobs();
+    if (!jobs.isPlanningTracked(cancellation)) {
+      jobs.trackPlanning(
+          scope.services().context().ownership().generateJobId(),
+          scope.userName(),
+          scope.getRoleId(),
+          sql,
+          cancellation);
+    }
     hasHiddenRows = hasHiddenRows || !AnalyzedPlanPrinter.canReadScans(root, scope);
     DistributedPlan plan =
         new PlannedQuery(
@@ -114,7 +124,7 @@ public final class PlanEvaluator {
     jobListener.accept(plan);
     try (QueryResult result =
         QueryResult.startQuery(sql, List.of(), plan, defaultClass, scope, cancellation)) {
-      scope.services().jobs().retainCancellation(result.getJobId());
+      result.markAsStep();
       for (RowBatch batch = result.readBatch(); batch != null; batch = result.readBatch()) {
         for (int row = 0; row < batch.rowCount(); row++) {
           int index = row;

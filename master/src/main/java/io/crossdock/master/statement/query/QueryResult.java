@@ -224,7 +224,8 @@ public final class QueryResult implements StatementResult {
         new QueryException(SqlState.QUERY_CANCELED, "the result was closed before its end"));
   }
 
-  String getJobId() {
-    return tracked.getJobId();
+  /** See {@link TrackedJob#markAsStep}. */
+  void markAsStep() {
+    tracked.markAsStep();
   }
 }
