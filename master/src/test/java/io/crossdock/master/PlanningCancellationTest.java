@@ -132,7 +132,7 @@ class PlanningCancellationTest {
       String jobQuery = "SELECT job_id FROM system.jobs WHERE finished_task_count > 0";
       Polling.waitUntil(() -> !InProcessCluster.runSql(admin, jobQuery).isEmpty());
       List<String> earlierIds = InProcessCluster.runSql(admin, jobQuery);
-      String iterationQuery = "SELECT DISTINCT job_id FROM system.finished_stages";
+      String iterationQuery = "SELECT job_id FROM system.finished_stages";
       int iterationCount = InProcessCluster.runSql(admin, iterationQuery).size();
       Polling.waitUntil(
           () -> InProcessCluster.runSql(admin, iterationQuery).size() > iterationCount);
