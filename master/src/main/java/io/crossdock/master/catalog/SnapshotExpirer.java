@@ -60,8 +60,7 @@ public final class SnapshotExpirer implements AutoCloseable {
       MetadataSnapshot snapshot = context.log().getLocalSnapshot();
       List<Relation> tables =
           snapshot.list(Relations.KEYSPACE).values().stream()
-              .filter(
-                  relation -> relation.kind() == Relation.Kind.TABLE && !relation.isErrorTable())
+              .filter(relation -> relation.kind() == Relation.Kind.TABLE)
               .toList();
       schedules
           .keySet()

@@ -656,7 +656,8 @@ public final class StatementExecutor {
       case Statement.Truncate truncate -> {
         truncate
             .tables()
-            .forEach(table -> CatalogStatements.truncateTable(table, scope, transaction));
+            .forEach(table ->
+                truncateTable(table, scope.withTransaction(transaction.getView()), cancellation));
         yield "TRUNCATE TABLE";
       }
       case Statement.CreateView create ->
@@ -808,6 +809,23 @@ public final class StatementExecutor {
       String commandTag, StatementScope scope, Consumer<StatementScope> change) {
     transaction.stageChange(view -> change.accept(scope.withTransaction(view)));
     return commandTag;
+  }
+
+  /** An error table must keep the files that belong to its view's state, even without a row. */
+  private void truncateTable(QualifiedName name, StatementScope scope, Cancellation cancellation) {
+    Relation table =
+        Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name());
+    if (table.isErrorTable()) {
+      String sql =
+          "DELETE FROM %s.%s"
+              .formatted(
+                  QualifiedName.quoteIdentifier(table.schemaName()),
+                  QualifiedName.quoteIdentifier(table.name()));
+      var _ =
+          executeWrite(SqlParser.parseStatements(sql).getFirst(), List.of(), scope, cancellation);
+    } else {
+      CatalogStatements.truncateTable(name, scope, transaction);
+    }
   }
 
   private static boolean isTableOrView(ObjectKind kind) {

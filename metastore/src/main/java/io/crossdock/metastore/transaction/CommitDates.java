@@ -39,7 +39,7 @@ final class CommitDates {
             () ->
                 attempt.listWrittenKeys(Relations.KEYSPACE).stream()
                     .flatMap(key -> attempt.get(Relations.KEYSPACE, key).stream())
-                    .filter(table -> table.kind() == Relation.Kind.TABLE && !table.isErrorTable())
+                    .filter(table -> table.kind() == Relation.Kind.TABLE)
                     .forEach(table -> dateVersion(attempt, table, time)));
     return attempt;
   }

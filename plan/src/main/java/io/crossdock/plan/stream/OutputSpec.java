@@ -80,6 +80,12 @@ public record OutputSpec(
         && path.matches("(?s).*/%s-(compaction-)?\\d+/.*".formatted(Pattern.quote(outputId)));
   }
 
+  /** Returns true if {@code path}, which can be in a pack, is a file of a keyed task. */
+  public static boolean isKeyedFile(String path) {
+    return path.contains(KEYED_DIRECTORY_SUFFIX)
+        && path.matches("(?s).*-\\d+%s/(pack-[^/]*/)?[^/]*".formatted(KEYED_DIRECTORY_SUFFIX));
+  }
+
   public OutputSpec withPlan(StreamPlan newPlan) {
     return new OutputSpec(
         outputId,

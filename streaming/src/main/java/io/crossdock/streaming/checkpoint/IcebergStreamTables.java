@@ -139,7 +139,7 @@ public final class IcebergStreamTables implements StreamTables {
                 baseLocation,
                 table.withDirectory(spec.getSourceDirectory(table.directory(), checkpointId)),
                 changes.addedFiles(),
-                path -> OutputSpec.isAppendedFile(spec.outputId(), path))
+                path -> !OutputSpec.isKeyedFile(path))
             .retractErrors(retractionFiles);
     return new FileChanges(change.addedFiles(), change.removedFilePaths(), List.of())
         .combineWith(new FileChanges(List.of(), changes.removedFiles(), changes.deletionVectors()));

@@ -24,6 +24,7 @@ import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.plan.table.WriteTarget;
@@ -137,7 +138,7 @@ public record WritePlan(
           buildPlan(
               writeId,
               Mode.REPLACE,
-              scope.getWritableTable(change.table()),
+              scope.getChangedTable(change),
               PlannedQuery.planStatement(change, parameters, queryScope).orElseThrow(),
               change.command(),
               queryScope));
@@ -306,6 +307,12 @@ public record WritePlan(
     List<WrittenFile> files = result.files();
     List<String> removedFiles =
         Stream.concat(replacedFiles.stream(), result.replacedFiles().stream()).toList();
+    if (table.isErrorTable() && removedFiles.stream().anyMatch(OutputSpec::isKeyedFile)) {
+      throw new QueryException(
+          SqlState.OBJECT_IN_USE,
+          "cannot delete the row of a failing group from \"%s\": the view's state has that row until the group stops failing; DELETE ... WHERE \"offset\" IS NOT NULL removes the rows of events"
+              .formatted(table.name()));
+    }
     FileWrites fileWrites = owner.getFileWrites();
     FileWrites.Write write =
         new FileWrites.Write(
@@ -405,7 +412,9 @@ public record WritePlan(
         current
             .filter(relation -> relation.id().equals(table.id()))
             .orElseThrow(() -> createConflict("it was replaced, dropped or renamed"));
-    target.checkNotMaintained();
+    if (!table.isErrorTable()) {
+      target.checkNotMaintained();
+    }
     if (mode == Mode.OVERWRITE
         && readsTable
         && !tableStore.hasSameContent(table.metadataLocation(), target.metadataLocation())) {

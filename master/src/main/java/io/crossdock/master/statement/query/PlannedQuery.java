@@ -56,7 +56,7 @@ public record PlannedQuery(
           Optional.of(planQuery(create.query(), parameters, scope));
       case Statement.Explain explain -> planStatement(explain.statement(), parameters, scope);
       case Statement.ChangeRows change -> {
-        Relation table = scope.getWritableTable(change.table());
+        Relation table = scope.getChangedTable(change);
         QualifiedName target = new QualifiedName(table.schemaName(), table.name());
         yield Optional.of(
             runPlanner(scope, planner -> planner.planRowChange(change, target, parameters)));

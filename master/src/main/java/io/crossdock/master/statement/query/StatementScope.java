@@ -6,6 +6,7 @@ import io.crossdock.catalog.FileLocations;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.master.system.SystemCatalog;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
@@ -21,6 +22,7 @@ import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.ScanPlanner;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.scheduler.derived.DerivedScans;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.sql.QualifiedName;
@@ -32,6 +34,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -304,6 +307,21 @@ public record StatementScope(
     return relation;
   }
 
+  /**
+   * Like {@link #getWritableTable}, but a deletion may also change an error table. Earlier masters
+   * would not retract the errors in the files that it rewrites.
+   */
+  public Relation getChangedTable(Statement.ChangeRows change) {
+    Relation relation =
+        Relations.getRelation(transaction, resolveSchema(change.table()), change.table().name());
+    return relation.isErrorTable()
+            && Set.of(Statement.RowAction.DELETE, Statement.RowAction.NOTHING)
+                .containsAll(change.actions())
+            && ClusterVersion.getVersion(transaction.getSnapshot()) >= VersionRange.VERSION_5
+        ? relation
+        : getWritableTable(change.table());
+  }
+
   @Override
   public RelationResolver createRelationResolver(ReadListener readListener) {
     return new CatalogResolver(this, readListener);
@@ -347,8 +365,7 @@ public record StatementScope(
     String writeId = services.context().ownership().generateJobId();
     WriteIntent intent =
         services.createIntent(
-            services.context().getRelationDirectory(writeId),
-            getWritableTable(change.table()).id());
+            services.context().getRelationDirectory(writeId), getChangedTable(change).id());
     return withTransaction(owner.suspendCompaction(writeId, intent));
   }
 
