@@ -37,8 +37,8 @@ Kept. `ALTER ROLE ... SET` gives an initial value, as in PostgreSQL. A longer st
 
 ## A staged statement commits after a revocation
 
-Kept. `CREATE TABLE AS` in an open transaction commits after `REVOKE CREATE`. The manual applies a change from the next statement, and
-this one was authorized when it ran. `PrivilegeTest.stagedTableDoesNotCommitAfterRevokeCreate` is an expected failure.
+Restored for definitions, which now include [`CREATE TABLE AS`](../bugs/staged-table-committed-after-revocation.md). Kept for the rows of a finished `INSERT`, `UPDATE` or `DELETE`:
+the manual applies a change from the next statement, and these were authorized when they ran.
 
 ## A syntax error quotes a secret
 

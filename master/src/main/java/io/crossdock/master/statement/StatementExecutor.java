@@ -41,6 +41,7 @@ import io.crossdock.master.system.CatalogMemory;
 import io.crossdock.master.system.NodeVersions;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.backup.BackupWriter;
 import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
@@ -553,6 +554,11 @@ public final class StatementExecutor {
     transaction.getStatementPin().widen();
     transaction.refreshView();
     try {
+      if (plan.createsTable()) {
+        transaction.stageCheck(view ->
+            new AccessControl(view, scope.userName())
+                .checkSchema(plan.table().schemaName(), Statement.Privilege.CREATE));
+      }
       transaction.stageChange(
           plan.buildCommit(
               transaction,
@@ -805,12 +811,6 @@ public final class StatementExecutor {
     };
   }
 
-  private String stageChange(
-      String commandTag, StatementScope scope, Consumer<StatementScope> change) {
-    transaction.stageChange(view -> change.accept(scope.withTransaction(view)));
-    return commandTag;
-  }
-
   /** An error table must keep the files that belong to its view's state, even without a row. */
   private void truncateTable(QualifiedName name, StatementScope scope, Cancellation cancellation) {
     Relation table =
@@ -826,6 +826,12 @@ public final class StatementExecutor {
     } else {
       CatalogStatements.truncateTable(name, scope, transaction);
     }
+  }
+
+  private String stageChange(
+      String commandTag, StatementScope scope, Consumer<StatementScope> change) {
+    transaction.stageChange(view -> change.accept(scope.withTransaction(view)));
+    return commandTag;
   }
 
   private static boolean isTableOrView(ObjectKind kind) {

@@ -9,7 +9,6 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
 import io.crossdock.sql.Statement;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.QueryException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -465,7 +464,6 @@ class PrivilegeTest {
   }
 
   @Test
-  @ExpectedFailure("the commit after REVOKE CREATE.*00000")
   void stagedTableDoesNotCommitAfterRevokeCreate() {
     runSql(admin, "CREATE SCHEMA staged; GRANT USAGE, CREATE ON SCHEMA staged TO " + userName);
     try {
@@ -474,6 +472,18 @@ class PrivilegeTest {
       assertThat(tryStatement("COMMIT")).as("the commit after REVOKE CREATE").isEqualTo("42501");
     } finally {
       runSql(admin, "DROP SCHEMA staged CASCADE");
+    }
+  }
+
+  @Test
+  void stagedTableCommitsAfterAnUnrelatedChangeOfMemberships() {
+    runSql(admin, "CREATE SCHEMA loaded; GRANT USAGE, CREATE ON SCHEMA loaded TO " + userName);
+    try {
+      runSql(user, "BEGIN; CREATE TABLE loaded.copied AS SELECT 1 AS id");
+      runSql(admin, "CREATE ROLE loaders; GRANT loaders TO " + userName);
+      runSql(user, "COMMIT");
+    } finally {
+      runSql(admin, "DROP SCHEMA loaded CASCADE");
     }
   }
 

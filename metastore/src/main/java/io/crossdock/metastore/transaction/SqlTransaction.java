@@ -310,7 +310,9 @@ public final class SqlTransaction {
       }
       fileWrites.flushAllTables(next);
     } catch (QueryException e) {
-      if (isExplicit && e.getSqlState().getCode().startsWith("42")) {
+      if (isExplicit
+          && e.getSqlState().getCode().startsWith("42")
+          && e.getSqlState() != SqlState.INSUFFICIENT_PRIVILEGE) {
         throw new QueryException(
             SqlState.SERIALIZATION_FAILURE,
             "could not serialize access due to a concurrent change: " + e.getMessage(),
@@ -379,6 +381,13 @@ public final class SqlTransaction {
     changes.add(staged);
     lastChangeNanos = System.nanoTime();
     isViewStale = false;
+  }
+
+  /** Makes {@code check} a precondition of the commit. What it resolves may change until then. */
+  public void stageCheck(Consumer<MetadataTransaction> check) {
+    stageChange(next -> {
+      var _ = next.applyChange(check);
+    });
   }
 
   /**

@@ -257,7 +257,7 @@ public record WritePlan(
         copyJob);
   }
 
-  boolean createsTable() {
+  public boolean createsTable() {
     return mode == Mode.CREATE
         || mode == Mode.CREATE_IF_NOT_EXISTS
         || mode == Mode.CREATE_OR_REPLACE;
