@@ -149,6 +149,29 @@ class SinkLifecycleTest {
   }
 
   @Test
+  void nobodyInheritsDroppedErrorsIfEverySuperuserHasAMember() {
+    runSql(session, "CREATE ROLE operators SUPERUSER");
+    List<String> names = runSql(session, "SELECT rolname FROM pg_roles WHERE rolsuper");
+    for (String name : names) {
+      runSql(session, "CREATE USER %1$s_deputy PASSWORD 'secret' IN ROLE %1$s".formatted(name));
+    }
+    try {
+      runSql(session, "SET ROLE operators");
+      createSinkWithErrorRow();
+      for (String sql : List.of("DROP SINK ingest", RESUME_SINK + "; DROP SINK ingest")) {
+        runSql(session, sql);
+        assertThat(runSql(session, "TABLE ingest_dropped_errors")).hasSize(1);
+        try (Session deputy = cluster.openSession("master-1", "admin_deputy")) {
+          assertSqlState(deputy, "TABLE s%d.ingest_dropped_errors".formatted(schemaCount), "42501");
+        }
+      }
+    } finally {
+      runSql(session, "RESET ROLE");
+      names.forEach(name -> runSql(session, "DROP ROLE %s_deputy".formatted(name)));
+    }
+  }
+
+  @Test
   void cascadingDropOfSourceKeepsErrorRows() {
     createSinkWithErrorRow();
     runSql(session, "CREATE TABLE ingest_dropped_errors (id int); DROP SOURCE events CASCADE");

@@ -19,6 +19,7 @@ import io.crossdock.vector.DataType;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
  */
 final class DroppedErrorTables {
   private static final String NAME_SUFFIX = "_dropped_errors";
+  private static final String ISOLATED_ROLE_NAME = "dropped_errors_owner";
 
   private final TableStore tableStore;
   private final MetadataTransaction transaction;
@@ -44,7 +46,7 @@ final class DroppedErrorTables {
   /**
    * Returns the name of the ordinary table. It has no grants, because reading an error table also
    * required SELECT on the sink's inputs; if the owner or one of its members lacks that, a
-   * superuser gets the table.
+   * superuser or a role without members gets the table.
    */
   String detachTable(StreamOutput sink, Relation errorTable, Predicate<String> isNameUsed) {
     String baseName = requireNonNull(sink.sinkName()).name() + NAME_SUFFIX;
@@ -72,7 +74,25 @@ final class DroppedErrorTables {
     return Stream.concat(Stream.of(errorTable.ownerName()), superuserNames.stream())
         .filter(name -> deniedRoles.stream().noneMatch(access -> access.canActAs(name)))
         .findFirst()
-        .orElseGet(superuserNames::getFirst);
+        .orElseGet(() -> createIsolatedRole(roles));
+  }
+
+  /** Returns a role without a login and without members, which only superusers can act as. */
+  private String createIsolatedRole(Collection<Role> roles) {
+    for (int number = 1; ; number++) {
+      String name = number == 1 ? ISOLATED_ROLE_NAME : ISOLATED_ROLE_NAME + "_" + number;
+      Role role = transaction.get(Role.KEYSPACE, name).orElse(null);
+      if (role == null) {
+        transaction.put(
+            Role.KEYSPACE,
+            name,
+            new Role(UUID.randomUUID().toString(), name, false, false, null, List.of()));
+        return name;
+      } else if (!role.canLogin()
+          && roles.stream().noneMatch(member -> member.groupNames().contains(name))) {
+        return name;
+      }
+    }
   }
 
   /** Returns the table of one of {@code predecessors} that {@code userName} can take as it is. */
