@@ -8,7 +8,14 @@
 
 **Fix.** The staging directory of the added files names the sequence number of the version that the client loaded. If the content has changed since, the commit may
 neither remove a later file nor all files, nor write to a partition that has lost a file. Overwrites of different partitions still commit side by side. The request
-lacks its filter, and one without a result has no added file. A second independent test showed both gaps, which the client's [reports of its scans](client-replacement-discards-concurrent-insert.md) now cover,
-except for a query that moves the rows of a deleted partition into another one. The request for that equals a `MERGE` beside a change of another partition, which must commit. The catalog cannot tell whether the query read the table, so an overwrite that did not read it gets 409 too.
+lacks its filter, and one without a result has no added file. A second independent test showed both gaps, which the client's [reports of its scans](client-replacement-discards-concurrent-insert.md) now cover.
+The catalog cannot tell whether the query read the table, so an overwrite that did not read it gets 409 too.
 
-**Test.** `ExternalCommitTest.overwriteDiscardsNoChangeThatItsClientHasNotLoaded` and `overwriteWithoutPartitionsOrResultFailsAfterAChangeOfWhatItRead`. `compactionOfAPartitionCommitsInSteps` covers a client's compaction, which the first fix refused.
+A query could still move the rows of a deleted partition into another one, and the check refused `MERGE` and `UPDATE` beside the deletion of an unrelated file. Both had one cause: the catalog
+did not tell an overwrite from a row-level statement, which Spark validates itself. The summary of a `MERGE` has its metrics, and `UPDATE` and `DELETE` report two scans that select `_file`.
+These are now exempt. An overwrite by a filter fails if a partition has lost all files, unless its query read as many files and bytes as it removes.
+
+A report has no file names, and its filter no literals. So a query that read only the deleted partition passes if that has exactly the number and size of the removed files. Its requests equal
+those of an overwrite that read its own partition, which must commit. The table then has the rows that it would have if the `DELETE` had run second.
+
+**Test.** `ExternalCommitTest.overwriteDiscardsNoChangeThatItsClientHasNotLoaded` and `overwriteWithoutPartitionsOrResultFailsAfterAChangeOfWhatItRead`. `overwriteDoesNotMoveTheRowsOfADeletedPartition` and `rowChangeCommitsBesideTheDeletionOfAnotherFile` cover the later fix. `compactionOfAPartitionCommitsInSteps` covers a client's compaction, which the first fix refused.

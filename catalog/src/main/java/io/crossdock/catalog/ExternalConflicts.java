@@ -19,7 +19,7 @@ import org.apache.iceberg.util.PartitionSet;
  * The conflicts between a client's files and the commits to {@code table} since the client loaded
  * it. The requirements of a request do not cover them. Each check throws 40001.
  */
-record ExternalConflicts(IcebergTable table, TableStore store) {
+public record ExternalConflicts(IcebergTable table, TableStore store) {
   /** The query of a replacement may have read the table. */
   void checkReplacement(List<Snapshot> addedSnapshots) {
     for (Snapshot snapshot : addedSnapshots) {
@@ -34,14 +34,17 @@ record ExternalConflicts(IcebergTable table, TableStore store) {
   /**
    * Spark applies INSERT OVERWRITE to the latest version, although its query may have read the
    * loaded one. So it must neither remove later rows nor restore removed ones.
+   *
+   * @param mayReadAllFiles false if only the changed partitions can conflict, even if the table has
+   *     no others left
    */
-  void checkOverwrite(ExternalFiles files) {
+  public void checkOverwrite(ExternalFiles files, boolean mayReadAllFiles) {
     if (files.getAddedFiles().stream()
         .flatMap(file -> LoadedVersion.findVersion(file.location()).stream())
         .distinct()
         .filter(version -> !version.hasSameContentAs(table, store))
         .anyMatch(version ->
-            files.getRemovedFiles().size() == table.countDataFiles()
+            (mayReadAllFiles && files.getRemovedFiles().size() == table.countDataFiles())
                 || files.removesRowsAfter(version.sequenceNumber())
                 || hasLostFiles(version, files))) {
       throw createConflict("the overwritten rows have changed since the client loaded the table");
@@ -67,6 +70,22 @@ record ExternalConflicts(IcebergTable table, TableStore store) {
             .map(DataFile::location)
             .collect(Collectors.toSet());
     return table.describeFiles(locations).size() < locations.size();
+  }
+
+  /**
+   * Returns whether a partition of the version at {@code metadataLocation} has no file now, or
+   * whether that is unknown. A request does not show if its filter selects such a partition.
+   */
+  public boolean mayHaveLostPartition(String metadataLocation) {
+    PartitionSet partitions = PartitionSet.create(table.getMetadata().specsById());
+    table.streamDataFiles().forEachOrdered(file -> partitions.add(file.specId(), file.partition()));
+    return LoadedVersion.tryLoad(metadataLocation, store)
+        .filter(version -> version.getRootDirectory().equals(table.getRootDirectory()))
+        .map(version ->
+            version
+                .streamDataFiles()
+                .anyMatch(file -> !partitions.contains(file.specId(), file.partition())))
+        .orElse(true);
   }
 
   /** A replacement keeps the UUID that its client expects, but assigns new field ids. */

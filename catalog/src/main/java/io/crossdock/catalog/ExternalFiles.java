@@ -118,6 +118,10 @@ public final class ExternalFiles {
         .anyMatch(file -> file.dataSequenceNumber() > sequenceNumber);
   }
 
+  public long getRemovedSizeBytes() {
+    return removedFiles.values().stream().mapToLong(DataFile::fileSizeInBytes).sum();
+  }
+
   public boolean addsUnpartitionedFile() {
     return addedFiles.stream().anyMatch(file -> file.partition().size() == 0);
   }

@@ -152,6 +152,32 @@ public final class ExternalUpdate {
     return streamAddedSnapshots().anyMatch(ExternalUpdate::isRowChange);
   }
 
+  public boolean isFromSpark() {
+    return hasSummaryProperty("spark.app.id");
+  }
+
+  /** Returns true only for Spark 4.1 and later. */
+  public boolean isMerge() {
+    return hasSummaryProperty("spark.merge-into.num-target-rows-copied");
+  }
+
+  /** Returns whether the request replaces exactly the partitions of its added files. */
+  public boolean overwritesPartitions() {
+    return streamAddedSnapshots().anyMatch(ExternalUpdate::overwritesPartitions);
+  }
+
+  /** Returns whether the client loaded the table while its cache could hold an earlier version. */
+  public boolean hasOutdatedCache() {
+    return streamAddedSnapshots()
+        .anyMatch(snapshot ->
+            LoadedVersion.hasOutdatedCache(String.valueOf(snapshot.manifestListLocation())));
+  }
+
+  private boolean hasSummaryProperty(String name) {
+    return streamAddedSnapshots()
+        .anyMatch(snapshot -> snapshot.summary() != null && snapshot.summary().containsKey(name));
+  }
+
   private Stream<Snapshot> streamAddedSnapshots() {
     return request.updates().stream()
         .flatMap(update ->
@@ -177,7 +203,7 @@ public final class ExternalUpdate {
             ? null
             : TableMetadataParser.fromJson(
                 table.getMetadataLocation(),
-                PortableMetadata.formatMetadata(table, staging.getCurrentLocation()));
+                PortableMetadata.formatMetadata(table, staging.getCurrentLocation(), false));
     TableMetadata target =
         parseRequest(() -> {
           request.requirements().forEach(requirement -> requirement.validate(base));
@@ -207,11 +233,8 @@ public final class ExternalUpdate {
         conflicts.checkReplacement(addedSnapshots);
       } else {
         conflicts.checkSameTable(files.getAddedFiles());
-        if (mayRemoveRows()) {
-          conflicts.checkOverwrite(files);
-        }
         conflicts.checkColumnsExist(files.getAddedFiles());
-        if (addedSnapshots.stream().anyMatch(ExternalUpdate::overwritesPartitions)) {
+        if (overwritesPartitions()) {
           files.getAddedFiles().stream()
               .collect(Collectors.groupingBy(DataFile::specId))
               .forEach((specId, addedFiles) ->

@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
  * @param sequenceNumber the highest that a file of the version can have
  */
 record LoadedVersion(String directoryName, String metadataFileName, long sequenceNumber) {
+  private static final String OUTDATED_CACHE_DIRECTORY = "/outdated-cache";
   private static final Pattern STAGED_LOCATION =
       Pattern.compile("/\\p{XDigit}{64}/([^/]+)/([^/]+\\.metadata\\.json)/(\\d{1,18})/");
 
@@ -38,10 +39,24 @@ record LoadedVersion(String directoryName, String metadataFileName, long sequenc
     return location.substring(location.lastIndexOf('/') + 1);
   }
 
-  /** Returns the directory of this version within a role's {@link StagingDirectory}. */
-  String resolveIn(String stagingLocation) {
-    return "%s/%s/%s/%d"
-        .formatted(stagingLocation, directoryName, metadataFileName, sequenceNumber);
+  /**
+   * Returns the directory of this version within a role's {@link StagingDirectory}.
+   *
+   * @param hasOutdatedCache whether the client's query can read an earlier version. The directory
+   *     records that, because the masters forget it in a restart
+   */
+  String resolveIn(String stagingLocation, boolean hasOutdatedCache) {
+    return "%s/%s/%s/%d%s"
+        .formatted(
+            stagingLocation,
+            directoryName,
+            metadataFileName,
+            sequenceNumber,
+            hasOutdatedCache ? OUTDATED_CACHE_DIRECTORY : "");
+  }
+
+  static boolean hasOutdatedCache(String stagedLocation) {
+    return stagedLocation.contains(OUTDATED_CACHE_DIRECTORY + "/");
   }
 
   boolean isVersionOf(IcebergTable table) {
@@ -56,7 +71,10 @@ record LoadedVersion(String directoryName, String metadataFileName, long sequenc
 
   /** Returns nothing if the version has been deleted, or is one of a stream's checkpoint pack. */
   Optional<IcebergTable> tryLoad(IcebergTable table, TableStore store) {
-    String location = getMetadataLocation(table);
+    return tryLoad(getMetadataLocation(table), store);
+  }
+
+  static Optional<IcebergTable> tryLoad(String location, TableStore store) {
     try {
       return store.getBlobStore().findInfo(location).map(_ -> store.loadTable(location));
     } catch (IOException e) {

@@ -22,12 +22,14 @@ public final class PortableMetadata {
    *
    * @param stagingLocation the directory below which the client writes; null if a stream maintains
    *     the table
+   * @param hasOutdatedCache see {@link LoadedVersion#resolveIn}
    */
-  public static String formatMetadata(IcebergTable table, @Nullable String stagingLocation) {
+  public static String formatMetadata(
+      IcebergTable table, @Nullable String stagingLocation, boolean hasOutdatedCache) {
     JsonNode root = JsonUtil.parse(TableMetadataParser.toJson(table.getMetadata()), node -> node);
     root.withObjectProperty("properties").put(TableProperties.GC_ENABLED, "false");
     if (stagingLocation != null) {
-      getWriterProperties(LoadedVersion.of(table).resolveIn(stagingLocation))
+      getWriterProperties(LoadedVersion.of(table).resolveIn(stagingLocation, hasOutdatedCache))
           .forEach(root.withObjectProperty("properties")::put);
       // A registered table can select delete files, which commits refuse.
       root.withObjectProperty("properties")

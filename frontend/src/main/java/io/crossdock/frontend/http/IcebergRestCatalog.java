@@ -35,7 +35,10 @@ final class IcebergRestCatalog {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(IcebergRestCatalog.class);
 
-  /** A client does not call the endpoints that are absent here, such as those for views. */
+  /**
+   * A client does not call the endpoints that are absent here. That of a view's existence marks the
+   * start of a table's replacement.
+   */
   private static final List<String> ENDPOINTS =
       List.of(
           "GET /v1/{prefix}/namespaces",
@@ -50,7 +53,8 @@ final class IcebergRestCatalog {
           "GET /v1/{prefix}/namespaces/{namespace}/tables",
           "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
           "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}",
-          "POST /v1/{prefix}/namespaces/{namespace}/tables/{table}/metrics");
+          "POST /v1/{prefix}/namespaces/{namespace}/tables/{table}/metrics",
+          "HEAD /v1/{prefix}/namespaces/{namespace}/views/{view}");
 
   /** Each reply to a request for the configuration has a new value, which the client repeats. */
   private static final String SESSION_HEADER = "X-Crossdock-Session";
@@ -141,11 +145,20 @@ final class IcebergRestCatalog {
       case "GET /v1/namespaces/*" -> loadNamespace(segments.get(2), isHead);
       case "GET /v1/namespaces/*/tables" -> listTables(segments.get(2));
       case "GET /v1/namespaces/*/tables/*" -> {
-        // Iceberg's Java library omits the parameter when it refreshes a table.
-        if (QueryParameters.findValue(exchange.getRequestURI(), "snapshots").isPresent()) {
-          catalog.startStatement(client, new QualifiedName(segments.get(2), segments.get(4)));
+        if (isHead) {
+          catalog.checkTableExists(client, segments.get(2), segments.get(4));
+          yield NO_CONTENT;
         }
-        yield loadTable(client, segments.get(2), segments.get(4), isHead);
+        // Iceberg's Java library omits the parameter when it refreshes a table.
+        boolean isRefresh =
+            QueryParameters.findValue(exchange.getRequestURI(), "snapshots").isEmpty();
+        yield loadTable(client, segments.get(2), segments.get(4), isRefresh);
+      }
+      case "GET /v1/namespaces/*/views/*" -> {
+        if (isHead) {
+          catalog.recordViewCheck(client, new QualifiedName(segments.get(2), segments.get(4)));
+        }
+        yield createError(404, "NoSuchViewException", "the catalog has no Iceberg views");
       }
       case "POST /v1/namespaces/*/tables/*/metrics" -> {
         JsonNode report = parseJson(body);
@@ -153,8 +166,14 @@ final class IcebergRestCatalog {
           catalog.recordScan(
               client,
               new QualifiedName(segments.get(2), segments.get(4)),
-              report.path("snapshot-id").asLong(-1),
-              report.at("/metrics/result-data-files/value").asLong(0));
+              new ExternalCatalog.ScanReport(
+                  report.path("snapshot-id").asLong(-1),
+                  report.at("/metrics/result-data-files/value").asLong(0),
+                  report.at("/metrics/total-file-size-in-bytes/value").asLong(0),
+                  report
+                      .path("projected-field-names")
+                      .valueStream()
+                      .anyMatch(name -> name.asString("").equals("_file"))));
         }
         yield NO_CONTENT;
       }
@@ -278,12 +297,9 @@ final class IcebergRestCatalog {
   }
 
   private Reply loadTable(
-      ExternalCatalog.Client client, String schemaName, String tableName, boolean isHead) {
-    if (isHead) {
-      catalog.checkTableExists(schemaName, tableName);
-      return NO_CONTENT;
-    }
-    ExternalCatalog.TableVersion version = catalog.loadTable(client, schemaName, tableName);
+      ExternalCatalog.Client client, String schemaName, String tableName, boolean isRefresh) {
+    ExternalCatalog.TableVersion version =
+        catalog.loadTable(client, schemaName, tableName, isRefresh);
     return Reply.ofJson(
         200,
         Map.of(

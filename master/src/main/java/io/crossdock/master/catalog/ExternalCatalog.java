@@ -11,6 +11,7 @@ import io.crossdock.catalog.ExternalUpdate;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.PortableMetadata;
 import io.crossdock.catalog.StagingDirectory;
+import io.crossdock.master.catalog.ClientTableState.Outcome;
 import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.history.ClusterHistory;
 import io.crossdock.master.statement.query.StatementServices;
@@ -70,10 +71,22 @@ public final class ExternalCatalog implements AutoCloseable {
     }
   }
 
+  /**
+   * A client's report that it has planned a scan of {@code fileCount} data files.
+   *
+   * @param selectsFilePath whether the scan returns the metadata column {@code _file}
+   */
+  public record ScanReport(
+      long snapshotId, long fileCount, long sizeBytes, boolean selectsFilePath) {
+    boolean hasFiles(long expectedCount, long expectedBytes) {
+      return fileCount == expectedCount && sizeBytes == expectedBytes;
+    }
+  }
+
   private final StatementServices services;
   private final MasterContext context;
   private final ReaderLeases leases;
-  private final ClientReads reads = new ClientReads();
+  private final ClientReads reads;
   private final PeriodicTask leaseTask = new PeriodicTask();
   private final PeriodicTask stagingTask = new PeriodicTask();
 
@@ -81,6 +94,7 @@ public final class ExternalCatalog implements AutoCloseable {
   public ExternalCatalog(StatementServices services, Duration leaseDuration) {
     this.services = services;
     context = services.context();
+    reads = new ClientReads(context.transport(), services.masters());
     leases = new ReaderLeases(context.log(), leaseDuration, Ticker.systemTicker());
     leaseTask.start("reader-leases", LEASE_CHECK_INTERVAL, leases::releaseExpiredLeases);
     stagingTask.start("staging-expiry", STAGING_CHECK_INTERVAL, this::deleteAbandonedFiles);
@@ -136,20 +150,32 @@ public final class ExternalCatalog implements AutoCloseable {
         .commitUpdate(
             update,
             getStagingDirectory(client.userName()),
-            update.findAddedSnapshotId().flatMap(id -> reads.claimScan(client, name, id)));
+            update
+                .findAddedSnapshotId()
+                .map(id ->
+                    recordEvent(
+                        client,
+                        name,
+                        new ClientTableState.CommitRequested(id, update.replacesTable())))
+                .orElse(Outcome.UNKNOWN));
   }
 
-  /** Precedes a load that starts a statement, unlike one that refreshes the table for a commit. */
-  public void startStatement(Client client, QualifiedName name) {
-    reads.startStatement(client, name);
+  /** Records the request that precedes the replacement of a table. No view is an Iceberg view. */
+  public void recordViewCheck(Client client, QualifiedName name) {
+    var _ = recordEvent(client, name, new ClientTableState.ViewExistenceChecked());
   }
 
-  /**
-   * Records a client's report that it has planned a scan of {@code fileCount} files of {@code
-   * snapshotId}.
-   */
-  public void recordScan(Client client, QualifiedName name, long snapshotId, long fileCount) {
-    reads.recordScan(client, name, snapshotId, fileCount);
+  public void recordScan(Client client, QualifiedName name, ScanReport report) {
+    var _ = recordEvent(client, name, new ClientTableState.Scanned(report));
+  }
+
+  /** Ignores a name that no relation has, which bounds the size of the recorded names. */
+  private Outcome recordEvent(Client client, QualifiedName name, ClientTableState.Event event) {
+    return Relations.findRelation(
+                context.log().readSnapshot(), requireNonNull(name.schema()), name.name())
+            .isPresent()
+        ? reads.recordEvent(client, name, event)
+        : Outcome.UNKNOWN;
   }
 
   public void createSchema(Client client, String schemaName) {
@@ -201,12 +227,22 @@ public final class ExternalCatalog implements AutoCloseable {
   }
 
   /** Throws 42P01 unless the relation is an Iceberg table. */
-  public void checkTableExists(String schemaName, String tableName) {
+  public void checkTableExists(Client client, String schemaName, String tableName) {
     var _ = getTable(context.log().readSnapshot(), schemaName, tableName);
+    var _ =
+        reads.recordEvent(
+            client,
+            new QualifiedName(schemaName, tableName),
+            new ClientTableState.TableExistenceChecked());
   }
 
-  /** Returns the current version, which requires the privilege SELECT. */
-  public TableVersion loadTable(Client client, String schemaName, String tableName) {
+  /**
+   * Returns the current version, which requires the privilege SELECT.
+   *
+   * @param isRefresh whether the client updates a table that it has loaded before
+   */
+  public TableVersion loadTable(
+      Client client, String schemaName, String tableName, boolean isRefresh) {
     // The first check keeps a user without privileges from delaying the deletion of files.
     var _ = authorizeRead(client, context.log().readSnapshot(), schemaName, tableName);
     leases.acquireLease();
@@ -222,16 +258,23 @@ public final class ExternalCatalog implements AutoCloseable {
       isWritable = table.kind() == Relation.Kind.TABLE && table.jobId() == null;
     }
     IcebergTable version = context.tableStore().loadTable(location);
-    reads.recordLoad(
-        client,
-        new QualifiedName(schemaName, tableName),
-        new ClientReads.Version(
-            location, version.findSnapshotId(), version.getSequenceNumber(), lastRewrite));
+    ClientTableState.Version loaded =
+        new ClientTableState.Version(
+            location,
+            version.findSnapshotId().stream().boxed().findFirst().orElse(null),
+            version.getSequenceNumber(),
+            lastRewrite.map(Relations.Rewrite::writeId).orElse(null));
+    Outcome outcome =
+        reads.recordEvent(
+            client,
+            new QualifiedName(schemaName, tableName),
+            new ClientTableState.Loaded(loaded, isRefresh));
     return new TableVersion(
         location,
         PortableMetadata.formatMetadata(
             version,
-            isWritable ? getStagingDirectory(client.userName()).getCurrentLocation() : null));
+            isWritable ? getStagingDirectory(client.userName()).getCurrentLocation() : null,
+            outcome.hasOutdatedCache()));
   }
 
   /** Other engines need each file at its own location. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
+import io.crossdock.catalog.ExternalConflicts;
 import io.crossdock.catalog.ExternalDefinition;
 import io.crossdock.catalog.ExternalFiles;
 import io.crossdock.catalog.ExternalUpdate;
@@ -106,10 +107,10 @@ final class ExternalCommit {
     commitChanges(() -> stageCreation(null, definition));
   }
 
-  /** {@code scan} is the read of the table that the client has reported for this statement. */
+  /** {@code reads} is what the masters know of the reads of the client's statement. */
   void commitUpdate(
-      ExternalUpdate update, StagingDirectory staging, Optional<ClientReads.Scan> scan) {
-    commitChanges(() -> stageUpdate(update, staging, scan));
+      ExternalUpdate update, StagingDirectory staging, ClientTableState.Outcome reads) {
+    commitChanges(() -> stageUpdate(update, staging, reads));
     if (isRepairOnly) {
       // After a conflict, Iceberg's Java library would remove the same files in its next attempt.
       throw new QueryException(
@@ -174,7 +175,7 @@ final class ExternalCommit {
   }
 
   private void stageUpdate(
-      ExternalUpdate update, StagingDirectory staging, Optional<ClientReads.Scan> scan) {
+      ExternalUpdate update, StagingDirectory staging, ClientTableState.Outcome reads) {
     StatementScope scope = createScope();
     Relation table = update.createsTable() ? null : scope.getWritableTable(name);
     if (table != null) {
@@ -204,16 +205,16 @@ final class ExternalCommit {
         checkRewritable(scope.loadTable(table).getColumns());
       }
       if (update.addsSnapshot()) {
-        scan.filter(ClientReads.Scan::isCached)
-            .ifPresent(cached -> checkReadIsCurrent(cached, table));
+        checkReadIsCurrent(update, reads, table);
         stageReplacementCheck(table, scope);
       }
     } else if (table != null && files.removesUncountedFile(scope.loadTable(table))) {
       stageRepair(table, scope);
       return;
     } else if (table != null && (files.hasAddedFiles() || !files.getRemovedLocations().isEmpty())) {
-      if (update.mayRemoveRows() && scan.isPresent()) {
-        checkOverwriteAfterScan(scan.get(), files, table, scope.transaction().getSnapshot());
+      // Spark's MERGE removes only the files that it has read, and validates the later snapshots.
+      if (update.mayRemoveRows() && !update.isMerge()) {
+        checkOverwrite(update, reads.scan(), files, table, scope);
       }
       stageConflictCheck(table, scope, files.getRemovedLocations().isEmpty());
     }
@@ -281,35 +282,74 @@ final class ExternalCommit {
     isRepairOnly = true;
   }
 
-  private boolean isOutdated(ClientReads.Scan scan, Relation table) {
-    return !services
-        .context()
-        .tableStore()
-        .hasSameContent(scan.version().metadataLocation(), table.metadataLocation());
+  private boolean isOutdated(ClientTableState.@Nullable Version version, Relation table) {
+    return version == null
+        || !services
+            .context()
+            .tableStore()
+            .hasSameContent(version.metadataLocation(), table.metadataLocation());
   }
 
   /**
-   * Covers the overwrites whose files do not show a conflict: one without a result, and one of part
-   * of a table without partitions, whose query can have read rows that were deleted since.
+   * The scan covers the overwrites whose files do not show a conflict: one without a result, and
+   * one whose query can have read rows that were deleted since.
    */
-  private void checkOverwriteAfterScan(
-      ClientReads.Scan scan, ExternalFiles files, Relation table, MetadataView snapshot) {
+  private void checkOverwrite(
+      ExternalUpdate update,
+      ClientTableState.@Nullable Scan scan,
+      ExternalFiles files,
+      Relation table,
+      StatementScope scope) {
+    ExternalConflicts conflicts =
+        new ExternalConflicts(scope.loadTable(table), services.context().tableStore());
+    if (scan == null || !scan.isRowLevel()) {
+      conflicts.checkOverwrite(
+          files, files.addsUnpartitionedFile() || (scan == null && !update.overwritesPartitions()));
+    }
+    if (scan == null || !isOutdated(scan.version(), table)) {
+      return;
+    }
+    ClientTableState.Version version = requireNonNull(scan.version());
+    boolean hasRowChange =
+        !scope
+            .transaction()
+            .getSnapshot()
+            .get(Relations.LAST_REWRITES, table.id())
+            .map(Relations.Rewrite::writeId)
+            .equals(Optional.ofNullable(version.lastRewriteId()));
     boolean mayRestoreRows =
-        files.addsUnpartitionedFile()
-            && scan.fileCount() > files.getRemovedLocations().size()
-            && !snapshot
-                .get(Relations.LAST_REWRITES, table.id())
-                .equals(scan.version().lastRewrite());
-    if ((mayRestoreRows || files.removesRowsAfter(scan.version().sequenceNumber()))
-        && isOutdated(scan, table)) {
+        hasRowChange
+            && files.hasAddedFiles()
+            && !scan.isRowLevel()
+            && mayReadOtherFiles(scan, files)
+            && (files.addsUnpartitionedFile()
+                || (!update.overwritesPartitions()
+                    && conflicts.mayHaveLostPartition(version.metadataLocation())));
+    if (mayRestoreRows || files.removesRowsAfter(version.sequenceNumber())) {
       throw createConflict("the overwritten rows have changed since the client's query read them");
     }
   }
 
-  private void checkReadIsCurrent(ClientReads.Scan scan, Relation table) {
-    if (isOutdated(scan, table)) {
+  /** Returns false if {@code scan} has read no file, or as many files and bytes as are removed. */
+  private static boolean mayReadOtherFiles(ClientTableState.Scan scan, ExternalFiles files) {
+    ExternalCatalog.ScanReport report = requireNonNull(scan.report());
+    return !scan.hasOneFileSet()
+        || (report.fileCount() > 0
+            && !report.hasFiles(files.getRemovedLocations().size(), files.getRemovedSizeBytes()));
+  }
+
+  /**
+   * Only Spark has a cache, so another client's query has read nothing that it has not reported.
+   */
+  private void checkReadIsCurrent(
+      ExternalUpdate update, ClientTableState.Outcome reads, Relation table) {
+    ClientTableState.Scan scan = reads.scan();
+    boolean areReadsLost = update.hasOutdatedCache() && !reads.hasOutdatedCache();
+    if (scan == null
+        ? areReadsLost && update.isFromSpark()
+        : (scan.report() != null || update.isFromSpark()) && isOutdated(scan.version(), table)) {
       throw createConflict(
-          "the query has read an outdated version from the client's cache; run REFRESH TABLE and repeat the statement");
+          "the query can have read an outdated version from the client's cache; run REFRESH TABLE and repeat the statement");
     }
   }
 

@@ -16,13 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -32,7 +30,6 @@ import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -44,7 +41,6 @@ import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.metrics.MetricsReport;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -212,7 +208,6 @@ class ExternalCommitTest {
   }
 
   @Test
-  @ExpectedFailure("Expecting code to raise a throwable")
   void overwriteDoesNotMoveTheRowsOfADeletedPartition() throws IOException {
     runSql(
         session,
@@ -227,6 +222,58 @@ class ExternalCommitTest {
     runSql(session, "DELETE FROM moved WHERE hub = 2");
 
     assertThatThrownBy(overwrite::commit).isInstanceOf(CommitFailedException.class);
+  }
+
+  private static DataFile findFile(Table table, Expression filter) throws IOException {
+    try (CloseableIterable<FileScanTask> tasks = table.newScan().filter(filter).planFiles()) {
+      return Iterables.getOnlyElement(tasks).file();
+    }
+  }
+
+  @Test
+  void overwriteOfThePartitionThatItReadCommitsBesideTheDeletionOfAnother() throws IOException {
+    runSql(
+        session,
+        "CREATE TABLE kept WITH (partitioning = 'hub') AS SELECT i::int AS hub FROM generate_series(1, 2) t(i)");
+    IcebergClient client = loadTable("kept");
+    Expression filter = Expressions.equal("hub", 1);
+    client.reportScan(
+        new ExternalCatalog.ScanReport(
+            client.current().currentSnapshot().snapshotId(),
+            1,
+            findFile(client.getTable(), filter).fileSizeInBytes(),
+            false));
+    DataFile file = client.writeFile("SELECT 1 AS hub", 1);
+    runSql(session, "DELETE FROM kept WHERE hub = 2");
+
+    client.getTable().newOverwrite().overwriteByRowFilter(filter).addFile(file).commit();
+    assertThat(runSql(session, "TABLE kept")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowChangeCommitsBesideTheDeletionOfAnotherFile(boolean isMerge) throws IOException {
+    runSql(session, "CREATE OR REPLACE TABLE merged AS SELECT 1 AS id");
+    runSql(session, "INSERT INTO merged SELECT generate_series(2, 2)");
+    IcebergClient client = loadTable("merged");
+    OverwriteFiles change =
+        client
+            .getTable()
+            .newOverwrite()
+            .deleteFile(findFile(client.getTable(), Expressions.equal("id", 1)))
+            .addFile(client.writeFile("SELECT 5 AS id"));
+    if (isMerge) {
+      change.set("spark.merge-into.num-target-rows-copied", "0");
+    }
+    for (int i = 0; i < 2; i++) {
+      client.reportScan(
+          new ExternalCatalog.ScanReport(
+              client.current().currentSnapshot().snapshotId(), 2, 0, !isMerge));
+    }
+    runSql(session, "DELETE FROM merged WHERE id = 2");
+
+    change.commit();
+    assertThat(runSql(session, "TABLE merged")).containsExactly("5");
   }
 
   @Test
@@ -377,63 +424,6 @@ class ExternalCommitTest {
 
     assertThatThrownBy(replacement::commitTransaction).isInstanceOf(CommitFailedException.class);
     assertThat(runSql(session, "TABLE hubs")).isEqualTo(rows);
-  }
-
-  @Test
-  void replacementFailsWhileItsQueryReadsACachedVersion() throws IOException {
-    runSql(session, "CREATE TABLE cached AS SELECT 'Kiel' AS hub");
-    IcebergClient client = loadTable("cached");
-    long cachedId = client.current().currentSnapshot().snapshotId();
-    runSql(session, "INSERT INTO cached VALUES ('Bonn')");
-    for (int attempt = 0; attempt < 2; attempt++) {
-      client.reloadTable();
-      client.reportScan(cachedId, 1);
-      assertThatThrownBy(stageReplacement(client)::commitTransaction)
-          .hasMessageContaining("REFRESH TABLE");
-    }
-
-    client.reloadTable();
-    stageReplacement(client).commitTransaction();
-    assertThat(runSql(session, "TABLE cached")).containsExactly("ab");
-  }
-
-  @Test
-  @ExpectedFailure("Expecting code to raise a throwable")
-  void replacementFailsWhileItsQueryReadsACachedVersionWithoutASnapshot() throws IOException {
-    runSql(session, "CREATE TABLE cached_empty (hub text)");
-    IcebergClient client = loadTable("cached_empty");
-    Table cached =
-        new BaseTable(new StaticTableOperations(client.current(), client.io()), "cached");
-    runSql(session, "INSERT INTO cached_empty VALUES ('Bonn')");
-    client.reloadTable();
-    // Iceberg's library sends no report for a scan of a version without a snapshot.
-    List<MetricsReport> reports = new ArrayList<>();
-    try (CloseableIterable<FileScanTask> tasks =
-        cached.newScan().metricsReporter(reports::add).planFiles()) {
-      assertThat(tasks).isEmpty();
-    }
-    assertThat(reports).isEmpty();
-
-    assertThatThrownBy(stageReplacement(client)::commitTransaction)
-        .isInstanceOf(CommitFailedException.class);
-    assertThat(runSql(session, "TABLE cached_empty")).containsExactly("Bonn");
-  }
-
-  @Test
-  void replacementCanReadAnOlderSnapshotByItsId() throws IOException {
-    runSql(session, "CREATE TABLE restored AS SELECT 'Kiel' AS hub");
-    IcebergClient client = loadTable("restored");
-    long olderId = client.current().currentSnapshot().snapshotId();
-    runSql(session, "DELETE FROM restored");
-    client.reloadTable();
-    client.reportScan(olderId, 1);
-    // One load is for the query, and one for the replacement.
-    client.reloadTable();
-    client.reloadTable();
-    client.reportScan(olderId, 1);
-
-    stageReplacement(client).commitTransaction();
-    assertThat(runSql(session, "TABLE restored")).containsExactly("ab");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.crossdock.master.InProcessCluster.runSql;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import io.crossdock.master.session.Session;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.vector.QueryException;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,28 +73,43 @@ final class IcebergClient implements TableOperations {
     }
   }
 
-  private final ExternalCatalog catalog;
+  private Iterator<ExternalCatalog> catalogs;
   private final Session session;
-  private final ExternalCatalog.Client login;
+  private ExternalCatalog.Client login;
   private final String tableName;
   private final Queue<Runnable> requestHooks = new ArrayDeque<>();
   private TableMetadata metadata;
   private @Nullable TableMetadata replacedMetadata;
 
   IcebergClient(ExternalCatalog catalog, Session session, String tableName) {
-    this.catalog = catalog;
+    catalogs = Iterators.cycle(catalog);
     this.session = session;
     this.tableName = tableName;
+    startSession();
+    metadata = loadMetadata(false);
+  }
+
+  /** Continues with a session id of which no master has a record. */
+  void startSession() {
     login =
         new ExternalCatalog.Client(
             runSql(session, "SELECT current_user").getFirst(),
             "127.0.0.1",
             UUID.randomUUID().toString());
-    metadata = loadMetadata();
   }
 
-  private TableMetadata loadMetadata() {
-    ExternalCatalog.TableVersion version = catalog.loadTable(login, "public", tableName);
+  /** Sends each later request to the next of {@code masters}, as a load balancer does. */
+  void setCatalogs(ExternalCatalog... masters) {
+    catalogs = Iterators.cycle(masters);
+  }
+
+  private QualifiedName getName() {
+    return new QualifiedName("public", tableName);
+  }
+
+  private TableMetadata loadMetadata(boolean isRefresh) {
+    ExternalCatalog.TableVersion version =
+        catalogs.next().loadTable(login, "public", tableName, isRefresh);
     return TableMetadataParser.fromJson(version.metadataLocation(), version.metadataJson());
   }
 
@@ -107,12 +124,24 @@ final class IcebergClient implements TableOperations {
 
   /** Loads the table for a new statement. */
   void reloadTable() {
-    catalog.startStatement(login, new QualifiedName("public", tableName));
-    refresh();
+    metadata = loadMetadata(false);
+  }
+
+  /** Sends Spark's requests for the start of a replacement. */
+  void loadForReplacement(boolean hasCache) {
+    if (!hasCache) {
+      catalogs.next().checkTableExists(login, "public", tableName);
+    }
+    catalogs.next().recordViewCheck(login, getName());
+    reloadTable();
   }
 
   void reportScan(long snapshotId, long fileCount) {
-    catalog.recordScan(login, new QualifiedName("public", tableName), snapshotId, fileCount);
+    reportScan(new ExternalCatalog.ScanReport(snapshotId, fileCount, 0, false));
+  }
+
+  void reportScan(ExternalCatalog.ScanReport report) {
+    catalogs.next().recordScan(login, getName(), report);
   }
 
   Table getTable() {
@@ -169,7 +198,7 @@ final class IcebergClient implements TableOperations {
 
   @Override
   public TableMetadata refresh() {
-    TableMetadata loaded = loadMetadata();
+    TableMetadata loaded = loadMetadata(true);
     if (!loaded.metadataFileLocation().equals(metadata.metadataFileLocation())) {
       metadata = loaded;
     }
@@ -198,8 +227,7 @@ final class IcebergClient implements TableOperations {
             updates);
     runNextHook();
     try {
-      catalog.updateTable(
-          login, new QualifiedName("public", tableName), UpdateTableRequestParser.toJson(request));
+      catalogs.next().updateTable(login, getName(), UpdateTableRequestParser.toJson(request));
     } catch (QueryException failure) {
       runNextHook();
       throw failure.getSqlState() == SqlState.SERIALIZATION_FAILURE
@@ -207,7 +235,7 @@ final class IcebergClient implements TableOperations {
           : failure;
     }
     replacedMetadata = null;
-    metadata = loadMetadata();
+    metadata = loadMetadata(false);
   }
 
   @Override

@@ -94,7 +94,7 @@ class ClusterHistoryTest {
         assertSqlState(ana, "INSERT INTO t VALUES ('hunter2')", "42501");
         assertThatThrownBy(() ->
                 catalog.loadTable(
-                    new ExternalCatalog.Client("ana", "127.0.0.1", null), "public", "t"))
+                    new ExternalCatalog.Client("ana", "127.0.0.1", null), "public", "t", false))
             .isInstanceOf(QueryException.class);
       }
       Path file = directory.resolve("export.csv");
