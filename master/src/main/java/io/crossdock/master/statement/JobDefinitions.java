@@ -162,7 +162,7 @@ final class JobDefinitions {
             schedule,
             trigger.predecessorName(),
             job.isPaused(),
-            scope.services().scheduleClock().getConfirmedTime())
+            scope.services().scheduleClock().getDefinitionTime())
         .withDefinition(
             sql,
             trigger.timeZone() == null
@@ -199,6 +199,6 @@ final class JobDefinitions {
                 job.schedule(),
                 job.predecessorName(),
                 isPaused,
-                scope.services().scheduleClock().getConfirmedTime()));
+                scope.services().scheduleClock().getDefinitionTime()));
   }
 }

@@ -262,7 +262,7 @@ public record DurableJob(
             ? null
             : newSchedule.equals(schedule) && nextDueTime != null
                 ? nextDueTime
-                : newSchedule.getNextDueTime(now);
+                : newSchedule.getNextDueTime(findScheduleStart(newSchedule, now));
     return new DurableJob(
         jobId,
         name,
@@ -275,6 +275,17 @@ public record DurableJob(
         newIsPaused || !Objects.equals(newSchedule, schedule) ? withMissedRuns(now).runs : runs,
         newPredecessorName,
         newIsPaused);
+  }
+
+  /** Returns {@code now}, or the last due time with a run if the master's clock is behind it. */
+  private Instant findScheduleStart(CronSchedule newSchedule, Instant now) {
+    return runs.stream()
+        .filter(run -> !run.isBackfill() && !run.scheduledTime().isAfter(run.submittedAt()))
+        .map(JobRun::scheduledTime)
+        .filter(time ->
+            time.isAfter(now) && newSchedule.getNextDueTime(time.minusSeconds(1)).equals(time))
+        .max(Instant::compareTo)
+        .orElse(now);
   }
 
   /**

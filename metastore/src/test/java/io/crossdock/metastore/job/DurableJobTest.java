@@ -125,6 +125,31 @@ class DurableJobTest {
   }
 
   @Test
+  void resumptionByASlowClockRepeatsNoDueTime() {
+    CronSchedule schedule = new CronSchedule("* * * * *", "UTC");
+    Instant dueTime = Instant.parse("2026-03-27T12:00:00Z");
+    Instant slowTime = dueTime.minus(Duration.ofMinutes(10));
+    DurableJob job =
+        new DurableJob(
+                "id",
+                "load",
+                "admin",
+                "SELECT 1",
+                SessionSettings.DEFAULTS,
+                dueTime,
+                schedule,
+                dueTime,
+                List.of(),
+                null,
+                false)
+            .withDueRun(dueTime)
+            .withNewRun(dueTime.plus(Duration.ofDays(1)), true, dueTime)
+            .withTrigger(schedule, null, true, slowTime)
+            .withTrigger(schedule, null, false, slowTime);
+    assertThat(job.nextDueTime()).isEqualTo(dueTime.plusSeconds(60));
+  }
+
+  @Test
   void missedDueTimesBecomeRunsInOrderAcrossADaylightSavingChange() {
     CronSchedule schedule = new CronSchedule("0 4 * * *", "Europe/Berlin");
     Instant createdAt = Instant.parse("2026-03-27T12:00:00Z");

@@ -13,6 +13,7 @@ class ScheduleClockTest {
 
   private Duration elapsedTime = Duration.ZERO;
   private Duration step = Duration.ZERO;
+  private List<Long> workerClocks = List.of();
 
   private final ScheduleClock clock =
       new ScheduleClock(
@@ -23,14 +24,35 @@ class ScheduleClockTest {
               return elapsedTime.toNanos();
             }
           },
-          List::of);
+          () -> workerClocks);
 
   @Test
-  void ignoresAShortStepAlsoWithoutWorkers() {
+  void startsUnconfirmedAndKeepsTheTimeOfWorkersThatHaveLeft() {
+    step = Duration.ofDays(4);
+    assertThat(clock.findConfirmedTime()).isEmpty();
+    workerClocks = List.of(START_TIME.toEpochMilli());
+    assertThat(clock.findConfirmedTime()).contains(START_TIME);
+    workerClocks = List.of();
+    elapsedTime = Duration.ofHours(1);
+    assertThat(clock.findConfirmedTime()).contains(START_TIME.plus(elapsedTime));
+  }
+
+  @Test
+  void definesSchedulesByTheCorrectedClockOfAMasterThatStartedBehind() {
+    workerClocks = List.of(START_TIME.toEpochMilli());
+    step = Duration.ofMinutes(-10);
+    assertThat(clock.findConfirmedTime()).contains(START_TIME.plus(step));
+    step = Duration.ZERO;
+    assertThat(clock.getDefinitionTime()).isEqualTo(START_TIME);
+  }
+
+  @Test
+  void ignoresAShortStepAlsoWithoutWorkerClocks() {
+    workerClocks = List.of(0L);
     for (long stepHours : List.of(0L, 1L, 1L, 0L, -96L, 0L)) {
       step = Duration.ofHours(stepHours);
       elapsedTime = elapsedTime.plusSeconds(10);
-      assertThat(clock.getConfirmedTime()).isEqualTo(START_TIME.plus(elapsedTime));
+      assertThat(clock.findConfirmedTime()).contains(START_TIME.plus(elapsedTime));
     }
   }
 }
