@@ -121,7 +121,7 @@ final class RecordMessages {
     List.of(newRows, keys, oldKeys).forEach(MessageColumns::clearMessages);
     tombstones.clear();
     unsupportedChanges.clear();
-    if (envelope == Envelope.NONE && chunk.getRegistry() == null) {
+    if (envelope == Envelope.NONE && chunk.getRegistry() == null && hasPlainBytes(chunk)) {
       newRows.decodeJson(chunk.getPayloads(), chunk.getRecordCount());
       return;
     }
@@ -156,6 +156,11 @@ final class RecordMessages {
     }
   }
 
+  /** Returns false if the source declares an encoding of bytes, which the JSON decoder lacks. */
+  private static boolean hasPlainBytes(RecordChunk chunk) {
+    return chunk.getEncoding().binaryMode() == null;
+  }
+
   /** Returns the dialect of the latest message of {@code json} or of the registry. */
   private static Dialect selectDialect(RecordChunk chunk, ConnectJson json) {
     return Dialect.forMessage(
@@ -169,6 +174,7 @@ final class RecordMessages {
       SchemaRegistry registry = chunk.getRegistry();
       if (registry == null
           && envelope == Envelope.UPSERT
+          && hasPlainBytes(chunk)
           && !valueJson.isWrapped(message)
           && !PlainChanges.mayHavePlaceholder(message)) {
         newRows.setJson(recordIndex, message);
@@ -297,7 +303,7 @@ final class RecordMessages {
           "it can be binary, such as Avro or an 8-byte integer; make a BYTEA column with METADATA FROM 'key' the primary key");
     } else if (isObject
         && !keyJson.isWrapped(key)
-        && (envelope == Envelope.UPSERT || plainChanges.isPlainRow(key))) {
+        && (envelope == Envelope.UPSERT ? hasPlainBytes(chunk) : plainChanges.isPlainRow(key))) {
       keys.setJson(recordIndex, key);
       return;
     } else if (hasPrefix || isObject || firstByte == '"') {

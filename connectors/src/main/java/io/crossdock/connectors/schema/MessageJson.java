@@ -150,7 +150,8 @@ public final class MessageJson {
       case null -> json.writeNull();
       case String text when isDebezium && type.isJson() ->
           writeValue(json, new JsonText(text), type, dialect);
-      case String text when isDebezium && type.kind() == TypeKind.BYTEA ->
+      case String text
+          when (isDebezium || dialect.binaryMode() != null) && type.kind() == TypeKind.BYTEA ->
           writeValue(json, DebeziumValues.decodeBinary(text, dialect.binaryMode()), type, dialect);
       case String text -> json.writeString(text);
       case Integer dayCount when isDebezium && type.kind() == TypeKind.DATE ->

@@ -355,6 +355,20 @@ class ChangeSourceTest {
   }
 
   @Test
+  void flattenedRowsHaveTheDeclaredEncodingOfBytes() throws Exception {
+    MirroredSource source =
+        new MirroredSource(
+            fixture,
+            "signatures",
+            "id BYTEA PRIMARY KEY, data BYTEA",
+            UPSERT + ", binary_handling_mode = 'hex'");
+    source.sendChange("{'id': '01'}", "{'id': '01', 'data': 'deadbeef'}");
+    source.sendChange("{'id': '02'}", "{'id': '02', 'data': 'ff'}");
+    source.sendChange("{'id': '02'}", null);
+    source.assertRows("*", "\\x01|\\xdeadbeef");
+  }
+
+  @Test
   void hexadecimalBytesNeedTheirOption() throws Exception {
     MirroredSource source =
         new MirroredSource(fixture, "digests", "id INTEGER PRIMARY KEY, data BYTEA", DEBEZIUM);
