@@ -108,10 +108,11 @@ public final class SinkColumnChange {
         .put(DroppedSinkColumns.KEYSPACE, sink.getId(), new DroppedSinkColumns(entries));
     return mapFinalStages(
         sink.spec().plan(),
-        stage -> stage.withTransform(omitColumn(stage.transform(), columnIndex)));
+        stage ->
+            UnusedValues.replaceWithNulls(
+                stage.withTransform(omitColumn(stage.transform(), columnIndex))));
   }
 
-  /** Where possible, the column is no longer computed, so that it rejects no event. */
   private static PlanNode.Project omitColumn(PlanNode rows, int index) {
     PlanNode.Project project =
         rows instanceof PlanNode.Project own
@@ -141,8 +142,13 @@ public final class SinkColumnChange {
   }
 
   private StreamPlan omitDroppedColumns(StreamPlan plan) {
-    return mapFinalStages(
-        plan, stage -> stage.withTransform(omitDroppedColumns(stage.transform())));
+    return droppedColumns.isEmpty()
+        ? plan
+        : mapFinalStages(
+            plan,
+            stage ->
+                UnusedValues.replaceWithNulls(
+                    stage.withTransform(omitDroppedColumns(stage.transform()))));
   }
 
   private PlanNode omitDroppedColumns(PlanNode rows) {

@@ -1,0 +1,11 @@
+# A dropped column still rejected a sink's events
+
+**Who found it.** An independent model-run test of sinks at 7144cd23.
+
+**How it showed.** After `DROP COLUMN`, a sink with state or a view sent events to its error table because a value did not fit the dropped `varchar(5)` or `smallint`.
+
+**Cause.** The drop removed the column from the last projection. Its conversion is in an earlier one, or in the output of an aggregation.
+
+**Fix.** `UnusedValues` replaces with NULL each value after the sink's state that no written column needs.
+
+**Test.** `SinkLifecycleTest.droppedColumnRejectsNoEvent`.
