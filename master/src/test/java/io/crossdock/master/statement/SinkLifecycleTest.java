@@ -311,6 +311,12 @@ class SinkLifecycleTest {
           is_late | is_late IS NOT TRUE | false
           id > 1 AND kind = 'a' | (id > 1 AND kind = 'a') IS NOT TRUE | false
           kind IS NULL | (kind = 'a') IS NOT TRUE | true
+          kind ~ '^a' | kind !~ '^a' | false
+          kind ~* '^a' | kind !~* '^a' | false
+          kind ~ '^a' | kind !~* '^b' | true
+          'a' = ANY (string_to_array(kind, ',')) | 'a' <> ALL (string_to_array(kind, ',')) | false
+          (id / 2.0)::numeric(5, 0) >= 5 | id / 2.0 < 5 | true
+          id > 5 | id <= 5::bigint | false
           day < '2026-01-01' | day >= '2026-01-01' | false
           """)
   void refusesSinksWhoseFiltersCanOverlap(String filter, String otherFilter, boolean canOverlap) {
@@ -319,6 +325,28 @@ class SinkLifecycleTest {
         "CREATE SOURCE other_events (id int, kind text, weight float8, is_late boolean, day date) WITH (%s)"
             .formatted(broker.formatSourceOptions()));
     String sink = "CREATE SINK %s INTO history AS SELECT id FROM other_events WHERE %s";
+    String sinks = sink.formatted("first", filter) + "; " + sink.formatted("second", otherFilter);
+    if (canOverlap) {
+      assertSqlState(session, sinks, "55000");
+    } else {
+      runSql(session, sinks);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          origin.id IS NULL | e.id >= 100 | true
+          origin.id IS NULL | destination.id IS NOT NULL | true
+          origin.id IS NULL AND e.id > 0 | origin.id IS NOT NULL OR e.id <= 0 | false
+          """)
+  void overlapCheckDistinguishesJoinedColumnsOfOneName(
+      String filter, String otherFilter, boolean canOverlap) {
+    runSql(session, "CREATE TABLE hubs AS SELECT 1::bigint AS id");
+    String sink =
+        "CREATE SINK %s INTO history AS SELECT e.id FROM events e LEFT JOIN hubs origin ON origin.id = e.id LEFT JOIN hubs destination ON destination.id = e.id + 1 WHERE %s";
     String sinks = sink.formatted("first", filter) + "; " + sink.formatted("second", otherFilter);
     if (canOverlap) {
       assertSqlState(session, sinks, "55000");
@@ -415,6 +443,23 @@ class SinkLifecycleTest {
     appendAndAssertHistory(3_000_000_000L, "1", "2", "3000000000");
     assertThat(runSql(session, "SELECT DISTINCT note, label FROM history"))
         .containsExactly("NULL|NULL");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT id, id FROM events",
+        "SELECT DISTINCT ON (id) id, id + 1 FROM events",
+        "SELECT id, id + 1 FROM received",
+        "SELECT id, weight FROM (SELECT id, id + 1 AS weight, row_number() OVER (PARTITION BY id) AS n FROM events) t WHERE n = 1"
+      })
+  void droppedColumnRejectsNoEvent(String query) {
+    runSql(session, "CREATE MATERIALIZED VIEW received AS TABLE events");
+    runSql(session, "ALTER TABLE history ADD weight smallint");
+    runSql(session, "CREATE SINK ingest INTO history AS " + query);
+    runSql(session, "ALTER TABLE history DROP weight");
+    broker.appendEvent("{\"id\": 100000}");
+    appendAndAssertHistory(1, "100000", "1");
   }
 
   /** The event at offset 0 overflows the table's column. */

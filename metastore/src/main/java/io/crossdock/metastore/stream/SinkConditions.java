@@ -1,5 +1,7 @@
 package io.crossdock.metastore.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Bytes;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
@@ -16,6 +18,7 @@ import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -25,12 +28,18 @@ import java.util.regex.Pattern;
 final class SinkConditions {
   private static final Pattern PREFIX_PATTERN = Pattern.compile("([^%_\\\\]+)%");
 
+  /** Each key is the negation of its value. */
+  private static final Map<String, String> NEGATED_FUNCTIONS =
+      Map.of(
+          "!~", "~", "!~*", "~*", "<> all", "= any", "= all", "<> any", "<= all", "> any", "< all",
+          ">= any", ">= all", "< any", "> all", "<= any");
+
   private final StreamPlan plan;
   private final SinkFilters digests;
 
   private SinkConditions(StreamPlan plan) {
     this.plan = plan;
-    digests = new SinkFilters(plan);
+    digests = SinkFilters.createExactDigests(plan);
   }
 
   static Expression computeCondition(StreamPlan plan) {
@@ -85,6 +94,13 @@ final class SinkConditions {
       case Expression.IsNull _, Expression.InList _ -> predicate.mapChildren(this::createVariable);
       case Expression.Comparison comparison -> convertComparison(comparison);
       case Expression.Call call when call.name().equals("like") -> convertLike(call);
+      case Expression.Call call when NEGATED_FUNCTIONS.containsKey(call.name()) ->
+          new Expression.Not(
+              createVariable(
+                  new Expression.Call(
+                      requireNonNull(NEGATED_FUNCTIONS.get(call.name())),
+                      call.arguments(),
+                      call.type())));
       default -> createVariable(predicate);
     };
   }

@@ -7,15 +7,22 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.stream.KeyedFunction;
+import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
+import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
+import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -26,8 +33,57 @@ public final class SinkFilters {
   private final Map<Column, Expression> definitions = new HashMap<>();
   private final Map<Column, String> columnDigests = new HashMap<>();
 
-  SinkFilters(StreamPlan plan) {
+  /** Whether equal digests must mean equal values, which those of a fingerprint do not. */
+  private final boolean isExact;
+
+  /** The expressions by which the columns of joined relations are looked up. */
+  private final Map<Column, List<Expression>> lookupKeys = new HashMap<>();
+
+  private final Map<Column, String> qualifiedNames = new HashMap<>();
+
+  private SinkFilters(StreamPlan plan, boolean isExact) {
+    this.isExact = isExact;
     plan.stages().forEach(stage -> addDefinitions(stage.transform()));
+    if (isExact) {
+      qualifyJoinedColumns(plan);
+    }
+  }
+
+  /** Returns digests that differ for the columns of joined relations, and for casts that round. */
+  static SinkFilters createExactDigests(StreamPlan plan) {
+    return new SinkFilters(plan, true);
+  }
+
+  private void qualifyJoinedColumns(StreamPlan plan) {
+    List<PlanNode.Join> joins = new ArrayList<>();
+    for (StreamStage stage : plan.stages()) {
+      joins.addAll(stage.transform().findNodes(PlanNode.Join.class));
+      stage.transform().findNodes(PlanNode.TableScan.class).forEach(this::qualifyTableColumns);
+      switch (stage.head()) {
+        case StageHead.TableChanges changes -> qualifyTableColumns(changes.scan());
+        case StageHead.Keyed(_, KeyedFunction.Join keyed) -> joins.add(keyed.node());
+        default -> {}
+      }
+    }
+    for (PlanNode.Join join : joins) {
+      List<Expression> keys = join.keys().stream().<Expression>map(key -> key.left()).toList();
+      join.right().findNodes(PlanNode.class).stream()
+          .filter(node -> node.getInputs().isEmpty())
+          .flatMap(leaf -> leaf.getOutputColumns().stream())
+          .filter(column ->
+              qualifiedNames.containsKey(column)
+                  || join.left().getOutputColumns().stream()
+                      .anyMatch(left -> left.name().equals(column.name())))
+          .forEach(column -> lookupKeys.putIfAbsent(column, keys));
+    }
+  }
+
+  private void qualifyTableColumns(PlanNode.TableScan scan) {
+    if (scan.source() instanceof ScanSource.IcebergTable table) {
+      scan.columns()
+          .forEach(column ->
+              qualifiedNames.put(column.column(), table.name() + "." + column.source().name()));
+    }
   }
 
   private void addDefinitions(PlanNode root) {
@@ -50,7 +106,7 @@ public final class SinkFilters {
             .toList();
     return conjuncts.isEmpty()
         ? ""
-        : new SinkFilters(plan).computeDigest(new Expression.And(conjuncts));
+        : new SinkFilters(plan, false).computeDigest(new Expression.And(conjuncts));
   }
 
   /** Returns true if a filter is absent or both are equal. See also {@link SinkFilter}. */
@@ -63,8 +119,11 @@ public final class SinkFilters {
   String computeDigest(Expression expression) {
     List<String> operands = expression.getChildren().stream().map(this::computeDigest).toList();
     return switch (expression) {
-      case Column column -> getColumnDigest(column);
-      case Expression.Cast _ -> operands.getFirst();
+      case Column column -> qualifyDigest(column);
+      case Expression.Cast cast ->
+          isExact && canChangeValue(cast.operand().type(), cast.type())
+              ? hashText("cast " + cast.type() + operands)
+              : operands.getFirst();
       case Expression.Literal literal -> hashValue(literal.type(), literal.value());
       case Expression.Call call -> hashText(call.name() + operands);
       case Expression.Comparison comparison ->
@@ -86,6 +145,28 @@ public final class SinkFilters {
       case Expression.Case _ -> hashText("case" + operands);
       case Expression.Coalesce _ -> hashText("coalesce" + operands);
     };
+  }
+
+  private static boolean canChangeValue(DataType from, DataType to) {
+    if (from.kind() == TypeKind.TEXT && to.kind() == TypeKind.TEXT) {
+      return from.isBlankPadded() != to.isBlankPadded();
+    }
+    boolean isExactNumber = from.isInteger() || from.kind() == TypeKind.NUMERIC;
+    boolean keepsDigits =
+        to.isUnconstrainedNumeric()
+            || ((to.isInteger() || to.kind() == TypeKind.NUMERIC)
+                && !from.isUnconstrainedNumeric()
+                && to.scale() >= from.scale());
+    return !(isExactNumber && keepsDigits);
+  }
+
+  private String qualifyDigest(Column column) {
+    String digest =
+        Objects.requireNonNullElseGet(qualifiedNames.get(column), () -> getColumnDigest(column));
+    List<Expression> keys = lookupKeys.get(column);
+    return keys == null
+        ? digest
+        : hashUnordered(digest + " by", keys.stream().map(this::computeDigest));
   }
 
   private String getColumnDigest(Column column) {
