@@ -137,11 +137,17 @@ enum FaultScenario {
       throws Exception {
     IsolatedCluster cluster =
         new IsolatedCluster(outputDirectory, garageExecutable, brokerCount, blobStoreCount);
-    return CheckRun.runCheck(
-        cluster.getJdbcUrl(),
-        cluster.getBootstrapServers(),
-        new LedgerImports(Files.createDirectories(outputDirectory.resolve("added-files"))),
-        outputDirectory.resolve("history.jsonl"),
-        (workload, history) -> injectFaults(new FaultInjector(cluster, workload, history, seed)));
+    boolean isValid =
+        CheckRun.runCheck(
+            cluster.getJdbcUrl(),
+            cluster.getBootstrapServers(),
+            new LedgerImports(Files.createDirectories(outputDirectory.resolve("added-files"))),
+            outputDirectory.resolve("history.jsonl"),
+            (workload, history) ->
+                injectFaults(new FaultInjector(cluster, workload, history, seed)));
+    if (!isValid) {
+      cluster.writeThreadDumps();
+    }
+    return isValid;
   }
 }

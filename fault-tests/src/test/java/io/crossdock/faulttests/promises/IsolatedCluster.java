@@ -123,21 +123,26 @@ final class IsolatedCluster {
   }
 
   /**
-   * Waits until each master accepts clients and sees all masters and workers. After a timeout,
-   * their logs get a thread dump.
+   * Waits until each master accepts clients and sees all masters and workers. A timeout writes
+   * their thread dumps.
    */
   void waitUntilHealthy() throws Exception {
     try {
       waitForAllNodes();
     } catch (AssertionError timeout) {
-      for (IsolatedNode node : Stream.concat(masters.stream(), workers.stream()).toList()) {
-        if (node.isRunning()) {
-          node.sendSignal("QUIT");
-        } else {
-          System.out.println(node + " is not running");
-        }
-      }
+      writeThreadDumps();
       throw timeout;
+    }
+  }
+
+  /** Writes the threads of each master and worker, also the virtual ones, beside its log. */
+  void writeThreadDumps() {
+    for (IsolatedNode node : Stream.concat(masters.stream(), workers.stream()).toList()) {
+      try {
+        node.writeThreadDump(logDirectory.resolve(node + ".threads"));
+      } catch (BenchmarkException failure) {
+        System.out.println(node + " has no thread dump: " + failure.getMessage());
+      }
     }
   }
 

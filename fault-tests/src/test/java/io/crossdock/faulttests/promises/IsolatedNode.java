@@ -111,6 +111,15 @@ final class IsolatedNode {
     runScript("kill -s $1 $2", signal, process.pid());
   }
 
+  /** Keeps an existing {@code file}, which is closer to the first failure. */
+  void writeThreadDump(Path file) {
+    runScript(
+        "[ -e \"$3\" ] || timeout 20 \"$1\" $2 Thread.dump_to_file \"$3\"",
+        Path.of(System.getProperty("java.home"), "bin", "jcmd"),
+        process.pid(),
+        file.toAbsolutePath());
+  }
+
   /** Silently drops the packets from this node to {@code receiverHost}, but not the reverse. */
   void dropPacketsTo(String receiverHost) {
     runScript(
