@@ -8,6 +8,6 @@
 
 **Fix.** `DeletionBroadcaster` repeats the deletions for a process that registers again. If they exceed its 131,072 locations, the worker
 deletes all derived data. Doing that after every reconnection would be simpler, but an overload would then discard every copy. Workers cannot
-check their source files, because a part stores only hashes. If the leader also restarts meanwhile, the entries remain until their idle timeout.
+check their source files, because a part stores only hashes. [A later fix](absent-worker-kept-erased-values.md) covers a restart of the leader.
 
 **Test.** `DeletionBroadcasterTest`.

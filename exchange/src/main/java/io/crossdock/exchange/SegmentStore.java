@@ -381,6 +381,20 @@ public final class SegmentStore implements AutoCloseable {
     deleteAll(selectSegments(jobId, namePrefix));
   }
 
+  /** Deletes the local copies of the snapshots whose blob location {@code isDeleted} accepts. */
+  public void deleteSnapshots(Predicate<String> isDeleted) {
+    List<StoredSegment> candidates;
+    synchronized (this) {
+      candidates = streamSegments().toList();
+    }
+    for (StoredSegment segment : candidates) {
+      String location = segment.getOptions().blobLocation();
+      if (location != null && isDeleted.test(location)) {
+        deleteLocalCopy(segment);
+      }
+    }
+  }
+
   /** Deletes a job's segments on this worker, and leaves their replicas to their holders. */
   public void deleteLocalCopies(String jobId) {
     selectSegments(jobId, "").forEach(this::deleteLocalCopy);

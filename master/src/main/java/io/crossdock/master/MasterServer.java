@@ -47,7 +47,6 @@ import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.FindLiveJobs;
 import io.crossdock.rpc.Connection;
-import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.RecordCodec;
@@ -193,12 +192,9 @@ public final class MasterServer implements AutoCloseable {
             warehouse.getLease());
     GarbageCollector collector =
         new GarbageCollector(log, blobStore, context.tableStore(), masters::getPinnedFiles);
-    DeletionBroadcaster deletions =
-        new DeletionBroadcaster(
-            Ticker.systemTicker(),
-            (worker, message) -> worker.connection().send(Lane.BATCH, message));
+    DeletionBroadcaster deletions = new DeletionBroadcaster(Ticker.systemTicker());
     workers.addListener(deletions);
-    collector.setDeletionListener(deletions::publishDeletion);
+    collector.setDeletionListener(deletions);
 
     SnapshotExpirer expirer = new SnapshotExpirer(context);
     RecentQueries recentQueries = new RecentQueries();

@@ -9,7 +9,6 @@ import io.crossdock.execution.operator.JoinInputCache;
 import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
-import io.crossdock.protocol.EvictFiles;
 import io.crossdock.protocol.MasterList;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.protocol.MasterMessage.AdoptJob;
@@ -38,7 +37,6 @@ import io.crossdock.rpc.Transport;
 import io.crossdock.rpc.TransportConfig;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.Counter;
-import io.crossdock.storage.DeletedFiles;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
@@ -64,7 +62,6 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -183,16 +180,7 @@ public final class WorkerServer implements AutoCloseable {
     store.chooseCompression(config.masters());
     store.setOrphanListener(this::reportOrphanCopy);
     transport.registerHandler(MasterMessage.class, this::handleMessage);
-    transport.registerHandler(
-        EvictFiles.class,
-        (message, _) -> {
-          diskCache.evictFiles(message.locations());
-          derivedData.evictFiles(message);
-          DeletedFiles files =
-              new DeletedFiles(Set.copyOf(message.locations()), message.isIncomplete());
-          connectors.evictFiles(files);
-          context.joinInputCache().evictFiles(files);
-        });
+    new DeletionReceiver(context, diskCache, derivedData, streams).registerHandlers();
     HeapGuard.addPool(memoryPool);
   }
 

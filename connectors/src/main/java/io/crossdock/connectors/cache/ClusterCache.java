@@ -92,6 +92,16 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
     locations.forEach(disk::evictLocation);
   }
 
+  /** Starts to evict the files of an earlier process that the blob store lacks. Never blocks. */
+  public void checkLoadedFiles() {
+    evictor.checkLoadedFiles();
+  }
+
+  /** Like {@link #checkLoadedFiles}, for every cached file. */
+  public void checkAllFiles() {
+    evictor.checkAllFiles();
+  }
+
   /** Returns the bytes that an earlier process has cached in {@code directory}. Blocks. */
   public static long measureDirectory(Path directory) {
     return DiskCache.measureDirectory(directory);

@@ -65,6 +65,7 @@ public final class BackupWriter {
           "cluster",
           "command_parts",
           "commit_tickets",
+          "deletion_index",
           "export_uploads",
           "garbage",
           "log_markers",

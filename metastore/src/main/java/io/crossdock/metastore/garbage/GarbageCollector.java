@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.metadata.ClusterVersion;
+import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
@@ -16,6 +18,7 @@ import io.crossdock.metastore.garbage.SnapshotPins.PinnedFiles;
 import io.crossdock.metastore.warehouse.ExportUpload;
 import io.crossdock.metastore.warehouse.WarehouseLease;
 import io.crossdock.metastore.warehouse.WriteIntent;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.storage.BlobStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +36,6 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -59,6 +61,10 @@ public final class GarbageCollector implements AutoCloseable {
   private static final int ROUNDS_PER_WARNING = 60;
   private static final int THREADS_PER_KIND = 8;
 
+  private static final Keyspace<DeletionIndex> DELETION_INDEX =
+      new Keyspace<>("deletion_index", DeletionIndex.class);
+  private static final String DELETION_INDEX_KEY = "index";
+
   /** Each has its own threads, so that a long deletion delays no other kind. */
   private enum Kind {
     FILES,
@@ -66,6 +72,9 @@ public final class GarbageCollector implements AutoCloseable {
     STORED,
     PACKS
   }
+
+  /** Rises whenever deleted garbage leaves the log. See {@link DeletionListener#onProgress}. */
+  record DeletionIndex(long value) {}
 
   /** The progress of one entry that no later statement can reach. */
   private static final class Deletion {
@@ -95,7 +104,7 @@ public final class GarbageCollector implements AutoCloseable {
   /** The keys of the entries that wait for a retry, in the order of their last failure. */
   private final SequencedSet<String> failedKeys = new LinkedHashSet<>();
 
-  private volatile Consumer<List<String>> deletionListener = _ -> {};
+  private volatile DeletionListener deletionListener = _ -> {};
 
   /** See {@link WarehouseLease#prepareDeletion}. */
   private LongPredicate deletionGuard = _ -> true;
@@ -133,8 +142,7 @@ public final class GarbageCollector implements AutoCloseable {
     packs = new PackExpiry(log, blobStore, requireNonNull(executors.get(Kind.PACKS)));
   }
 
-  /** Sets the callback for the locations of deleted files and directories. */
-  public void setDeletionListener(Consumer<List<String>> listener) {
+  public void setDeletionListener(DeletionListener listener) {
     deletionListener = listener;
   }
 
@@ -160,7 +168,7 @@ public final class GarbageCollector implements AutoCloseable {
       abortOrphanedWrites();
       log.update(TemporarySchema::dropOrphanedSchemas);
       log.update(DurablePin::removeOrphanedPins);
-      deleteGarbage();
+      logRemainders(deleteGarbage());
       ExportUpload.abortOrphanedUploads(log, blobStore);
     }
   }
@@ -177,7 +185,8 @@ public final class GarbageCollector implements AutoCloseable {
             }));
   }
 
-  private void deleteGarbage() {
+  /** Returns what remains of the entries that have changed, by key. */
+  private Map<String, Optional<Garbage>> deleteGarbage() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     List<PinnedFiles> localPins =
         snapshot.list(MasterRegistration.KEYSPACE).keySet().stream().map(pinsByMaster).toList();
@@ -186,7 +195,7 @@ public final class GarbageCollector implements AutoCloseable {
     long oldestIndex = Math.min(unreadIndex, PackExpiry.getUnpackedIndex(snapshot));
     if (oldestIndex == PinnedFiles.ALL.oldestIndex()) {
       // The versions of a master whose status is unknown must not count as released.
-      return;
+      return Map.of();
     }
     List<Version> versions = pinnedVersions.startRound(listPinnedLocations(localPins));
     // A copy of the log can have an entry of garbage, and also a pin that has since been removed.
@@ -205,7 +214,7 @@ public final class GarbageCollector implements AutoCloseable {
             .max()
             .orElse(0);
     if (!guard.test(newestIndex)) {
-      return;
+      return Map.of();
     }
     scheduleRetries();
     Map<String, Optional<Garbage>> updates = new HashMap<>();
@@ -222,12 +231,30 @@ public final class GarbageCollector implements AutoCloseable {
         deleteBeforeUnpacking(key, garbage, versions);
       }
     });
-    if (!updates.isEmpty()) {
-      log.update(transaction ->
-          updates.forEach((key, remainder) ->
-              remainder.ifPresentOrElse(
-                  garbage -> transaction.put(Garbage.KEYSPACE, key, garbage),
-                  () -> transaction.remove(Garbage.KEYSPACE, key))));
+    return updates;
+  }
+
+  private void logRemainders(Map<String, Optional<Garbage>> remainders) {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    boolean hasIndex = ClusterVersion.getVersion(snapshot) >= VersionRange.VERSION_5;
+    long loggedIndex =
+        snapshot.get(DELETION_INDEX, DELETION_INDEX_KEY).map(DeletionIndex::value).orElse(0L);
+    // With the log index, a later leader does not repeat a value whose commit has failed.
+    long nextIndex =
+        remainders.isEmpty() ? loggedIndex : Math.max(loggedIndex + 1, snapshot.getIndex());
+    if (hasIndex) {
+      deletionListener.onProgress(loggedIndex, nextIndex);
+    }
+    if (!remainders.isEmpty()) {
+      log.update(transaction -> {
+        remainders.forEach((key, remainder) ->
+            remainder.ifPresentOrElse(
+                garbage -> transaction.put(Garbage.KEYSPACE, key, garbage),
+                () -> transaction.remove(Garbage.KEYSPACE, key)));
+        if (hasIndex) {
+          transaction.put(DELETION_INDEX, DELETION_INDEX_KEY, new DeletionIndex(nextIndex));
+        }
+      });
     }
   }
 

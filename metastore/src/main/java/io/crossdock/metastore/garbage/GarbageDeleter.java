@@ -11,14 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Deletes the files of a {@link Garbage} entry that none of {@code pinnedVersions} contains. */
 record GarbageDeleter(
-    BlobStore blobStore, List<Version> pinnedVersions, Consumer<List<String>> deletionListener) {
+    BlobStore blobStore, List<Version> pinnedVersions, DeletionListener deletionListener) {
   private static final Logger LOGGER = LoggerFactory.getLogger(GarbageDeleter.class);
 
   /**
@@ -46,7 +45,7 @@ record GarbageDeleter(
 
   private void deleteFiles(List<String> files) throws IOException {
     blobStore.deleteAll(files);
-    deletionListener.accept(files);
+    deletionListener.onFilesDeleted(files);
   }
 
   /** The credentials may lack the permission to list uploads, so a failure is not retried. */
@@ -84,7 +83,7 @@ record GarbageDeleter(
     for (String directory : garbage.directories()) {
       if (retainedNames.isEmpty()) {
         blobStore.deleteDirectory(directory);
-        deletionListener.accept(List.of(directory));
+        deletionListener.onFilesDeleted(List.of(directory));
       } else {
         deleteFiles(
             blobStore.list(directory).stream()

@@ -2,20 +2,25 @@ package io.crossdock.scheduler.membership;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
+import io.crossdock.metastore.garbage.DeletionListener;
+import io.crossdock.protocol.DeletionProgress;
 import io.crossdock.protocol.EvictFiles;
+import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.VersionRange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
+import java.util.Objects;
 
 /**
  * Tells the workers which files this master has deleted, and repeats that for a worker process that
- * registers again. A new process has no derived data, and checks its disk cache. Thread-safe.
+ * registers again. A {@link DeletionProgress} shows a worker whether it still lacks deletions. A
+ * new process has no derived data or state, and checks its disk cache. Thread-safe.
  */
-public final class DeletionBroadcaster implements Membership.Listener {
+public final class DeletionBroadcaster implements Membership.Listener, DeletionListener {
   static final int MAX_LOCATION_COUNT = 1 << 17;
   private static final int LOCATIONS_PER_MESSAGE = 4096;
 
@@ -24,23 +29,28 @@ public final class DeletionBroadcaster implements Membership.Listener {
 
   private record Deletion(long timeNanos, String location) {}
 
+  private record Advance(long timeNanos, DeletionProgress progress) {}
+
   /** The deletions from {@code startNanos} on may not have reached one worker process. */
   private record Gap(long incarnation, long startNanos) {}
 
   private final Ticker ticker;
-  private final BiConsumer<LiveWorker, EvictFiles> sender;
+
   private final Map<LiveWorker, Long> joinNanosByWorker = new HashMap<>();
   private final Map<String, Gap> gapsByWorkerName = new HashMap<>();
   private final Deque<Deletion> deletions = new ArrayDeque<>();
 
-  /** {@code sender} must not block. */
-  public DeletionBroadcaster(Ticker ticker, BiConsumer<LiveWorker, EvictFiles> sender) {
+  /** Each starts at the index of its predecessor, so they cover no deletion of another master. */
+  private final Deque<Advance> advances = new ArrayDeque<>();
+
+  private final Map<LiveWorker, Long> sentIndexesByWorker = new HashMap<>();
+
+  public DeletionBroadcaster(Ticker ticker) {
     this.ticker = ticker;
-    this.sender = sender;
   }
 
-  /** Announces the deletion of the files at or below {@code locations}. */
-  public synchronized void publishDeletion(List<String> locations) {
+  @Override
+  public synchronized void onFilesDeleted(List<String> locations) {
     long nowNanos = ticker.read();
     for (String location : locations) {
       if (deletions.size() == MAX_LOCATION_COUNT) {
@@ -51,7 +61,32 @@ public final class DeletionBroadcaster implements Membership.Listener {
     if (!locations.isEmpty()) {
       joinNanosByWorker
           .keySet()
-          .forEach(worker -> sender.accept(worker, new EvictFiles(locations, false)));
+          .forEach(
+              worker -> worker.connection().send(Lane.BATCH, new EvictFiles(locations, false)));
+    }
+  }
+
+  @Override
+  public synchronized void onProgress(long loggedIndex, long nextIndex) {
+    DeletionProgress progress = new DeletionProgress(loggedIndex, nextIndex);
+    if (nextIndex != loggedIndex) {
+      if (!advances.isEmpty() && advances.getLast().progress().index() != loggedIndex) {
+        advances.clear();
+      } else if (advances.size() == MAX_LOCATION_COUNT) {
+        advances.removeFirst();
+      }
+      advances.add(new Advance(ticker.read(), progress));
+    }
+    for (LiveWorker worker : joinNanosByWorker.keySet()) {
+      if (!Objects.equals(sentIndexesByWorker.put(worker, nextIndex), nextIndex)) {
+        sendProgress(worker, progress);
+      }
+    }
+  }
+
+  private static void sendProgress(LiveWorker worker, DeletionProgress progress) {
+    if (worker.connection().getWireVersion() >= VersionRange.VERSION_5) {
+      worker.connection().send(Lane.BATCH, progress);
     }
   }
 
@@ -59,22 +94,39 @@ public final class DeletionBroadcaster implements Membership.Listener {
   public synchronized void onWorkerJoined(LiveWorker worker) {
     joinNanosByWorker.put(worker, ticker.read());
     Gap gap = gapsByWorkerName.get(worker.name());
-    if (gap == null || gap.incarnation() != worker.incarnation()) {
-      return;
+    if (gap != null && gap.incarnation() == worker.incarnation()) {
+      repeatDeletions(worker, gap.startNanos());
+      advances.stream()
+          .filter(advance -> advance.timeNanos() - gap.startNanos() >= 0)
+          .map(Advance::progress)
+          .reduce((first, last) -> new DeletionProgress(first.previousIndex(), last.index()))
+          .ifPresent(progress -> sendProgress(worker, progress));
+    } else if (gap == null && !deletions.isEmpty()) {
+      // The process can be older than this master, and the next advance covers these deletions.
+      repeatDeletions(
+          worker,
+          advances.isEmpty() ? deletions.getFirst().timeNanos() : advances.getLast().timeNanos());
     }
+  }
+
+  private void repeatDeletions(LiveWorker worker, long startNanos) {
     List<String> missed =
         deletions.stream()
-            .filter(deletion -> deletion.timeNanos() - gap.startNanos() >= 0)
+            .filter(deletion -> deletion.timeNanos() - startNanos >= 0)
             .map(Deletion::location)
             .toList();
     for (List<String> locations : Lists.partition(missed, LOCATIONS_PER_MESSAGE)) {
-      sender.accept(
-          worker, new EvictFiles(List.copyOf(locations), missed.size() == MAX_LOCATION_COUNT));
+      worker
+          .connection()
+          .send(
+              Lane.BATCH,
+              new EvictFiles(List.copyOf(locations), missed.size() == MAX_LOCATION_COUNT));
     }
   }
 
   @Override
   public synchronized void onWorkerLost(LiveWorker worker) {
+    sentIndexesByWorker.remove(worker);
     Long joinNanos = joinNanosByWorker.remove(worker);
     long startNanos = ticker.read() - DETECTION_MARGIN.toNanos();
     // The repeated messages of a short registration may have been lost too.

@@ -31,7 +31,6 @@ public final class EntryStore {
 
   private static final Logger LOG = LoggerFactory.getLogger(EntryStore.class);
 
-  /** Also bounds the life of an entry whose source file was deleted without a message. */
   private static final Duration IDLE_TIMEOUT = Duration.ofHours(25);
 
   /** Jobs that were planned with a replaced entry can read it for this long after its last use. */

@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import com.google.common.collect.Sets;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.rpc.Connection;
@@ -34,6 +35,15 @@ public final class StreamWorker implements AutoCloseable {
 
   public synchronized boolean hasTasks() {
     return !jobs.isEmpty();
+  }
+
+  /**
+   * Deletes the local state of the jobs without tasks here. A deployment deletes the unreferenced
+   * state of its own job.
+   */
+  public synchronized void deleteIdleState() {
+    Sets.difference(minimumEpochs.keySet(), jobs.keySet())
+        .forEach(jobId -> context.segmentStore().deleteSegments(jobId, ""));
   }
 
   /** See {@link DeployedJob#reportHeapExhaustion}. */
