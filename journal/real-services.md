@@ -48,7 +48,7 @@ The first test of this passed with a lag of 2.4 s and showed nothing: probably a
 
 At first the manual only named lifecycle rules, because deleting versions can defeat an operator's reason for versioning. But an erasure then erased nothing by default.
 A deletion that creates a delete marker now also removes that key's versions, at three further requests. An operator who wants them denies the permission, and a refusal
-stops the attempts for an hour. The leader removes its claim's old versions after every sixth write.
+is [logged and retried](bugs/refused-versions-kept-erased-rows.md). The leader removes its claim's old versions after every sixth write.
 
 MinIO lists uploads by their exact key, or all of them without a prefix (minio issue 20989), so the leader filters that listing.
 

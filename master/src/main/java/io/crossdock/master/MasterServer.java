@@ -191,7 +191,12 @@ public final class MasterServer implements AutoCloseable {
             leases,
             warehouse.getLease());
     GarbageCollector collector =
-        new GarbageCollector(log, blobStore, context.tableStore(), masters::getPinnedFiles);
+        new GarbageCollector(
+            log,
+            blobStore,
+            config.warehouseLocation(),
+            context.tableStore(),
+            masters::getPinnedFiles);
     DeletionBroadcaster deletions = new DeletionBroadcaster(Ticker.systemTicker());
     workers.addListener(deletions);
     collector.setDeletionListener(deletions);

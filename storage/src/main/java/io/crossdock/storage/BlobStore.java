@@ -3,6 +3,7 @@ package io.crossdock.storage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /**
  * Durable objects, addressed by a plain file path, a {@code file:} URL or an {@code
@@ -78,6 +79,23 @@ public interface BlobStore extends AutoCloseable {
 
   /** Removes the earlier contents of an overwritten object from a versioned bucket. */
   default void deleteOldVersions(String location) throws IOException {}
+
+  /** Like {@link #delete}, but throws if a versioned bucket retains a version of the object. */
+  default void deletePermanently(String location) throws IOException {
+    delete(location);
+  }
+
+  /**
+   * Sets the callback for the other deletions whose versions a bucket retains. It receives the
+   * location and the cause, and must not block.
+   */
+  default void setRetentionListener(BiConsumer<String, String> listener) {}
+
+  /**
+   * Deletes the versions of a deleted object or, if {@code location} ends with a slash, those of
+   * all deleted objects below it. Throws if the bucket retains one.
+   */
+  default void deleteRetainedVersions(String location) throws IOException {}
 
   /** Deletes every object below {@code directory}. */
   default void deleteDirectory(String directory) throws IOException {

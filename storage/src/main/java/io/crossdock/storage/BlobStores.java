@@ -3,6 +3,7 @@ package io.crossdock.storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,11 @@ public final class BlobStores {
     public void deleteAll(List<String> locations) throws IOException {
       s3Store.deleteAll(locations.stream().filter(BlobStores::isRemote).toList());
       fileStore.deleteAll(locations.stream().filter(location -> !isRemote(location)).toList());
+    }
+
+    @Override
+    public void setRetentionListener(BiConsumer<String, String> listener) {
+      s3Store.setRetentionListener(listener);
     }
 
     @Override

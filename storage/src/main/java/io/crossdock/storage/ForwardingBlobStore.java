@@ -49,6 +49,16 @@ abstract class ForwardingBlobStore implements BlobStore {
   }
 
   @Override
+  public void deletePermanently(String location) throws IOException {
+    selectStore(location).deletePermanently(location);
+  }
+
+  @Override
+  public void deleteRetainedVersions(String location) throws IOException {
+    selectStore(location).deleteRetainedVersions(location);
+  }
+
+  @Override
   public void deleteDirectory(String directory) throws IOException {
     selectStore(directory).deleteDirectory(directory);
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +113,11 @@ public final class PackingBlobStore extends ForwardingBlobStore {
   @Override
   public void deleteAll(List<String> locations) throws IOException {
     store.deleteAll(locations);
+  }
+
+  @Override
+  public void setRetentionListener(BiConsumer<String, String> listener) {
+    store.setRetentionListener(listener);
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import software.amazon.awssdk.core.ResponseBytes;
@@ -191,27 +192,54 @@ final class S3BlobStore implements BlobStore {
   @Override
   public void delete(String location) throws IOException {
     S3ObjectName name = S3ObjectName.parse(location);
+    deleteCurrentVersion(name);
+    deleteHiddenVersions(List.of(name));
+  }
+
+  @Override
+  public void deletePermanently(String location) throws IOException {
+    S3ObjectName name = S3ObjectName.parse(location);
+    deleteCurrentVersion(name);
+    if (versionedBuckets.contains(name.bucket())) {
+      versions.deleteOldVersions(name);
+    }
+  }
+
+  private void deleteCurrentVersion(S3ObjectName name) throws IOException {
     DeleteObjectResponse reply =
         requests.sendWrite(
-            location,
+            name.toString(),
             0,
             client ->
                 client.deleteObject(request -> request.bucket(name.bucket()).key(name.key())));
     if (Boolean.TRUE.equals(reply.deleteMarker())) {
       versionedBuckets.add(name.bucket());
     }
-    deleteHiddenVersions(List.of(name));
   }
 
   @Override
   public void deleteOldVersions(String location) throws IOException {
-    versions.deleteOldVersions(S3ObjectName.parse(location));
+    versions.cleanUpOverwrite(S3ObjectName.parse(location));
+  }
+
+  @Override
+  public void deleteRetainedVersions(String location) throws IOException {
+    if (location.endsWith("/")) {
+      versions.deleteVersionsBelow(S3ObjectName.parse(location));
+    } else {
+      versions.deleteOldVersions(S3ObjectName.parse(location));
+    }
+  }
+
+  @Override
+  public void setRetentionListener(BiConsumer<String, String> listener) {
+    versions.setRefusalListener(listener);
   }
 
   private void deleteHiddenVersions(List<S3ObjectName> deletedNames) throws IOException {
     for (S3ObjectName name : deletedNames) {
       if (versionedBuckets.contains(name.bucket())) {
-        versions.deleteOldVersions(name);
+        versions.cleanUpDeletion(name);
       }
     }
   }

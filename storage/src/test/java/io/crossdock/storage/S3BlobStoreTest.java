@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -111,6 +112,33 @@ class S3BlobStoreTest {
     server.deniesVersionDeletion = true;
     store.deleteAll(List.of("s3://bucket/ab"));
     assertThat(server.oldVersions).containsExactlyInAnyOrder("ab data", "ab marker");
+  }
+
+  @Test
+  void reportsTheRetainedVersionsAndDeletesThemOnceTheBucketPermits() throws IOException {
+    server.oldVersions = ConcurrentHashMap.newKeySet();
+    server.oldVersions.add("d/overwritten data");
+    store.writeAll("s3://bucket/d/overwritten", new byte[1]);
+    List<String> retained = new CopyOnWriteArrayList<>();
+    store.setRetentionListener((location, _) -> retained.add(location));
+    List<String> locations = List.of("s3://bucket/d/a", "s3://bucket/d/b", "s3://bucket/e");
+
+    server.deniesVersionDeletion = true;
+    store.deleteAll(locations);
+    assertThat(retained).isEqualTo(locations);
+    for (String location : List.of("s3://bucket/d/", "s3://bucket/e")) {
+      assertThatThrownBy(() -> store.deleteRetainedVersions(location))
+          .hasMessageContaining("bucket bucket refuses");
+    }
+    assertThatThrownBy(() -> store.deletePermanently("s3://bucket/e"))
+        .hasMessageContaining("bucket bucket refuses");
+
+    server.deniesVersionDeletion = false;
+    store.deleteRetainedVersions("s3://bucket/d/");
+    assertThat(server.oldVersions)
+        .containsExactlyInAnyOrder("d/overwritten data", "e data", "e marker");
+    store.deleteRetainedVersions("s3://bucket/e");
+    assertThat(server.oldVersions).containsExactly("d/overwritten data");
   }
 
   @Test

@@ -91,7 +91,11 @@ final class Procedures {
               ? Instant.MAX
               : Instant.EPOCH.plus(
                   parseLong(DataType.TIMESTAMPTZ, arguments.get(1), scope), ChronoUnit.MICROS);
-      expireSnapshots(SqlParser.parseName(arguments.get(0)), cutoff, scope, transaction);
+      QualifiedName tableName = SqlParser.parseName(arguments.get(0));
+      expireSnapshots(tableName, cutoff, scope, transaction);
+      if (cutoff.equals(Instant.MAX)) {
+        ErasureNotices.addNotices(tableName, scope);
+      }
     } else {
       throw createUndefinedError(call);
     }

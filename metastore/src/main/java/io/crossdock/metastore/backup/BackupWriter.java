@@ -73,6 +73,7 @@ public final class BackupWriter {
           "pack_groups",
           "reader_leases",
           "restore",
+          "retained_versions",
           "stream_pack_prefixes",
           "takeover_intents");
 

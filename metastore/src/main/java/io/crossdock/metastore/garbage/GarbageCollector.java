@@ -70,7 +70,8 @@ public final class GarbageCollector implements AutoCloseable {
     FILES,
     DIRECTORIES,
     STORED,
-    PACKS
+    PACKS,
+    VERSIONS
   }
 
   /** Rises whenever deleted garbage leaves the log. See {@link DeletionListener#onProgress}. */
@@ -96,6 +97,7 @@ public final class GarbageCollector implements AutoCloseable {
   private final Function<String, PinnedFiles> pinsByMaster;
   private final PinnedVersions pinnedVersions;
   private final PackExpiry packs;
+  private final RetainedVersions retainedVersions;
   private final PeriodicTask task = new PeriodicTask();
   private final Map<Kind, ExecutorService> executors;
   private final Map<String, Deletion> deletions = new HashMap<>();
@@ -116,11 +118,13 @@ public final class GarbageCollector implements AutoCloseable {
   public GarbageCollector(
       MetadataLog log,
       BlobStore blobStore,
+      String warehouseLocation,
       TableStore tableStore,
       Function<String, PinnedFiles> pinsByMaster) {
     this(
         log,
         blobStore,
+        warehouseLocation,
         tableStore,
         pinsByMaster,
         () ->
@@ -131,6 +135,7 @@ public final class GarbageCollector implements AutoCloseable {
   GarbageCollector(
       MetadataLog log,
       BlobStore blobStore,
+      String warehouseLocation,
       TableStore tableStore,
       Function<String, PinnedFiles> pinsByMaster,
       Supplier<ExecutorService> executorFactory) {
@@ -140,6 +145,9 @@ public final class GarbageCollector implements AutoCloseable {
     pinnedVersions = new PinnedVersions(tableStore);
     executors = Maps.toMap(EnumSet.allOf(Kind.class), _ -> executorFactory.get());
     packs = new PackExpiry(log, blobStore, requireNonNull(executors.get(Kind.PACKS)));
+    retainedVersions =
+        new RetainedVersions(
+            log, blobStore, warehouseLocation, requireNonNull(executors.get(Kind.VERSIONS)));
   }
 
   public void setDeletionListener(DeletionListener listener) {
@@ -152,6 +160,7 @@ public final class GarbageCollector implements AutoCloseable {
 
   public void start(WarehouseLease lease) {
     setDeletionGuard(lease::prepareDeletion);
+    blobStore.setRetentionListener(retainedVersions::addRefusal);
     task.start(
         "garbage-collector",
         INTERVAL,
@@ -168,8 +177,13 @@ public final class GarbageCollector implements AutoCloseable {
       abortOrphanedWrites();
       log.update(TemporarySchema::dropOrphanedSchemas);
       log.update(DurablePin::removeOrphanedPins);
-      logRemainders(deleteGarbage());
+      Map<String, Optional<Garbage>> remainders = deleteGarbage();
+      retainedVersions.logRefusals();
+      logRemainders(remainders);
+      retainedVersions.retryDeletions();
       ExportUpload.abortOrphanedUploads(log, blobStore);
+    } else {
+      retainedVersions.logRefusals();
     }
   }
 

@@ -57,6 +57,7 @@ class GarbageCollectorTest {
       new GarbageCollector(
           log,
           blobStore,
+          "/warehouse",
           tables,
           _ -> pins.getPinnedFiles(),
           MoreExecutors::newDirectExecutorService);
@@ -150,6 +151,7 @@ class GarbageCollectorTest {
         new GarbageCollector(
             log,
             fullStore,
+            "/warehouse",
             tables,
             _ -> pins.getPinnedFiles(),
             MoreExecutors::newDirectExecutorService)) {
@@ -194,6 +196,7 @@ class GarbageCollectorTest {
         new GarbageCollector(
             log,
             restrictedStore,
+            "/warehouse",
             tables,
             _ -> pins.getPinnedFiles(),
             MoreExecutors::newDirectExecutorService);
@@ -274,6 +277,7 @@ class GarbageCollectorTest {
       new GarbageCollector(
               log,
               blobStore,
+              "/warehouse",
               tables,
               name -> name.equals("paused") ? pins.getPinnedFiles() : SnapshotPins.PinnedFiles.NONE,
               MoreExecutors::newDirectExecutorService)
@@ -477,7 +481,7 @@ class GarbageCollectorTest {
                   return method.invoke(blobStore, arguments);
                 });
     try (GarbageCollector concurrent =
-        new GarbageCollector(log, slowStore, tables, _ -> pins.getPinnedFiles())) {
+        new GarbageCollector(log, slowStore, "/warehouse", tables, _ -> pins.getPinnedFiles())) {
       log.update(transaction -> Garbage.addDirectory(transaction, directory + "/dropped"));
       concurrent.runRound();
       blocked.await();
