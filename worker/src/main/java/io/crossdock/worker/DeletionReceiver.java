@@ -25,6 +25,7 @@ final class DeletionReceiver {
   private final ClusterCache diskCache;
   private final DerivedDataService derivedData;
   private final StreamWorker streams;
+  private final EvictionQueue evictions = new EvictionQueue(this::evictFiles);
 
   /** This process has applied the deletions up to this {@link DeletionProgress#index}. */
   private long appliedIndex = NO_INDEX;
@@ -41,7 +42,9 @@ final class DeletionReceiver {
   }
 
   void registerHandlers() {
-    context.transport().registerHandler(EvictFiles.class, (message, _) -> evictFiles(message));
+    context
+        .transport()
+        .registerHandler(EvictFiles.class, (message, _) -> evictions.addMessage(message));
     context
         .transport()
         .registerHandler(DeletionProgress.class, (progress, _) -> applyProgress(progress));
@@ -54,7 +57,7 @@ final class DeletionReceiver {
     } else if (appliedIndex < progress.previousIndex()) {
       LOG.warn(
           "This worker has missed deletions of files, and discards its derived data and memory caches");
-      evictFiles(new EvictFiles(List.of(), true));
+      evictions.addMessage(new EvictFiles(List.of(), true));
     }
     appliedIndex = Math.max(appliedIndex, progress.index());
   }
