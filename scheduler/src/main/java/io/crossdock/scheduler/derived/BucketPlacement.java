@@ -38,7 +38,7 @@ final class BucketPlacement {
     return parts.stream()
         .map(HeldPart::part)
         .filter(part ->
-            part.bucketCount() >= Math.max(workers.size(), bestCount / MAX_COUNT_RATIO)
+            part.bucketCount() >= bestCount / MAX_COUNT_RATIO
                 && part.bucketCount() <= MAX_COUNT_RATIO * bestCount)
         .max(Comparator.comparingLong(CopyPart::createdMillis))
         .map(CopyPart::bucketCount)

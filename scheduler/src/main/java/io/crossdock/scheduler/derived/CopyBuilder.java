@@ -255,7 +255,7 @@ final class CopyBuilder implements AutoCloseable {
                 startMillis,
                 catalog.getCacheFillBytes(),
                 workers.stream().mapToInt(LiveWorker::coreCount).sum())
-            && workers.equals(catalog.scheduler.listWorkersInService());
+            && workers.equals(catalog.scheduler.listActiveBucketHolders());
     for (Copy copy : sorted) {
       if (canBuild && copy.builds.tryStartStep() && buildNextPart(copy)) {
         cacheFills.recordBuild(startMillis, System.currentTimeMillis());

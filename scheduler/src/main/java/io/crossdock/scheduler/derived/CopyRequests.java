@@ -41,7 +41,7 @@ public final class CopyRequests implements CopyAdvisor {
     this.catalog = catalog;
     this.context = context;
     this.sizeFactor = sizeFactor;
-    workers = Suppliers.memoize(catalog.scheduler::listWorkersInService);
+    workers = Suppliers.memoize(catalog.scheduler::listActiveBucketHolders);
     parts = Suppliers.memoize(catalog.scheduler.getCopyInventory()::listParts);
   }
 

@@ -43,18 +43,18 @@ final class CopyInputs {
   /** Any worker can process a bucket that is absent. */
   private final Map<Integer, WorkerSlots> ownersByBucket = new HashMap<>();
 
-  /** The workers with rows of each bucket: the most rows first, and replicas last among equals. */
+  /**
+   * The workers with rows of each bucket: the most rows first. Among equals, avoided workers are
+   * last, and replicas follow the others.
+   */
   private final Map<Integer, List<WorkerSlots>> holdersByBucket = new HashMap<>();
 
   /** Requires an input with a {@link BucketedCopy}. */
-  CopyInputs(
-      StageRun consumer,
-      JobPlan plan,
-      List<WorkerSlots> workers,
-      JobWorkers jobWorkers,
-      CopyInventory inventory) {
+  CopyInputs(StageRun consumer, JobPlan plan, JobWorkers jobWorkers, CopyInventory inventory) {
     this.jobWorkers = jobWorkers;
     this.consumer = consumer;
+    List<WorkerSlots> workers =
+        jobWorkers.getLiveWorkers().stream().filter(WorkerSlots::isEligibleForBucketTasks).toList();
     for (StageRun input : consumer.inputs) {
       if (input.stage.copy() != null) {
         input.copyOutput = new CopyOutput(input, plan, inventory);
@@ -82,16 +82,21 @@ final class CopyInputs {
   }
 
   private void rankHolders(List<WorkerSlots> workers) {
-    record Holding(int bucket, WorkerSlots worker, boolean isReplica) {}
+    record Holding(int bucket, WorkerSlots worker, boolean isAvoided, boolean isReplica) {}
     Map<Holding, Long> rowCounts = new LinkedHashMap<>();
     for (WorkerSlots worker : workers) {
+      boolean isAvoided = !worker.isInService();
       for (CopyOutput output : outputs.values()) {
         for (CopyOutput.Part part : output.parts) {
           part.held
               .getBuckets(worker.getWorker())
               .forEach((bucket, rowCount) ->
                   rowCounts.merge(
-                      new Holding(bucket, worker, part.held.isReplica(worker.getWorker(), bucket)),
+                      new Holding(
+                          bucket,
+                          worker,
+                          isAvoided,
+                          part.held.isReplica(worker.getWorker(), bucket)),
                       rowCount,
                       Long::sum));
         }
@@ -101,6 +106,7 @@ final class CopyInputs {
         .sorted(
             Map.Entry.<Holding, Long>comparingByValue()
                 .reversed()
+                .thenComparing(entry -> entry.getKey().isAvoided())
                 .thenComparing(entry -> entry.getKey().isReplica()))
         .map(Map.Entry::getKey)
         .forEachOrdered(holding ->
@@ -114,9 +120,18 @@ final class CopyInputs {
     return owner != null && part.held.getBuckets(owner.getWorker()).containsKey(bucket);
   }
 
+  /** A second scan outputs the buckets of all uncommitted tasks, so that none causes a third. */
   private void shuffleBuckets(Function<CopyOutput.Part, Collection<Integer>> bucketSelector) {
     for (CopyOutput output : outputs.values()) {
-      output.parts.forEach(part -> output.shuffleBuckets(part, bucketSelector.apply(part)));
+      for (CopyOutput.Part part : output.parts) {
+        Set<Integer> selected = new HashSet<>(bucketSelector.apply(part));
+        if (part.needsRescan(selected)) {
+          consumer.tasks.stream()
+              .filter(task -> task.committed == null)
+              .forEach(task -> selected.addAll(listBuckets(task)));
+        }
+        output.shuffleBuckets(part, selected);
+      }
     }
   }
 
@@ -231,6 +246,23 @@ final class CopyInputs {
     return !targets.isEmpty();
   }
 
+  /** Moves each pending task of {@code owner} to a worker that has all its buckets, if any. */
+  void moveTasksToOtherHolders(WorkerSlots owner) {
+    for (Task task : consumer.tasks) {
+      if (task.committed == null
+          && task.attempts.isEmpty()
+          && owner.getWorker().name().equals(task.preferredWorker)) {
+        listOtherHolders(task)
+            .findFirst()
+            .ifPresent(holder -> {
+              consumer.getPendingTasks().removeTask(task);
+              setOwner(task, holder);
+              consumer.getPendingTasks().addTask(task);
+            });
+      }
+    }
+  }
+
   /**
    * Returns false if a speculative attempt on {@code worker} would cause a scan that another
    * avoids.
@@ -259,7 +291,7 @@ final class CopyInputs {
   }
 
   private boolean isEligible(WorkerSlots worker) {
-    return worker.isEligibleForLayout()
+    return worker.isEligibleForBucketTasks()
         && jobWorkers.findWorker(worker.getWorker().address()) == worker;
   }
 

@@ -36,6 +36,11 @@ final class CopyOutput {
     private Part(HeldPart held) {
       this.held = held;
     }
+
+    /** Returns whether the part's files are already scanned, but not for all of {@code buckets}. */
+    boolean needsRescan(Collection<Integer> buckets) {
+      return !shuffledBuckets.isEmpty() && !shuffledBuckets.containsAll(buckets);
+    }
   }
 
   final List<Part> parts;

@@ -113,6 +113,9 @@ final class Hedging {
               .mapToInt(StageRun::restartAttempts)
               .sum();
     }
+    if (stage.copyInputs != null) {
+      stage.copyInputs.moveTasksToOtherHolders(worker);
+    }
     stage.getPendingTasks().expireQueue(worker.getWorker().name());
     return taskCount;
   }

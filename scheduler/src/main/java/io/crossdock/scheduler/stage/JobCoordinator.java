@@ -512,8 +512,7 @@ final class JobCoordinator {
         && stage.copyOutput == null
         && (spec.durability() == null || spec.durability().savedLayouts().isEmpty())) {
       StageRun consumer = requireNonNull(Iterables.getOnlyElement(stage.consumers));
-      consumer.copyInputs =
-          new CopyInputs(consumer, spec.plan(), available, workers, copyInventory);
+      consumer.copyInputs = new CopyInputs(consumer, spec.plan(), workers, copyInventory);
     }
     StageLayout layout =
         isOutputEmpty

@@ -158,12 +158,12 @@ public final class QueryScheduler implements Membership.Listener {
     return copyInventory;
   }
 
-  /** Returns the workers that get tasks, now or after an exclusion, in name order. */
-  public List<LiveWorker> listWorkersInService() {
-    return listWorkers(WorkerSlots::isInService);
+  /** Like {@link #listBucketHolders}, without those that are warming up. */
+  public List<LiveWorker> listActiveBucketHolders() {
+    return listWorkers(worker -> worker.isActive() && worker.canHoldBuckets());
   }
 
-  /** Like {@link #listWorkersInService}, with those that are warming up. */
+  /** Returns the workers on which bucketed copies are placed, in name order. */
   public List<LiveWorker> listBucketHolders() {
     return listWorkers(WorkerSlots::canHoldBuckets);
   }

@@ -135,10 +135,14 @@ final class TaskDispatcher {
 
   /** With {@code preferredOnly}, it leaves the tasks that do not prefer {@code worker}. */
   private boolean tryStartTask(List<StageRun> runnable, WorkerSlots worker, boolean preferredOnly) {
-    if (!worker.isAvailable()) {
-      return false;
-    }
     for (StageRun stage : runnable) {
+      boolean isAvailable =
+          (preferredOnly && stage.copyInputs != null)
+              ? worker.isAvailableForBucketTasks()
+              : worker.isAvailable();
+      if (!isAvailable) {
+        continue;
+      }
       boolean hasCandidate =
           preferredOnly
               ? stage.getPendingTasks().countPreferred(worker.getWorker().name()) > 0

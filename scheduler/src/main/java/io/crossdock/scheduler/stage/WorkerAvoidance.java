@@ -22,10 +22,13 @@ final class WorkerAvoidance {
   static boolean updateAvoidance(Collection<WorkerSlots> workers, boolean isStarved) {
     List<WorkerSlots> active = workers.stream().filter(WorkerSlots::isActive).toList();
     List<WorkerSlots> avoided = active.stream().filter(worker -> !worker.isAvailable()).toList();
+    List<WorkerSlots> avoidedHolders =
+        avoided.stream().filter(worker -> !worker.isAvailableForBucketTasks()).toList();
     reserveStreamWorkers(active);
     avoidSlowWorkers(active);
     suspectSilentWorkers(workers, isStarved);
-    return avoided.stream().anyMatch(WorkerSlots::isAvailable);
+    return avoided.stream().anyMatch(WorkerSlots::isAvailable)
+        || avoidedHolders.stream().anyMatch(WorkerSlots::isAvailableForBucketTasks);
   }
 
   /**

@@ -96,9 +96,22 @@ final class WorkerSlots {
     return isActive() && !isReservedForStreams && !cpuSlowdown.isAvoided();
   }
 
-  /** Returns whether the worker is in service, or will be after its warm-up. */
+  /** A slow worker keeps its buckets: each master avoids other workers, and only for a period. */
   boolean canHoldBuckets() {
-    return isInService() || (isWarmingUp && !isDraining);
+    return !isDraining && (isWarmingUp || !isReservedForStreams);
+  }
+
+  /**
+   * Includes slow and reserved workers, because a task without a holder of its buckets makes all
+   * workers scan the table. See journal/wide-run.md.
+   */
+  boolean isEligibleForBucketTasks() {
+    return isActive() && remainingExclusionHeartbeats.get() == 0;
+  }
+
+  /** Returns whether the worker gets the new tasks whose buckets it owns. */
+  boolean isAvailableForBucketTasks() {
+    return isEligibleForBucketTasks() && !suspicion.isSuspected();
   }
 
   /** Ignores a suspicion, which usually ends sooner than a stage. */

@@ -156,6 +156,13 @@ final class CopyPolicyTest {
         .hasSize(1);
   }
 
+  @Test
+  void theCopyStaysWhenWorkersOutnumberItsBuckets() {
+    copyTable(419, 1);
+    addWorkers(1, 1);
+    assertThat(runBuilds()).isEmpty();
+  }
+
   private List<BucketedCopy.Build> copyTable(int workerCount, int coreCount) {
     addWorkers(workerCount, coreCount);
     recordScan(1, 0, snapshot.rowCountsByFile.size(), 2);

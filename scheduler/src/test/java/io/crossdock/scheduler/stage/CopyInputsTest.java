@@ -181,16 +181,68 @@ final class CopyInputsTest {
     submitJob(BASE_FILE);
     assertThat(takeTasks(1)).hasSize(5);
     for (int tick = 0; tick < 100; tick++) {
-      workers.forEach(worker ->
-          scheduler.handleReport(
-              worker.identity,
-              new Heartbeat(0, 0, 0, 0, ClassUsage.NONE, 0, false, List.of(), List.of(), 0)));
+      workers.forEach(worker -> sendHeartbeat(worker, ClassUsage.NONE));
       scheduler.handleTick();
     }
     assertThat(workers.get(1).inbox).noneMatch(StartTasks.class::isInstance);
     scheduler.onWorkerDraining(workers.get(0).identity);
     scheduler.handleTick();
     assertThat(takeOnlyTask(0).listShuffledBuckets()).containsOnly(Set.of(5));
+  }
+
+  @Test
+  void aSlowWorkerKeepsItsBucketsAndRunsOnlyThoseWithoutAnotherHolder() {
+    addWorker();
+    reportBuckets(workers.get(3), Set.of(5), 5);
+    slowDownFirstWorker();
+    submitJob(BASE_FILE);
+    assertThat(takeTasks(1))
+        .hasSize(PARTITION_COUNT)
+        .filteredOn(task -> task.worker() == workers.getFirst())
+        .extracting(task -> task.assignment().firstPartition())
+        .containsExactly(4);
+    assertThat(scheduler.listBucketHolders()).contains(workers.getFirst().identity);
+  }
+
+  @Test
+  void aSlowHolderGetsItsTasksWhenItsSuspicionEnds() {
+    addWorker();
+    slowDownFirstWorker();
+    suspectFirstWorker();
+    submitJob(BASE_FILE);
+    assertThat(takeTasks(1)).hasSize(4);
+    sendHeartbeat(workers.getFirst(), ClassUsage.NONE);
+    scheduler.handleTick();
+    assertThat(takeTasks(1)).hasSize(2).allMatch(task -> task.worker() == workers.getFirst());
+  }
+
+  @Test
+  void thePendingTasksOfASuspectWaitForTheirBusyReplica() {
+    addWorker();
+    reportBuckets(workers.get(2), Set.of(4, 5), 1, 2, 4, 5);
+    suspectFirstWorker();
+    submitJob(BASE_FILE);
+    List<StartedTask> readers = takeTasks(1);
+    runTicksWithoutFirstWorker(2);
+    readers.forEach(this::finishTask);
+    assertThat(takeTasks(1)).hasSize(2).allMatch(task -> task.worker() == workers.get(2));
+  }
+
+  @Test
+  void aScanRestartsOnlyOnceForConsecutiveLosses() {
+    reportPartitions(workers.get(0), 4);
+    reportPartitions(workers.get(1), 0);
+    addWorker(3);
+    addWorker(5);
+    submitJob(BASE_FILE);
+    finishTask(takeTasks(1).getFirst());
+    scheduler.onWorkerLost(workers.get(4).identity);
+    assertThat(takeOnlyTask(0).listShuffledBuckets()).containsOnly(Set.of(5));
+    scheduler.onWorkerLost(workers.get(3).identity);
+    finishTask(takeOnlyTask(0), null);
+    takeTasks(1).forEach(this::finishTask);
+    scheduler.onWorkerLost(workers.get(1).identity);
+    assertThat(takeOnlyTask(1).listShuffledBuckets()).containsOnly(Set.of(0, 1, 2, 3, 5));
   }
 
   @Test
@@ -228,6 +280,44 @@ final class CopyInputsTest {
                 .map(StartStage.class::cast))
         .anyMatch(start -> start.stage().id() == 0)
         .allMatch(start -> start.copyExchanges().isEmpty());
+  }
+
+  private void sendHeartbeat(SimulatedWorker worker, ClassUsage usage) {
+    scheduler.handleReport(
+        worker.identity, new Heartbeat(0, 0, 0, 0, usage, 0, false, List.of(), List.of(), 0));
+  }
+
+  /** Requires four workers. */
+  private void slowDownFirstWorker() {
+    long elapsedNanos = 10_000_000_000L;
+    for (SimulatedWorker worker : workers) {
+      long cpuNanos = worker == workers.getFirst() ? elapsedNanos / 5 : elapsedNanos;
+      sendHeartbeat(
+          worker,
+          new ClassUsage(
+              Map.of(WorkloadClass.BATCH, cpuNanos),
+              elapsedNanos,
+              Map.of(),
+              Map.of(),
+              Map.of(),
+              Map.of()));
+    }
+    scheduler.handleTick();
+  }
+
+  /** Only a running query probes workers. */
+  private void suspectFirstWorker() {
+    RunningJob job = submitJob(BASE_FILE);
+    runTicksWithoutFirstWorker(4);
+    job.release();
+    workers.forEach(worker -> worker.inbox.clear());
+  }
+
+  private void runTicksWithoutFirstWorker(int tickCount) {
+    for (int tick = 0; tick < tickCount; tick++) {
+      workers.stream().skip(1).forEach(worker -> sendHeartbeat(worker, ClassUsage.NONE));
+      scheduler.handleTick();
+    }
   }
 
   private static Split createSplit(String path) {
