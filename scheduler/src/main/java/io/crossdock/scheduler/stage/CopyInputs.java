@@ -170,8 +170,13 @@ final class CopyInputs {
   /** An attempt of {@code task} on {@code sender} lacks a bucket of {@code partId}. */
   void handleMiss(Task task, String partId, WorkerSlots sender) {
     List<Integer> taskBuckets = listBuckets(task);
-    if (sender != ownersByBucket.get(taskBuckets.getFirst())
-        || task.lostInputCount > MAX_MISSED_PART_COUNT) {
+    WorkerSlots owner = findOwner(task);
+    if (owner != null && sender != owner) {
+      // The owner's other tasks usually leave it too, and would each need a scan.
+      Set<Integer> movedBuckets = new HashSet<>(listUnreplicatedBuckets(owner));
+      movedBuckets.addAll(taskBuckets);
+      shuffleBuckets(_ -> movedBuckets);
+    } else if (owner == null || task.lostInputCount > MAX_MISSED_PART_COUNT) {
       shuffleBuckets(_ -> taskBuckets);
     } else {
       // A part that one owner has evicted or replaced is usually missing on the others too.
@@ -246,12 +251,15 @@ final class CopyInputs {
     return !targets.isEmpty();
   }
 
-  /** Moves each pending task of {@code owner} to a worker that has all its buckets, if any. */
-  void moveTasksToOtherHolders(WorkerSlots owner) {
-    for (Task task : consumer.tasks) {
-      if (task.committed == null
-          && task.attempts.isEmpty()
-          && owner.getWorker().name().equals(task.preferredWorker)) {
+  /**
+   * Lets other workers run the tasks of a suspected {@code owner}: a pending one moves to a worker
+   * that has all its buckets, and those that no other has are shuffled.
+   *
+   * @return the number of scan tasks that this adds
+   */
+  int replaceOwner(WorkerSlots owner) {
+    for (Task task : listUncommittedTasks(owner)) {
+      if (task.attempts.isEmpty()) {
         listOtherHolders(task)
             .findFirst()
             .ifPresent(holder -> {
@@ -261,14 +269,47 @@ final class CopyInputs {
             });
       }
     }
+    if (!consumer.isNeeded || !consumer.hasCompleteInputs()) {
+      return 0;
+    }
+    List<Integer> unreplicated = listUnreplicatedBuckets(owner);
+    shuffleBuckets(_ -> unreplicated);
+    return outputs.keySet().stream()
+        .mapToInt(input -> input.tasks.size() - input.getCommittedCount())
+        .sum();
+  }
+
+  private List<Task> listUncommittedTasks(WorkerSlots owner) {
+    return consumer.tasks.stream()
+        .filter(task -> task.committed == null && findOwner(task) == owner)
+        .toList();
+  }
+
+  /** Returns the buckets of the uncommitted tasks of {@code owner} that have no other holder. */
+  private List<Integer> listUnreplicatedBuckets(WorkerSlots owner) {
+    return listUncommittedTasks(owner).stream()
+        .filter(task -> listOtherHolders(task).findAny().isEmpty())
+        .flatMap(task -> listBuckets(task).stream())
+        .toList();
+  }
+
+  private @Nullable WorkerSlots findOwner(Task task) {
+    return ownersByBucket.get(task.input.startPartition() / partitionsPerBucket);
   }
 
   /**
-   * Returns false if a speculative attempt on {@code worker} would cause a scan that another
-   * avoids.
+   * Returns false if a speculative attempt or a retry on {@code worker} would cause a scan that
+   * another worker avoids.
    */
-  boolean allowsSpeculation(Task task, WorkerSlots worker) {
-    List<WorkerSlots> holders = listOtherHolders(task).toList();
+  boolean allowsAttempt(Task task, WorkerSlots worker) {
+    List<WorkerSlots> holders =
+        Stream.concat(Stream.ofNullable(findOwner(task)), listOtherHolders(task))
+            .filter(holder ->
+                holder.isAvailable()
+                    && isEligible(holder)
+                    && task.getPenalty(holder) == 0
+                    && task.findAttemptOn(holder) == null)
+            .toList();
     return holders.isEmpty() || holders.contains(worker);
   }
 
@@ -276,10 +317,7 @@ final class CopyInputs {
   private Stream<WorkerSlots> listOtherHolders(Task task) {
     List<Integer> taskBuckets = listBuckets(task);
     return holdersByBucket.getOrDefault(taskBuckets.getFirst(), List.of()).stream()
-        .filter(worker ->
-            worker != ownersByBucket.get(taskBuckets.getFirst())
-                && worker.isAvailable()
-                && isEligible(worker))
+        .filter(worker -> worker != findOwner(task) && worker.isAvailable() && isEligible(worker))
         .filter(worker ->
             outputs.values().stream()
                 .flatMap(output -> output.parts.stream())

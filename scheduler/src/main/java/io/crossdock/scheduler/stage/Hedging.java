@@ -114,7 +114,7 @@ final class Hedging {
               .sum();
     }
     if (stage.copyInputs != null) {
-      stage.copyInputs.moveTasksToOtherHolders(worker);
+      taskCount += stage.copyInputs.replaceOwner(worker);
     }
     stage.getPendingTasks().expireQueue(worker.getWorker().name());
     return taskCount;

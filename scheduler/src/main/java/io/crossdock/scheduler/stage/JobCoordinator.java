@@ -319,7 +319,10 @@ final class JobCoordinator {
       stage.copyInputs.handleMiss(
           task, lostName.substring(CopyExchange.MISSING_SEGMENT_PREFIX.length()), sender);
     } else if (report.kind() == FailureKind.LOST_INPUT) {
-      task.recordLostInput(sender);
+      // The first loss is seldom the reader's fault, and leaving its buckets can cause a scan.
+      if (stage.copyInputs == null || task.lostInputCount > 1) {
+        task.recordLostInput(sender);
+      }
     } else {
       task.recordWorkerFault(sender);
     }

@@ -62,7 +62,10 @@ final class PendingTasks {
     return queue == null ? 0 : queue.tasks.size();
   }
 
-  /** Returns whether the tick ended the wait of a queue. */
+  /**
+   * Returns whether the tick ended the wait of a queue, or a task with penalties is pending: its
+   * eligible workers change with their health.
+   */
   boolean handleTick() {
     int previousCount = expiredQueues.size();
     byPreferredWorker.forEach((worker, queue) -> {
@@ -70,7 +73,8 @@ final class PendingTasks {
         expiredQueues.put(worker, queue);
       }
     });
-    return expiredQueues.size() > previousCount;
+    return expiredQueues.size() > previousCount
+        || withoutPreference.values().stream().anyMatch(Task::hasPenalties);
   }
 
   /** Lets any worker take the tasks that now prefer the lost worker {@code workerName}. */

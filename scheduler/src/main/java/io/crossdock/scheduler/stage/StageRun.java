@@ -209,7 +209,7 @@ final class StageRun {
         task -> task.attempts.size() != 1 || !task.attempts.getFirst().needsSpeculation());
     Task task =
         stalledTasks.stream()
-            .filter(stalled -> copyInputs == null || copyInputs.allowsSpeculation(stalled, worker))
+            .filter(stalled -> copyInputs == null || copyInputs.allowsAttempt(stalled, worker))
             .findFirst()
             .orElse(null);
     stalledTasks.remove(task);
@@ -296,13 +296,23 @@ final class StageRun {
     return copyOutput == null && outputCount == 0;
   }
 
-  /** Runs a range of tasks again with a new start message, because their output must change. */
+  /**
+   * Runs a range of tasks again with a new start message, because their output must change. The
+   * other attempts continue. Requires a stage without inputs.
+   */
   void restartTasks(int firstIndex, int endIndex) {
-    stopOnWorkers();
+    deployment.invalidateMessages();
     consumers.forEach(consumer -> consumer.deployment.invalidateMessages());
-    tasks.subList(firstIndex, endIndex).stream()
-        .filter(task -> task.committed != null)
-        .forEach(this::discardOutput);
+    for (Task task : tasks.subList(firstIndex, endIndex)) {
+      if (task.committed != null) {
+        discardOutput(task);
+        // A task that had no bucket to output was committed without an attempt.
+        task.hasDiscardedOutput = task.attemptCount > 0;
+      } else if (!task.attempts.isEmpty()) {
+        cancelAttempts(task);
+        pending.addTask(task);
+      }
+    }
   }
 
   void rebuildPendingTasks() {

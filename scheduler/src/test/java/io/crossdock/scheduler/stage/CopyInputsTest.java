@@ -161,12 +161,12 @@ final class CopyInputsTest {
     RunningJob job = submitJob(BASE_FILE, OTHER_FILE);
     List<StartedTask> readers = takeTasks(1);
     readers.subList(2, PARTITION_COUNT).forEach(this::finishTask);
-    reportMiss(readers.get(0));
+    reportMiss(readers.get(0), "base");
     StartedTask scan = takeOnlyTask(0);
     assertThat(scan.assignment().splits().get(0)).containsExactly(BASE_FILE);
     finishTask(scan);
     finishTask(takeOnlyTask(1));
-    reportMiss(readers.get(1));
+    reportMiss(readers.get(1), "base");
     StartedTask retry = takeOnlyTask(1);
     assertThat(retry.worker()).isSameAs(readers.get(1).worker());
     assertThat(retry.listShuffledBuckets().getLast()).isEmpty();
@@ -243,6 +243,75 @@ final class CopyInputsTest {
     takeTasks(1).forEach(this::finishTask);
     scheduler.onWorkerLost(workers.get(1).identity);
     assertThat(takeOnlyTask(1).listShuffledBuckets()).containsOnly(Set.of(0, 1, 2, 3, 5));
+  }
+
+  @Test
+  void theFirstScanForLostBucketsIsNoRecomputation() {
+    RunningJob job = submitJob(BASE_FILE);
+    takeTasks(1).subList(0, 4).forEach(this::finishTask);
+    scheduler.onWorkerLost(workers.get(2).identity);
+    finishTask(takeOnlyTask(0));
+    assertThat(job.getCounters().recomputedTaskCount()).isZero();
+  }
+
+  @Test
+  void aMissingPartDoesNotRestartTheScanOfAnother() {
+    submitJob(BASE_FILE, OTHER_FILE);
+    List<StartedTask> readers = takeTasks(1);
+    reportMiss(readers.get(0), "base");
+    assertThat(takeOnlyTask(0).assignment().splits().get(0)).containsExactly(BASE_FILE);
+    reportMiss(readers.get(1), "other");
+    StartedTask scan = takeOnlyTask(0);
+    assertThat(scan.assignment().splits().get(0)).containsExactly(OTHER_FILE);
+    assertThat(scan.listShuffledBuckets()).allMatch(buckets -> buckets.size() == PARTITION_COUNT);
+  }
+
+  @Test
+  void aTaskThatCannotReadAShuffleRestartsOnItsHolderOnce() {
+    submitJob(createSplit("appended"), BASE_FILE);
+    StartedTask scan = takeOnlyTask(0);
+    finishTask(scan);
+    List<StartedTask> readers = takeTasks(1);
+    readers.subList(1, PARTITION_COUNT).forEach(this::finishTask);
+    SegmentId segment = scan.assignment().attempt().getOutputSegmentId();
+
+    reportFailure(readers.getFirst(), FailureKind.LOST_INPUT, segment);
+    StartedTask retry = takeOnlyTask(1);
+    assertThat(retry.worker()).isSameAs(workers.getFirst());
+    reportFailure(retry, FailureKind.LOST_INPUT, segment);
+    assertThat(takeOnlyTask(1).worker()).isNotSameAs(workers.getFirst());
+  }
+
+  @Test
+  void aFailedTaskWaitsForItsBusyReplica() {
+    reportBuckets(workers.get(2), Set.of(4), 1, 2, 4);
+    submitJob(BASE_FILE);
+    List<StartedTask> readers = takeTasks(1);
+    readers.subList(1, 4).forEach(this::finishTask);
+    reportFailure(readers.getFirst(), FailureKind.WORKER_ERROR, null);
+    finishTask(readers.getLast());
+    assertThat(takeOnlyTask(1).worker()).isSameAs(workers.get(2));
+  }
+
+  @Test
+  void aFailedTaskLeavesAReplicaThatDrains() {
+    addWorker();
+    reportBuckets(workers.get(2), Set.of(4), 1, 2, 4);
+    submitJob(BASE_FILE);
+    reportFailure(takeTasks(1).getFirst(), FailureKind.WORKER_ERROR, null);
+    scheduler.onWorkerDraining(workers.get(2).identity);
+    assertThat(takeOnlyTask(1).worker()).isSameAs(workers.get(3));
+  }
+
+  @Test
+  void oneScanSuppliesAllBucketsOfASuspect() {
+    submitJob(BASE_FILE);
+    takeTasks(1).subList(2, PARTITION_COUNT).forEach(this::finishTask);
+    runTicksWithoutFirstWorker(5);
+    StartedTask scan = takeOnlyTask(0);
+    assertThat(scan.listShuffledBuckets()).containsOnly(Set.of(4, 5));
+    finishTask(scan);
+    assertThat(takeTasks(1)).hasSize(2).noneMatch(task -> task.worker() == workers.getFirst());
   }
 
   @Test
@@ -440,15 +509,17 @@ final class CopyInputsTest {
     return tasks.getFirst();
   }
 
-  private void reportMiss(StartedTask task) {
+  private void reportMiss(StartedTask task, String partId) {
+    reportFailure(
+        task,
+        FailureKind.LOST_INPUT,
+        new SegmentId("query", CopyExchange.MISSING_SEGMENT_PREFIX + partId));
+  }
+
+  private void reportFailure(StartedTask task, FailureKind kind, @Nullable SegmentId lostInput) {
     scheduler.handleReport(
         task.worker().identity,
         new TaskFailed(
-            task.assignment().attempt(),
-            FailureKind.LOST_INPUT,
-            SqlState.IO_ERROR,
-            "not cached",
-            new SegmentId("query", CopyExchange.MISSING_SEGMENT_PREFIX + "base"),
-            METRICS));
+            task.assignment().attempt(), kind, SqlState.IO_ERROR, "failed", lostInput, METRICS));
   }
 }
