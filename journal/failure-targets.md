@@ -22,7 +22,7 @@ One run on 20 workers with `--seed 7 --jit-rounds 0 --warmup-seconds 45 --measur
 Its time ratios are weak evidence, because the cluster was still warming up: the join took 68 and 21.5 s before the kill, and 13.7 s with it.
 
 The small run, on 6 workers of a busy machine, had 4 reruns beyond the lost outputs. The likely cause, from the code: when a bucket's only holder is lost, finished scans run again to send
-its rows. They count as reruns, but the bucket is not counted as a lost output. The counter and the check are unchanged.
+its rows. They count as reruns, but the bucket is not counted as a lost output. Those scan tasks had been skipped, and [no longer count](bugs/recovery-of-bucketed-copies-fed-itself.md). The check is unchanged.
 
 ## Stalls
 

@@ -1,12 +1,8 @@
 # Fixes that wait for a run of the whole suite
 
-A change is active only after `.ci/run` has passed with it. These are in the history, each followed by its revert. `git cherry-pick` restores one.
+A change is active only after `.ci/run` has passed with it. No fix waits at present.
 
-| Commit | Change | Tested |
-| --- | --- | --- |
-| `721142e6` | Bucketed copies on avoided and suspected workers | Not on separate machines |
-
-`5731bf0f`, `886635b2` and `c078843a` were restored after `5caccb41`. An independent test then found that the first mistook a restored Kafka for a stale leader, so `05f1283b` replaced its rule.
+`5731bf0f`, `886635b2`, `c078843a` and `721142e6` were restored after `5caccb41`. An independent test then found that the first mistook a restored Kafka for a stale leader, so `05f1283b` replaced its rule.
 `3c1c3c90` took the place of `8f49c795`, which changed stored state without a migration.
 
 ## Measurements of the active code

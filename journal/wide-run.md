@@ -112,9 +112,7 @@ Four defects each have a test in `CopyInputsTest` or `CopyPolicyTest` that faile
 The costs: a slow worker delays builds, and the queries on its buckets until those have replicas. A second scan can write most of a full shuffle.
 Shuffling every bucket at the first miss would be simpler, but would make the loss of one worker cost a shuffle between all pairs.
 
-**Commits `721142e6` and `af1705aa` have these changes and tests. The next commit reverts them, so the defects remain.** The scheduler's stage and derived-data tests, `DerivedDataTest`, `ShuffleAvoidanceResultTest`,
-`CacheRecoveryTest`, `MixedWorkloadTest` and `AddedObjectTest` passed. Error Prone then required one pair of parentheses, which was added but not compiled.
-The fault scenarios, the slow-worker scenario and a run on separate machines have not followed.
+These changes were reverted before `5caccb41`, and are active again with [five further fixes](bugs/recovery-of-bucketed-copies-fed-itself.md). No run on separate machines has followed.
 
 Four fault scenarios without worker faults logged 119 missing buckets beside 1,172 builds. Their tables change constantly, so builds probably
 replace parts that running queries have planned to read. We did not trace single parts, and the changes do not prevent such misses.
