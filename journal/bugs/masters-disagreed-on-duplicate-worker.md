@@ -13,7 +13,10 @@ crashed process would stop its replacement on a machine with an empty disk and a
 
 Refusing whichever process registers second was rejected: masters see registrations in different orders, and so disagree.
 
-**Limits.** Two processes that reach no common master both run until they do. A supervisor that restarts the displaced process makes it the
-later one, so the two alternate, each with the cause in its log.
+A supervisor's restart at first made the displaced process the later one, so the two alternated for ever, and each change lost running tasks. The displaced process now
+leaves the file `displaced` in its data directory, and its next start keeps its incarnation. It exits again while the other runs, and joins once that is gone.
+
+**Limits.** Two processes that reach no common master both run until they do. Each master then has one worker of that name, at its own address.
+A supervisor that gives each start an empty data directory still makes the two alternate.
 
 **Test.** `DuplicateWorkerTest`.

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,39 @@ class DuplicateWorkerTest {
       assertThat(cluster.getWorker("worker-1").getDisplacementFuture().join().address())
           .hasToString(laterAddress);
       assertThat(later.getDisplacementFuture()).isNotDone();
+    }
+  }
+
+  @Test
+  void displacedWorkerDoesNotDisplaceItsSuccessorAfterARestart() throws IOException {
+    List<String> masterNames = List.of("master-1");
+    Path earlierDirectory = directory.resolve("earlier");
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 0)) {
+      WorkerServer later;
+      try (WorkerServer earlier = cluster.createWorker("worker-1", masterNames, earlierDirectory)) {
+        waitUntil(() -> !listAddresses(cluster, "master-1").isEmpty());
+        later = cluster.createWorker("worker-1", masterNames, directory.resolve("later"));
+        earlier.getDisplacementFuture().join();
+      }
+      try (later) {
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+          // The command locks the directory for this before the worker does.
+          WorkerServer.reclaimDiskSpace(earlierDirectory);
+          try (WorkerServer restarted =
+              cluster.createWorker("worker-1", masterNames, earlierDirectory)) {
+            CompletableFuture.anyOf(
+                    restarted.getDisplacementFuture(), later.getDisplacementFuture())
+                .join();
+            assertThat(later.getDisplacementFuture()).isNotDone();
+          }
+        }
+      }
+      try (WorkerServer restarted =
+          cluster.createWorker("worker-1", masterNames, earlierDirectory)) {
+        List<String> expectedAddresses =
+            List.of(restarted.getContext().transport().getLocalAddress().toString());
+        waitUntil(() -> listAddresses(cluster, "master-1").equals(expectedAddresses));
+      }
     }
   }
 

@@ -6,7 +6,8 @@ import java.util.Comparator;
 /**
  * One worker process.
  *
- * @param incarnation greater than that of every earlier process with this name
+ * @param incarnation greater than that of every earlier process with this name, except that the
+ *     restart of a displaced process keeps its value
  * @param failureDomain replicas are placed on workers with a different value
  */
 public record WorkerInfo(

@@ -13,6 +13,8 @@ import java.nio.file.StandardOpenOption;
  * A worker's directory, locked so that a second process cannot delete the segments of the first.
  */
 final class DataDirectory implements AutoCloseable {
+  private static final String DISPLACEMENT_FILE_NAME = "displaced";
+
   private final Path path;
   private final FileChannel lockFile;
   private final long incarnation;
@@ -25,7 +27,8 @@ final class DataDirectory implements AutoCloseable {
 
   /**
    * Locks the directory and starts an incarnation. That is the time in milliseconds, so it also
-   * rises after the loss of the directory; the recorded one covers a clock that was set back.
+   * rises after the loss of the directory; the recorded one covers a clock that was set back. After
+   * {@link #recordDisplacement}, the recorded incarnation continues instead.
    */
   static DataDirectory lock(Path path) throws IOException {
     Files.createDirectories(path);
@@ -41,7 +44,10 @@ final class DataDirectory implements AutoCloseable {
       }
       ByteBuffer recorded = ByteBuffer.allocate(Long.BYTES);
       lockFile.read(recorded, 0);
-      long incarnation = Math.max(System.currentTimeMillis(), recorded.getLong(0) + 1);
+      long incarnation =
+          Files.exists(path.resolve(DISPLACEMENT_FILE_NAME))
+              ? recorded.getLong(0)
+              : Math.max(System.currentTimeMillis(), recorded.getLong(0) + 1);
       lockFile.write(recorded.clear().putLong(0, incarnation), 0);
       return new DataDirectory(path, lockFile, incarnation);
     } catch (IOException | OverlappingFileLockException e) {
@@ -54,6 +60,19 @@ final class DataDirectory implements AutoCloseable {
 
   long getIncarnation() {
     return incarnation;
+  }
+
+  /**
+   * Keeps the next process from displacing the successor of this one in turn, which two supervisors
+   * would repeat without end.
+   */
+  void recordDisplacement() throws IOException {
+    Files.write(path.resolve(DISPLACEMENT_FILE_NAME), new byte[0]);
+  }
+
+  /** Gives the next process a new incarnation, unless this one is displaced too. */
+  void clearDisplacement() throws IOException {
+    Files.deleteIfExists(path.resolve(DISPLACEMENT_FILE_NAME));
   }
 
   Path getWarmUpDirectory() {

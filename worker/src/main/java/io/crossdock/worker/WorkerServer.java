@@ -206,6 +206,7 @@ public final class WorkerServer implements AutoCloseable {
     NettyTransport transport = null;
     WorkerServer server;
     try {
+      dataDirectory.clearDisplacement();
       transport =
           NettyTransport.bind(
               new TransportConfig(
@@ -321,6 +322,11 @@ public final class WorkerServer implements AutoCloseable {
         successor.name(),
         successor.address());
     masterLinks.close();
+    try {
+      dataDirectory.recordDisplacement();
+    } catch (IOException failure) {
+      LOG.warn("Cannot record the displacement in the data directory", failure);
+    }
     displacement.complete(successor);
   }
 
