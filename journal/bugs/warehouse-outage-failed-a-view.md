@@ -8,6 +8,8 @@ and needed `RESUME JOB` after the warehouse had returned.
 **Cause.** The remaining worker did not find the view's state files, which counted as damage.
 
 **Fix.** A missing file counts only while the master sees `_owner/warehouse`. This also applies to joined tables.
-Workers that lack the mount while the master has it can still use up the five attempts.
 
-**Test.** `CheckpointCoordinatorTest.countsMissingFilesOnlyWhileTheWarehouseIsMounted`.
+That left workers that lack the mount while the master has it. With an empty tmpfs over the warehouse of the only worker, an aggregating and a joining view both failed.
+A worker now reports a missing file as an I/O error unless it sees that marker above the output's state directory. Both views then resumed by themselves when the mount returned.
+
+**Test.** `CheckpointCoordinatorTest.countsMissingFilesOnlyWhileTheWarehouseIsMounted` and `WarehouseMountTest`.

@@ -4,6 +4,9 @@ import java.util.stream.Stream;
 
 /** Operations on the locations of a {@link BlobStore}. */
 public final class BlobLocations {
+  /** The file, relative to a warehouse, that distinguishes it from an empty mount point. */
+  public static final String WAREHOUSE_MARKER_PATH = "_owner/warehouse";
+
   private BlobLocations() {}
 
   /** Returns {@code location}, and then each directory above it, without a trailing slash. */

@@ -19,6 +19,7 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.storage.BlobInfo;
+import io.crossdock.storage.BlobLocations;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
 import java.io.IOException;
@@ -160,7 +161,7 @@ public final class WarehouseOwnership implements AutoCloseable {
 
   /** Returns the file that distinguishes the warehouse from an empty mount point. */
   public static String getMarkerLocation(MasterConfig config) {
-    return config.resolveInWarehouse(CLAIM_DIRECTORY_NAME) + "/warehouse";
+    return config.resolveInWarehouse(BlobLocations.WAREHOUSE_MARKER_PATH);
   }
 
   public WarehouseLease getLease() {

@@ -211,6 +211,7 @@ final class DeployedJob {
       if (isStateFileMissing(failure)) {
         error = new QueryException(SqlState.UNDEFINED_FILE, error.getMessage());
       }
+      error = classifyMissingFile(error);
       LOG.warn(
           "A task of stream job {} failed: {}",
           getEpoch(),
@@ -228,6 +229,14 @@ final class DeployedJob {
                   ? channel.getReceiver()
                   : null));
     }
+  }
+
+  /** See {@link WarehouseMount#classifyError}. */
+  QueryException classifyMissingFile(QueryException error) {
+    return deploy.outputs().isEmpty()
+        ? error
+        : WarehouseMount.classifyError(
+            error, deploy.outputs().getFirst().spec().stateDirectory(), worker.blobStore());
   }
 
   private boolean isStateFileMissing(Throwable failure) {

@@ -102,7 +102,7 @@ final class MessagePublisher implements AutoCloseable {
                     SqlState.IO_ERROR,
                     "a read of committed messages took more than %d s"
                         .formatted(READ_TIMEOUT_SECONDS));
-            default -> TaskFailures.toQueryException(Failures.unwrap(e));
+            default -> job.classifyMissingFile(TaskFailures.toQueryException(Failures.unwrap(e)));
           };
       job.sendReport(
           new StreamReport.PublicationFailed(
