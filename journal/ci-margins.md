@@ -31,7 +31,7 @@ It is the self-join, after two of three workers were killed, and not during a cu
 Two self-joins started together on the remaining worker, and took 55 and 72 s, against 1.9 s on the idle cluster. The 285 other reads of that period had a median below 1 s.
 The worker [runs the job with the least CPU time first](bugs/shorter-jobs-starved-older-ones.md), and the closed-loop clients always have such a job. The oldest one gets a quarter of the queries' time.
 
-We did not raise that share, because a runaway query would take it from all short ones.
+We did not raise that share, because a runaway query would take it from all short ones. Jobs that have waited for 5 s now [get a further one](bugs/shorter-jobs-starved-older-ones.md#the-jobs-behind-the-oldest).
 
 ## Other suspected causes
 

@@ -19,7 +19,24 @@ is now per job.
 its read of the ledger has one task per write, and took 75 s for about 550 of them on two workers, beside a build. That read was not traced.
 
 **Cost.** On a worker that short queries saturate, a long query now takes a quarter of their time. The `runaway-query` benchmark
-was not repeated. A query that is neither the oldest nor among the shortest can still wait on such a worker until the older ones end.
+was not repeated.
 
 **Test.** `RunQueueTest`: `oldestJobAdvancesWhileShortJobsKeepArriving`, `oldestJobIncursNoDebtBetweenItsTasks` and
 `shortWritesAdvanceBeyondTheShareOfBatchJobs`. `saturatedClassesGetTheirMinimumShares` has the same bounds, but its batch job starts at 250 ms.
+
+## The jobs behind the oldest
+
+**Who found it.** A model-run reading of [the suite's margins](../ci-margins.md#the-slowest-query-of-worker_partitions): two self-joins on the only worker took 55 and 72 s.
+
+**Cause.** With that workload on one worker, `system.tasks` showed the self-join runnable throughout, with no spill and no wait for memory or input. All queries above the shortest
+shared one quarter of the class's time, one after another. Behind a runaway query, a second one got none.
+
+**Fix.** Each job has a deadline, 5 s ahead. It approaches while the job has a runnable task, and recedes by four times the CPU time that the job gets. The job furthest past it earns
+another 40% of the queries' time, or 25% of the batch jobs'. A larger share for the oldest was rejected, because a runaway query would take it.
+
+**Result.** `RemoteCheck` ran for 60 s on one worker, once with each version, at load averages of 174 and 220 on 32 cores. The slowest self-join took 25.0 and 20.6 s, and the
+slowest other query 19.8 and 11.3 s. The rule applies only after 5 s, so longer waits should gain more.
+
+**Cost.** None until a job has waited for 5 s. Then the shortest queries keep 35% of the class's time instead of 75%.
+
+**Test.** `RunQueueTest.jobsBehindTheOldestGetAQuarterOfACoreAfterFiveSeconds`, and the three tests after it.

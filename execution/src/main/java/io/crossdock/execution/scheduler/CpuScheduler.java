@@ -84,7 +84,7 @@ public final class CpuScheduler implements AutoCloseable {
    */
   public CpuScheduler(int threadCount, double batchShare) {
     coreCount = threadCount;
-    runQueue = new RunQueue<>(threadCount, batchShare);
+    runQueue = new RunQueue<>(threadCount, batchShare, System::nanoTime);
     quantumMonitor =
         Thread.ofPlatform().name("quantum-monitor").daemon().unstarted(this::monitorQuanta);
     startMissingThreads();

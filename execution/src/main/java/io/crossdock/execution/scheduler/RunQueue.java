@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * weight runs.
  *
  * <p>That order alone would starve a job for as long as shorter ones keep arriving. The oldest
- * runnable job of a class therefore earns credit too, at a fraction of the class's CPU time.
+ * runnable job of a class therefore earns credit too, at a fraction of the class's CPU time. So
+ * does the job that is furthest past its deadline, which each job reaches by waiting and postpones
+ * by running.
  *
  * <p>Two rules favor queries for a bounded time. They save credit while none runs, so that a query
  * need not wait for a checkpoint's burst. Batch jobs incur debt while they run alone, so that they
@@ -49,6 +52,15 @@ final class RunQueue<T> {
   /** By class. Streams need none, because they take turns. */
   private static final double[] OLDEST_JOB_SHARES = {0, 0.25, 0.5};
 
+  /** By class. With the oldest job's, they leave the shortest jobs at least a quarter. */
+  private static final double[] OVERDUE_JOB_SHARES = {0, 0.4, 0.25};
+
+  /** A job is overdue once it has waited this much longer than its CPU time justifies. */
+  private static final long MAX_SLACK_NANOS = 5_000_000_000L;
+
+  /** A job that gets a quarter of a core does not approach its deadline. */
+  private static final int SLACK_PER_CPU_NANO = 4;
+
   /** Per thread. With this debt, a job that ran alone does not delay a burst of short ones. */
   private static final long MAX_JOB_DEBT_NANOS = 25_000_000;
 
@@ -60,6 +72,8 @@ final class RunQueue<T> {
 
   private static final Comparator<Job> BY_RANK = Comparator.comparingLong(job -> job.rankNanos);
   private static final Comparator<Job> BY_AGE = Comparator.comparingLong(job -> job.sequenceNumber);
+  private static final Comparator<Job> BY_DEADLINE =
+      (first, second) -> Long.signum(first.deadlineNanos - second.deadlineNanos);
 
   /** Per thread. A group that has used less than its share may run ahead by this much CPU time. */
   private static final long MAX_GROUP_CREDIT_NANOS = 250_000_000;
@@ -77,8 +91,11 @@ final class RunQueue<T> {
     private long rankNanos;
     // The order of the jobs' first tasks, from 1.
     private long sequenceNumber;
-    // Earned as the oldest runnable job, and spent by running.
+    // Earned as the oldest or the most overdue runnable job, and spent by running.
     private long creditNanos;
+    // The deadline while the job has queued tasks, and otherwise the wait that remains until it.
+    private long deadlineNanos;
+    private long slackNanos = MAX_SLACK_NANOS;
     // The running quanta of a short batch job that count towards the share of queries.
     private int interactiveQuantumCount;
 
@@ -95,13 +112,16 @@ final class RunQueue<T> {
   private final long[] maxDebtNanos;
 
   private final int threadCount;
+  private final LongSupplier clock;
   private long jobCount;
   private final Map<String, long[]> timesByGroup = new HashMap<>();
 
   /** By class, the highest group time at which a quantum has started. */
   private final long[] classTimes = new long[CREDIT_ORDER.length];
 
-  RunQueue(int threadCount, double batchShare) {
+  /** {@code clock} returns monotonic nanoseconds. */
+  RunQueue(int threadCount, double batchShare, LongSupplier clock) {
+    this.clock = clock;
     this.threadCount = threadCount;
     minimumShares = new double[] {0.25, 0.25, batchShare};
     maxDebtNanos =
@@ -121,6 +141,7 @@ final class RunQueue<T> {
     if (tasks == null) {
       tasks = new ArrayDeque<>();
       tasksByJob.put(job, tasks);
+      job.deadlineNanos = clock.getAsLong() + job.slackNanos;
       if (job.sequenceNumber == 0) {
         job.sequenceNumber = ++jobCount;
         job.groupTimes =
@@ -140,9 +161,14 @@ final class RunQueue<T> {
     ArrayDeque<T> tasks = Objects.requireNonNull(tasksByJob.get(job));
     tasks.remove(task);
     if (tasks.isEmpty()) {
-      tasksByJob.remove(job);
+      removeJob(job);
       jobsByClass.get(job.workloadClass.ordinal()).remove(job);
     }
+  }
+
+  private void removeJob(Job job) {
+    tasksByJob.remove(job);
+    job.slackNanos = job.deadlineNanos - clock.getAsLong();
   }
 
   boolean isEmpty() {
@@ -160,22 +186,29 @@ final class RunQueue<T> {
       return null;
     }
     Job groupJob = selectGroup(selectedClass);
-    Job oldestJob = findFirstJob(selectedClass, BY_AGE, groupJob, true);
-    Job job =
-        oldestJob.creditNanos > 0
-            ? oldestJob
-            : findFirstJob(selectedClass, BY_RANK, groupJob, true);
+    Job job = selectJob(selectedClass, groupJob);
     jobsByClass.get(job.workloadClass.ordinal()).remove(job);
     job.interactiveQuantumCount += job.workloadClass.ordinal() == selectedClass ? 0 : 1;
     ArrayDeque<T> tasks = Objects.requireNonNull(tasksByJob.get(job));
     T task = tasks.remove();
     if (tasks.isEmpty()) {
-      tasksByJob.remove(job);
+      removeJob(job);
     } else {
       enqueueJob(job);
     }
 
     return task;
+  }
+
+  private Job selectJob(int classIndex, Job groupJob) {
+    Job oldestJob = findFirstJob(classIndex, BY_AGE, groupJob, true);
+    if (oldestJob.creditNanos > 0) {
+      return oldestJob;
+    }
+    Job earliestJob = findFirstJob(classIndex, BY_DEADLINE, groupJob, true);
+    return earliestJob.creditNanos > 0
+        ? earliestJob
+        : findFirstJob(classIndex, BY_RANK, groupJob, true);
   }
 
   /** Charges a finished quantum to its job and class. Call it after the task was added again. */
@@ -193,7 +226,14 @@ final class RunQueue<T> {
     job.groupTimes[chargedClass] += cpuNanos / job.share.weight();
     Job oldestJob = findFirstJob(chargedClass, BY_AGE, job, true);
     oldestJob.creditNanos += (long) (cpuNanos * OLDEST_JOB_SHARES[chargedClass]);
+    long nowNanos = clock.getAsLong();
+    postponeDeadline(job, cpuNanos, nowNanos);
+    Job earliestJob = findFirstJob(chargedClass, BY_DEADLINE, job, true);
+    if (earliestJob.deadlineNanos - nowNanos < 0) {
+      earliestJob.creditNanos += (long) (cpuNanos * OVERDUE_JOB_SHARES[chargedClass]);
+    }
     job.creditNanos = Math.max(job.creditNanos - cpuNanos, -MAX_JOB_DEBT_NANOS * threadCount);
+    earliestJob.creditNanos = Math.min(earliestJob.creditNanos, MAX_JOB_CREDIT_NANOS * threadCount);
     oldestJob.creditNanos = Math.min(oldestJob.creditNanos, MAX_JOB_CREDIT_NANOS * threadCount);
     for (int i = 0; i < creditNanos.length; i++) {
       boolean earnsCredit = i == chargedClass || i == INTERACTIVE || isWaiting(i);
@@ -206,6 +246,12 @@ final class RunQueue<T> {
               -maxDebtNanos[i] * threadCount,
               MAX_CREDIT_NANOS[i] * threadCount);
     }
+  }
+
+  private void postponeDeadline(Job job, long cpuNanos, long nowNanos) {
+    long slackNanos = tasksByJob.containsKey(job) ? job.deadlineNanos - nowNanos : job.slackNanos;
+    job.slackNanos = Math.min(MAX_SLACK_NANOS, slackNanos + SLACK_PER_CPU_NANO * cpuNanos);
+    job.deadlineNanos = nowNanos + job.slackNanos;
   }
 
   void clearBatchDebt() {

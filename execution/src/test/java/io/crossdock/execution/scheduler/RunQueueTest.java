@@ -10,11 +10,15 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RunQueueTest {
   private static final long QUANTUM_NANOS = 2_000_000;
+  private static final long SECOND_NANOS = 1_000_000_000;
 
-  private RunQueue<RunQueue.Job> queue = new RunQueue<>(4, CpuScheduler.DEFAULT_BATCH_SHARE);
+  private long nowNanos;
+  private RunQueue<RunQueue.Job> queue =
+      new RunQueue<>(4, CpuScheduler.DEFAULT_BATCH_SHARE, () -> nowNanos);
 
   @Test
   void saturatedClassesGetTheirMinimumShares() {
@@ -44,6 +48,64 @@ class RunQueueTest {
     }
     assertThat(oldJob.cpuNanos / QUANTUM_NANOS)
         .isBetween(expectedQuantumCount - 2, expectedQuantumCount + 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INTERACTIVE", "BATCH"})
+  void jobsBehindTheOldestGetAQuarterOfACoreAfterFiveSeconds(WorkloadClass workloadClass) {
+    List<RunQueue.Job> jobs = Stream.generate(() -> addJob(workloadClass)).limit(4).toList();
+    // The batch jobs have used their time as queries.
+    jobs.forEach(job -> job.cpuNanos = SECOND_NANOS);
+    runAmongShortJobs(jobs, 25, 4);
+    assertThat(jobs.subList(1, 4))
+        .allSatisfy(job -> assertThat((job.cpuNanos - SECOND_NANOS) / 1e9).isBetween(4.9, 5.1));
+  }
+
+  @Test
+  void runawayQueryKeepsOnlyTheShareOfTheOldest() {
+    RunQueue.Job job = addJob(WorkloadClass.INTERACTIVE);
+    runAmongShortJobs(List.of(job), 25, 4);
+    assertThat(job.cpuNanos / 1e9).isBetween(24.9, 25.1);
+  }
+
+  @Test
+  void overdueQueriesLeaveAThirdOfTheTimeToShortOnes() {
+    List<RunQueue.Job> jobs =
+        Stream.generate(() -> addJob(WorkloadClass.INTERACTIVE)).limit(20).toList();
+    runAmongShortJobs(jobs, 5, 1);
+    long previousNanos = jobs.stream().mapToLong(job -> job.cpuNanos).sum();
+    runAmongShortJobs(jobs, 100, 1);
+    assertThat((jobs.stream().mapToLong(job -> job.cpuNanos).sum() - previousNanos) / 1e9)
+        .isBetween(63.0, 66.0);
+  }
+
+  @Test
+  void timeWithoutARunnableTaskDoesNotMakeAJobOverdue() {
+    RunQueue.Job oldJob = addJob(WorkloadClass.INTERACTIVE);
+    RunQueue.Job job = addJob(WorkloadClass.INTERACTIVE);
+    job.cpuNanos = SECOND_NANOS;
+    queue.removeTask(job, job);
+    nowNanos += 600 * SECOND_NANOS;
+    queue.addTask(job, job, false);
+    oldJob.cpuNanos = SECOND_NANOS;
+    runAmongShortJobs(List.of(oldJob, job), 4, 4);
+    assertThat(job.cpuNanos).isLessThan(SECOND_NANOS + 2 * QUANTUM_NANOS);
+  }
+
+  /** Keeps a job of one quantum waiting, while the threads get {@code coreCount} cores. */
+  private void runAmongShortJobs(List<RunQueue.Job> longJobs, int seconds, int coreCount) {
+    WorkloadClass workloadClass = longJobs.getFirst().workloadClass;
+    addJob(workloadClass);
+    for (long endNanos = nowNanos + seconds * SECOND_NANOS; nowNanos < endNanos; ) {
+      RunQueue.Job job = queue.pollTask(false);
+      if (longJobs.contains(job)) {
+        queue.addTask(job, job, true);
+      } else {
+        addJob(workloadClass);
+      }
+      nowNanos += QUANTUM_NANOS / coreCount;
+      queue.chargeQuantum(job, QUANTUM_NANOS);
+    }
   }
 
   @Test
@@ -96,7 +158,7 @@ class RunQueueTest {
   @CsvSource({"0.2, 200", "0.6, 600"})
   void batchJobThatRanAloneClaimsItsShareOnlyFromALastingLoad(
       double batchShare, long expectedQuantumCount) {
-    queue = new RunQueue<>(4, batchShare);
+    queue = new RunQueue<>(4, batchShare, () -> nowNanos);
     RunQueue.Job batch = addJob(WorkloadClass.BATCH);
     runQuanta(100_000);
     addJob(WorkloadClass.INTERACTIVE);
@@ -159,7 +221,7 @@ class RunQueueTest {
 
   @Test
   void startedQueryTaskPrecedesQueuedOnes() {
-    RunQueue<String> tasks = new RunQueue<>(4, CpuScheduler.DEFAULT_BATCH_SHARE);
+    RunQueue<String> tasks = new RunQueue<>(4, CpuScheduler.DEFAULT_BATCH_SHARE, () -> nowNanos);
     RunQueue.Job job = new RunQueue.Job(WorkloadClass.BATCH);
     tasks.addTask(job, "queued", false);
     tasks.addTask(job, "started", true);
