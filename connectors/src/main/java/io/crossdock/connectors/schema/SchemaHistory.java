@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.ConcurrentMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What this process has seen of the schema ids of one topic. It outlives the readers, which each
@@ -21,6 +22,12 @@ record SchemaHistory(String registryUrl, String topicId) {
   private static final ConcurrentMap<Key, HashCode> SCHEMA_DIGESTS =
       CacheBuilder.newBuilder().maximumSize(MAX_ENTRY_COUNT).<Key, HashCode>build().asMap();
 
+  private static final ConcurrentMap<SchemaHistory, Integer> LATEST_IDS =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_ENTRY_COUNT)
+          .<SchemaHistory, Integer>build()
+          .asMap();
+
   private static final ConcurrentMap<Key, RecordLocation> FIRST_UNKNOWN_RECORDS =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_ENTRY_COUNT)
@@ -31,7 +38,17 @@ record SchemaHistory(String registryUrl, String topicId) {
   /** Returns false if {@code schemaId} had another text before. */
   boolean recordSchema(int schemaId, String text) {
     HashCode digest = Hashing.sha256().hashString(text, StandardCharsets.UTF_8);
+    LATEST_IDS.put(this, schemaId);
     return SCHEMA_DIGESTS.computeIfAbsent(new Key(this, schemaId), _ -> digest).equals(digest);
+  }
+
+  boolean hasSchema(int schemaId) {
+    return SCHEMA_DIGESTS.containsKey(new Key(this, schemaId));
+  }
+
+  /** Returns the id of the latest {@link #recordSchema}, if any. */
+  @Nullable Integer findLatestId() {
+    return LATEST_IDS.get(this);
   }
 
   /** Returns false if another record had the unknown {@code schemaId} before. */

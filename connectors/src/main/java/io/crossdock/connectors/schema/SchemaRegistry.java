@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -65,7 +66,6 @@ public final class SchemaRegistry {
   private final String url;
   private final SourceDefinition source;
   private final Map<Integer, MessageSchema> schemasById = new ConcurrentHashMap<>();
-  private @Nullable Response lastLoaded;
 
   /** The options of {@code source} are decrypted. */
   public SchemaRegistry(String url, SourceDefinition source) {
@@ -97,7 +97,7 @@ public final class SchemaRegistry {
       }
     }
     if (!missingIds.isEmpty()) {
-      checkIdentity(missingIds.iterator().next());
+      checkIdentity(new SchemaHistory(url, topicId), missingIds.iterator().next());
     }
     return missingIds;
   }
@@ -125,22 +125,20 @@ public final class SchemaRegistry {
    * Throws unless this is the topic's registry. One that has lost its data, or another one at the
    * same address, must not invalidate every record.
    */
-  private void checkIdentity(int missingId) throws InterruptedException {
+  private void checkIdentity(SchemaHistory history, int missingId) throws InterruptedException {
     try {
       JsonNode subjects = sendRequest("/subjects").requireBody();
       if (subjects.isEmpty()) {
         throw new IOException("the registry has no subjects");
       }
       String topic = KafkaSettings.getTopic(source);
+      Integer knownId = history.findLatestId();
       boolean isConfirmed =
-          lastLoaded == null
+          knownId == null
               ? subjects
                   .valueStream()
                   .anyMatch(subject -> subject.asString("").startsWith(topic + "-"))
-              : sendRequest(lastLoaded.path())
-                  .body()
-                  .path("schema")
-                  .equals(lastLoaded.body().path("schema"));
+              : compareSchema(history, knownId).orElse(false);
       if (!isConfirmed && !skipsUnknownSchemas()) {
         throw new IOException(
             "the registry lacks it and the other schemas of topic \"%s\". If it is the right registry, set %s = 'skip' on the source to omit the record"
@@ -149,6 +147,16 @@ public final class SchemaRegistry {
     } catch (IOException | RuntimeException e) {
       throw createLoadFailure(missingId, e);
     }
+  }
+
+  /** Returns whether a known id still has its schema, or empty if the registry lacks the id. */
+  private Optional<Boolean> compareSchema(SchemaHistory history, int knownId)
+      throws IOException, InterruptedException {
+    Response response = sendRequest("/schemas/ids/" + knownId);
+    return response.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
+        ? Optional.empty()
+        : Optional.of(
+            history.recordSchema(knownId, response.requireBody().path("schema").asString()));
   }
 
   private QueryException createLoadFailure(int schemaId, Exception cause) {
@@ -201,10 +209,13 @@ public final class SchemaRegistry {
     }
     Map<String, String> textsByName = new LinkedHashMap<>();
     collectTexts("schema " + schemaId, response.requireBody(), new HashSet<>(), textsByName);
-    if (!new SchemaHistory(url, topicId)
-        .recordSchema(schemaId, response.body().path("schema").asString())) {
+    SchemaHistory history = new SchemaHistory(url, topicId);
+    Integer knownId = history.hasSchema(schemaId) ? null : history.findLatestId();
+    // The right registry can have deleted the earlier schema.
+    if ((knownId != null && !compareSchema(history, knownId).orElse(true))
+        || !history.recordSchema(schemaId, response.body().path("schema").asString())) {
       throw new IOException(
-          "the registry returned another schema for this id before. If it is the right registry now, restart the workers");
+          "the registry returned another schema for an id of the topic before. If it is the right registry now, restart the workers");
     }
     String type =
         response.body().hasNonNull("schemaType")
@@ -219,7 +230,6 @@ public final class SchemaRegistry {
               (message, start, _) -> MessageJson.parseJson(message, start, message.length);
           default -> throw new IOException("its type %s is not supported".formatted(type));
         });
-    lastLoaded = response;
     return true;
   }
 

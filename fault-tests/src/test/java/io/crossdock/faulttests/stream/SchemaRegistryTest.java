@@ -369,6 +369,28 @@ class SchemaRegistryTest {
     source.assertRows("id", "1");
   }
 
+  /** The registry has the topic's subject, and another schema for the id that was read before. */
+  @Test
+  void newReaderComparesTheRegistryWithAnEarlierSchema() throws Exception {
+    MirroredSource source = createSource("moved", "id BIGINT", "format = 'avro'");
+    int schemaId = registry.registerSchema("moved-value", "AVRO", ID_RECORD);
+    source.sendBytes(null, encodeAvro(schemaId, ID_RECORD, "{'id': 1}"));
+    source.assertRows("id", "1");
+    int copyId = registry.registerSchema("copy-value", "AVRO", ID_RECORD);
+    int otherId =
+        registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'"));
+    registry.replaceSchema(schemaId, otherId);
+    registry.replaceSchema(888, otherId);
+    fixture.executeSql("PAUSE JOB moved_view", "RESUME JOB moved_view");
+    source.sendBytes(null, encodeAvro(888, ID_RECORD, "{'id': 2}"));
+    fixture.waitForRows(
+        "SELECT error LIKE '%cannot load schema 888%' FROM system.jobs WHERE name = 'moved_view'",
+        "t");
+    registry.replaceSchema(888, copyId);
+    registry.replaceSchema(schemaId, copyId);
+    source.assertRows("id", "1", "2");
+  }
+
   @Test
   void registryOutageStallsWithoutErrorRows() throws Exception {
     MirroredSource source = createSource("stalled", "id BIGINT", "format = 'avro'");
