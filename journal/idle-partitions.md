@@ -13,7 +13,7 @@ broker, a queued fetch and a slow source all look like that. With `allowed_laten
 Each worker reports the lowest time of all its partitions, and the highest. The coordinator logs the output's highest event time, over all sources, and sends
 it with each barrier. A partition takes such a time only if all of these hold:
 
-- The output has read up to the partition's high watermark, so an open transaction counts as unread records.
+- The output has read up to the end of the leader's log, so an open transaction and [unreplicated records](bugs/stalled-follower-made-events-late.md) count as unread.
 - That offset comes from a leader that [the replicas confirm](stall-after-broker-pause.md), in a request that started at least 10 s after the time was known.
 - In those 10 s the partition had no event, and no request failed or was slow. After an outage, producers first send what they have buffered.
 

@@ -1,5 +1,6 @@
 package io.crossdock.kafka;
 
+import org.apache.kafka.common.requests.AbstractRequest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -34,7 +35,12 @@ import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
  */
 public final class LeaderClient implements AutoCloseable {
   /** The offset that a request asks for. */
-  public record OffsetQuery(long timestampMillis, IsolationLevel isolationLevel) {
+  public record OffsetQuery(
+      long timestampMillis, IsolationLevel isolationLevel, boolean includesUnreplicatedRecords) {
+    public OffsetQuery(long timestampMillis, IsolationLevel isolationLevel) {
+      this(timestampMillis, isolationLevel, false);
+    }
+
     public static final OffsetQuery LOG_START =
         new OffsetQuery(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
 
@@ -44,6 +50,34 @@ public final class LeaderClient implements AutoCloseable {
 
     public static final OffsetQuery HIGH_WATERMARK =
         new OffsetQuery(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
+
+    /** Also follows the records that a stalled follower keeps from consumers. */
+    public static final OffsetQuery LOG_END =
+        new OffsetQuery(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED, true);
+  }
+
+  /** A broker applies the high watermark only to the requests with a consumer's replica id. */
+  private static final class RequestBuilder extends AbstractRequest.Builder<ListOffsetsRequest> {
+    private final ListOffsetsRequest.Builder consumerBuilder;
+    private final OffsetQuery query;
+
+    RequestBuilder(ListOffsetsRequest.Builder consumerBuilder, OffsetQuery query) {
+      super(
+          consumerBuilder.apiKey(),
+          consumerBuilder.oldestAllowedVersion(),
+          consumerBuilder.latestAllowedVersion());
+      this.consumerBuilder = consumerBuilder;
+      this.query = query;
+    }
+
+    @Override
+    public ListOffsetsRequest build(short version) {
+      ListOffsetsRequest request = consumerBuilder.build(version);
+      if (query.includesUnreplicatedRecords()) {
+        request.data().setReplicaId(ListOffsetsRequest.DEBUGGING_REPLICA_ID);
+      }
+      return request;
+    }
   }
 
   private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);
@@ -113,15 +147,15 @@ public final class LeaderClient implements AutoCloseable {
                   .setTimestamp(query.timestampMillis()));
     }
     int timeoutMillis = (int) Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis();
-    Map<Node, ListOffsetsRequest.Builder> requests =
+    Map<Node, RequestBuilder> requests =
         Maps.transformValues(
             partitionsByLeader,
             partitions ->
-                ListOffsetsRequest.Builder.forConsumer(true, query.isolationLevel())
+new RequestBuilder(ListOffsetsRequest.Builder.forConsumer(true, query.isolationLevel())
                     .setTimeoutMs(timeoutMillis)
                     .setTargetTimes(
                         List.of(
-                            new ListOffsetsTopic().setName(topicName).setPartitions(partitions))));
+                            new ListOffsetsTopic().setName(topicName).setPartitions(partitions))), query));
     Map<Integer, ListOffsetsResultInfo> offsets = new TreeMap<>();
     connections
         .sendRequests(Map.copyOf(requests), ListOffsetsResponse.class, _ -> false, deadlineNanos)

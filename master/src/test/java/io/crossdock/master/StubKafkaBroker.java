@@ -83,6 +83,7 @@ public final class StubKafkaBroker implements AutoCloseable {
   private volatile int epochStartOffset = Integer.MAX_VALUE;
   private volatile int maxEndOffset = Integer.MAX_VALUE;
   private final AtomicInteger unknownEpochCount = new AtomicInteger();
+  private volatile int unreplicatedRecordCount;
   private volatile boolean isSilent;
   private volatile Runnable offsetRequestAction = () -> {};
   private final AtomicInteger fetchCount = new AtomicInteger();
@@ -168,6 +169,15 @@ public final class StubKafkaBroker implements AutoCloseable {
   /** While it is silent, the broker closes each connection instead of replying. */
   public void setSilent(boolean newIsSilent) {
     isSilent = newIsSilent;
+  }
+
+  /** Makes the log end {@code count} records after the high watermark. */
+  public void setUnreplicatedRecordCount(int count) {
+    unreplicatedRecordCount = count;
+  }
+
+  public int getPort() {
+    return serverSocket.getLocalPort();
   }
 
   public void truncateLog(int endOffset) {
@@ -318,7 +328,10 @@ public final class StubKafkaBroker implements AutoCloseable {
     if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
       partition.setOffset(logStartOffset);
     } else if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
-      partition.setOffset(getEndOffset()).setLeaderEpoch(leaderEpoch);
+      boolean isOfConsumer = request.replicaId() == ListOffsetsRequest.CONSUMER_REPLICA_ID;
+      partition
+          .setOffset(getEndOffset() + (isOfConsumer ? 0 : unreplicatedRecordCount))
+          .setLeaderEpoch(leaderEpoch);
     }
     var topic = new ListOffsetsResponseData.ListOffsetsTopicResponse().setName(TOPIC);
     return new ListOffsetsResponseData()

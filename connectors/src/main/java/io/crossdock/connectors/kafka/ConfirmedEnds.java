@@ -3,8 +3,8 @@ package io.crossdock.connectors.kafka;
 import java.util.Map;
 
 /**
- * Offsets that follow every record that Kafka had acknowledged at a time, also in open
- * transactions.
+ * Offsets that follow every record that the leaders had at a time, also in open transactions or
+ * before its replication.
  *
  * @param requestNanos that time, as a value of {@link System#nanoTime}
  * @param availableSinceNanos no request has failed or been slow since this time

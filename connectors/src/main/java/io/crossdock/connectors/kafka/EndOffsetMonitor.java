@@ -95,7 +95,7 @@ public final class EndOffsetMonitor implements AutoCloseable {
           leaders.listOffsets(
               Objects.requireNonNull(description),
               selectedIds::contains,
-              LeaderClient.OffsetQuery.HIGH_WATERMARK,
+              LeaderClient.OffsetQuery.LOG_END,
               TIMEOUT);
       if (System.nanoTime() - requestNanos > MAX_HEALTHY_LATENCY.toNanos()) {
         availableSinceNanos = System.nanoTime();
