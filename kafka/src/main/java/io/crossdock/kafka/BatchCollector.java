@@ -3,6 +3,7 @@ package io.crossdock.kafka;
 import static io.crossdock.kafka.PrivateFields.readFieldPath;
 import static io.crossdock.kafka.PrivateFields.writeField;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Iterators;
 import java.lang.reflect.InvocationTargetException;
@@ -25,6 +26,7 @@ import org.apache.kafka.clients.consumer.internals.FetchMetricsManager;
 import org.apache.kafka.clients.consumer.internals.SubscriptionState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.CloseableIterator;
@@ -38,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer> {
   private final Map<TopicPartition, List<RecordBatch>> batchesByPartition = new HashMap<>();
-  private final Map<TopicPartition, List<RecordBatch>> fetchedBatchesByPartition = new HashMap<>();
+  private final Map<TopicPartition, FetchedBatches> fetchedBatchesByPartition = new HashMap<>();
   private final ConsumerMetadata metadata;
 
   @SuppressWarnings("unchecked")
@@ -84,8 +86,8 @@ public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer>
   }
 
   /** Like {@link #takeBatches}, but includes the aborted batches and the transaction markers. */
-  public List<RecordBatch> takeFetchedBatches(TopicPartition partition) {
-    return requireNonNullElse(fetchedBatchesByPartition.remove(partition), List.of());
+  public FetchedBatches takeFetchedBatches(TopicPartition partition) {
+    return requireNonNullElseGet(fetchedBatchesByPartition.remove(partition), FetchedBatches::new);
   }
 
   @Override
@@ -94,6 +96,9 @@ public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer>
     if (initialized != null) {
       TopicPartition partition = (TopicPartition) readFieldPath(fetch, "partition");
       Iterator<?> batches = (Iterator<?>) readFieldPath(fetch, "batches");
+      PartitionData reply = (PartitionData) readFieldPath(fetch, "partitionData");
+      getFetchedBatches(partition)
+          .addAbortedTransactions(requireNonNullElse(reply.abortedTransactions(), List.of()));
       writeField(
           fetch,
           "batches",
@@ -102,15 +107,20 @@ public final class BatchCollector extends FetchCollector<ByteBuffer, ByteBuffer>
     return initialized;
   }
 
+  private FetchedBatches getFetchedBatches(TopicPartition partition) {
+    return fetchedBatchesByPartition.computeIfAbsent(partition, _ -> new FetchedBatches());
+  }
+
   /** The consumer asks for the records of a batch only after it has accepted that batch. */
   private Object interceptRecords(TopicPartition partition, RecordBatch batch) {
-    fetchedBatchesByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(batch);
+    getFetchedBatches(partition).addBatch(batch);
     return Proxy.newProxyInstance(
         RecordBatch.class.getClassLoader(),
         new Class<?>[] {RecordBatch.class},
         (_, method, arguments) -> {
           if (method.getName().equals("streamingIterator")) {
             if (!batch.isControlBatch()) {
+              getFetchedBatches(partition).markCommitted(batch);
               batchesByPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(batch);
             }
             return CloseableIterator.wrap(Collections.emptyIterator());

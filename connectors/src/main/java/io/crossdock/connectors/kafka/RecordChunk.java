@@ -106,7 +106,7 @@ public final class RecordChunk {
     return stopOffset;
   }
 
-  /** Returns what compaction has removed from this chunk's fetch, if the source has a key. */
+  /** Returns what compaction has removed from this chunk's fetch. */
   public @Nullable CompactedRange getCompactedRange() {
     return compactedRange;
   }

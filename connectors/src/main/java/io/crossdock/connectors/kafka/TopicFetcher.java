@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import io.crossdock.connectors.schema.SchemaRegistry;
 import io.crossdock.kafka.BatchCollector;
+import io.crossdock.kafka.FetchedBatches;
 import io.crossdock.kafka.KafkaClients;
 import io.crossdock.kafka.RecordCursor;
 import io.crossdock.kafka.StaleLeaderException;
@@ -362,7 +363,7 @@ final class TopicFetcher implements AutoCloseable {
       position = new LogPosition(stopOffset, lastEpoch);
     }
     CompactedRange compacted = findCompactedRange(partition, previous.nextOffset(), stopOffset);
-    if (compacted != null) {
+    if (compacted != null && !source.primaryKey().isEmpty()) {
       compactedPartitions.add(partition);
     }
     long newStopOffset =
@@ -388,18 +389,20 @@ final class TopicFetcher implements AutoCloseable {
     }
   }
 
-  /** Only a source with a primary key depends on the last record of each key. */
+  /** A query without a primary key returns the records that the topic has left. */
   private @Nullable CompactedRange findCompactedRange(
       TopicPartition partition, long startOffset, long stopOffset) throws InterruptedException {
-    List<RecordBatch> batches = collector.takeFetchedBatches(partition);
+    FetchedBatches batches = collector.takeFetchedBatches(partition);
+    boolean hasKey = !source.primaryKey().isEmpty();
     long gapEndOffset =
-        source.primaryKey().isEmpty()
-            ? -1
-            : CompactedRange.findGapEnd(batches, startOffset, stopOffset);
+        hasKey || assignment.isOfStream()
+            ? batches.findGapEnd(startOffset, stopOffset, !hasKey)
+            : -1;
     return gapEndOffset < 0
         ? null
         : new CompactedRange(
-            gapEndOffset, System.currentTimeMillis() - watcher.readTombstoneRetentionMillis());
+            gapEndOffset,
+            hasKey ? System.currentTimeMillis() - watcher.readTombstoneRetentionMillis() : 0);
   }
 
   /**

@@ -28,7 +28,11 @@ public final class TopicReader implements AutoCloseable {
       IntPredicate partitionFilter,
       Map<Integer, LogPosition> startPositions,
       Map<Integer, Long> stopOffsets,
-      boolean stopsAtLogEnd) {}
+      boolean stopsAtLogEnd) {
+    boolean isOfStream() {
+      return stopOffsets.isEmpty();
+    }
+  }
 
   private final FetchQueue queue = new FetchQueue();
   private final SourceDefinition source;
@@ -38,6 +42,7 @@ public final class TopicReader implements AutoCloseable {
   private volatile @Nullable TopicDescription description;
   private volatile @Nullable String topicId;
   private volatile @Nullable Boolean isReachable;
+  private volatile @Nullable Long tombstoneRetentionMillis;
 
   /**
    * Starts reading. A partition without a start position starts at offset 0.
@@ -109,6 +114,11 @@ public final class TopicReader implements AutoCloseable {
     return current == null ? 0 : current.partitions().size();
   }
 
+  /** Returns the topic's {@code delete.retention.ms} for a primary key, once that is known. */
+  public @Nullable Long getTombstoneRetentionMillis() {
+    return tombstoneRetentionMillis;
+  }
+
   @Nullable TopicDescription getDescription() {
     return description;
   }
@@ -139,6 +149,9 @@ public final class TopicReader implements AutoCloseable {
             new TopicFetcher(source, assignment, watcher, queue, layout.registry())) {
       while (!Thread.interrupted()) {
         int partitionCount = watcher.refreshPartitionCount();
+        if (partitionCount > 0 && assignment.isOfStream() && !source.primaryKey().isEmpty()) {
+          tombstoneRetentionMillis = watcher.refreshTombstoneRetentionMillis();
+        }
         topicId = watcher.getTopicId();
         description = watcher.getDescription();
         fetcher.fetchRecords(partitionCount);

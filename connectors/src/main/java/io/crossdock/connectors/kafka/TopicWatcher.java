@@ -1,5 +1,6 @@
 package io.crossdock.connectors.kafka;
 
+import org.apache.kafka.clients.admin.Config;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.kafka.KafkaClients;
@@ -51,6 +52,8 @@ final class TopicWatcher implements AutoCloseable {
   private @Nullable TopicDescription latestDescription;
   private @Nullable KafkaFuture<TopicDescription> request;
   private @Nullable KafkaFuture<?> leaderProbe;
+  private @Nullable KafkaFuture<Config> configRequest;
+  private boolean hasConfig;
   private boolean reachesLeaders = true;
   private long nextRequestNanos = System.nanoTime();
   private long nextConfigRequestNanos = System.nanoTime();
@@ -202,25 +205,48 @@ final class TopicWatcher implements AutoCloseable {
 
   /** Returns the topic's {@code delete.retention.ms}, or Kafka's default if it is not readable. */
   long readTombstoneRetentionMillis() throws InterruptedException {
-    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-    while (System.nanoTime() - nextConfigRequestNanos >= 0) {
-      try {
-        ConfigEntry entry =
-            requireNonNull(admin.describeConfigs(List.of(resource)).all().get().get(resource))
-                .get(TopicConfig.DELETE_RETENTION_MS_CONFIG);
-        if (entry != null && entry.value() != null) {
-          tombstoneRetentionMillis = Long.parseLong(entry.value());
-        }
-      } catch (ExecutionException e) {
-        if (e.getCause() instanceof RetriableException) {
-          verifyTopicId();
-          continue;
-        }
-        // The login lacks the permission, or the broker has no such request.
-      }
-      nextConfigRequestNanos = System.nanoTime() + REFRESH_NANOS;
+    while (System.nanoTime() - nextConfigRequestNanos >= 0 && !readConfig(describeConfig())) {
+      verifyTopicId();
     }
     return tombstoneRetentionMillis;
+  }
+
+  /** Like {@link #readTombstoneRetentionMillis}, but blocks only for the first reply. */
+  long refreshTombstoneRetentionMillis() throws InterruptedException {
+    if (!hasConfig) {
+      return readTombstoneRetentionMillis();
+    }
+    if (configRequest == null && System.nanoTime() - nextConfigRequestNanos >= 0) {
+      configRequest = describeConfig();
+    }
+    if (configRequest != null && configRequest.isDone()) {
+      readConfig(configRequest);
+    }
+    return tombstoneRetentionMillis;
+  }
+
+  private KafkaFuture<Config> describeConfig() {
+    ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    return requireNonNull(admin.describeConfigs(List.of(resource)).values().get(resource));
+  }
+
+  /** Returns false if the request failed and can be repeated. */
+  private boolean readConfig(KafkaFuture<Config> reply) throws InterruptedException {
+    configRequest = null;
+    try {
+      ConfigEntry entry = reply.get().get(TopicConfig.DELETE_RETENTION_MS_CONFIG);
+      if (entry != null && entry.value() != null) {
+        tombstoneRetentionMillis = Long.parseLong(entry.value());
+      }
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RetriableException) {
+        return false;
+      }
+      // The login lacks the permission, or the broker has no such request.
+    }
+    hasConfig = true;
+    nextConfigRequestNanos = System.nanoTime() + REFRESH_NANOS;
+    return true;
   }
 
   private Optional<ListOffsetsResultInfo> findOffset(
@@ -241,5 +267,6 @@ final class TopicWatcher implements AutoCloseable {
     admin.close(Duration.ZERO);
     admin = KafkaClients.createAdmin(properties);
     request = null;
+    configRequest = null;
   }
 }

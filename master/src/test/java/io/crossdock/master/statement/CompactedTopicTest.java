@@ -113,7 +113,6 @@ class CompactedTopicTest {
   }
 
   @Test
-  @ExpectedFailure("the errors after a missed tombstone")
   void viewFailsIfTheRetentionIsRaisedAfterTheTombstoneExpired() {
     broker.setTombstoneRetentionMillis(0);
     createPausedView();
@@ -127,20 +126,41 @@ class CompactedTopicTest {
   }
 
   @Test
-  @ExpectedFailure("the errors after a missed event")
   void viewWithoutAPrimaryKeyFailsIfAnUnreadEventIsCompacted() {
-    runSql(session, "DROP SOURCE items");
-    runSql(
-        session,
-        "CREATE SOURCE items (id int, v int) WITH (%s, checkpoint_interval = '100 milliseconds')"
-            .formatted(broker.formatSourceOptions()));
+    removePrimaryKey();
     createPausedView();
     appendRow(3, 29);
     appendRow(3, 30);
     broker.compactRecords(2);
     runSql(session, "RESUME JOB item_values");
     waitForValue("30");
-    assertThat(listErrors()).as("the errors after a missed event").isNotEmpty();
+    assertThat(listErrors()).singleElement().asString().contains("min.compaction.lag.ms");
+
+    runSql(session, "RESUME JOB item_values SKIP MISSING OFFSETS");
+    waitForValue("30");
+    assertThat(runSql(session, "TABLE item_values")).containsExactlyInAnyOrder("10", "20", "30");
+  }
+
+  @Test
+  void viewWithoutAPrimaryKeyAcceptsGapsBeforeItsCreation() {
+    removePrimaryKey();
+    appendRow(1, 11);
+    broker.compactRecords(0);
+    createPausedView();
+    appendRow(2, 21);
+    broker.compactRecords(1);
+    runSql(session, "RESUME JOB item_values");
+    waitForValue("21");
+    assertThat(runSql(session, "TABLE item_values")).containsExactlyInAnyOrder("20", "11", "21");
+    assertThat(runSql(session, "SELECT v FROM items")).containsExactlyInAnyOrder("11", "21");
+  }
+
+  private void removePrimaryKey() {
+    runSql(session, "DROP SOURCE items");
+    runSql(
+        session,
+        "CREATE SOURCE items (id int, v int) WITH (%s, checkpoint_interval = '100 milliseconds')"
+            .formatted(broker.formatSourceOptions()));
   }
 
   private void createPausedView() {

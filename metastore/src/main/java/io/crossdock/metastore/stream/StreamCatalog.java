@@ -75,8 +75,8 @@ public final class StreamCatalog {
       new Keyspace<>("stream_rewrites", UncommittedRewrite.class);
 
   /**
-   * By output id; its other times have the keys {@link #buildEventTimeKey} and {@link
-   * #buildSyncTimeKey}.
+   * By output id; its other times have the keys {@link #buildEventTimeKey}, {@link
+   * #buildSyncTimeKey} and {@link #buildTombstoneDeadlineKey}.
    */
   public static final Keyspace<Watermark> WATERMARKS =
       new Keyspace<>("stream_watermarks", Watermark.class);
@@ -97,6 +97,16 @@ public final class StreamCatalog {
 
   public static String buildSyncTimeKey(String outputId) {
     return outputId + "/sync_time";
+  }
+
+  public static String buildTombstoneDeadlineKey(String outputId) {
+    return outputId + "/tombstone_deadline";
+  }
+
+  /** Makes the output accept the tombstones that it can have missed so far. */
+  public static void removeSyncTimes(MetadataTransaction transaction, String outputId) {
+    transaction.remove(WATERMARKS, buildSyncTimeKey(outputId));
+    transaction.remove(WATERMARKS, buildTombstoneDeadlineKey(outputId));
   }
 
   public static String buildStateKey(String outputId, String name) {

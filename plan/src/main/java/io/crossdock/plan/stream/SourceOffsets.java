@@ -26,22 +26,46 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
   /** The id that a Kafka client reports for every topic of a broker without topic ids. */
   public static final String ZERO_TOPIC_ID = "AAAAAAAAAAAAAAAAAAAAAA";
 
+  private static final int BACKLOG_END_VERSION = 5;
+
   /**
    * The next record to read.
    *
    * @param leaderEpoch that of the last consumed record, or -1; detects a truncated log
    * @param timeMillis the timestamp of the last consumed record, or the last time at which the
    *     partition had no unread record
+   * @param backlogEndOffset the partition's end when the output was created or skipped its missing
+   *     offsets. Without a primary key, compaction may remove only the records before it. Null if
+   *     unknown, as before cluster version 5
    */
-  public record Position(long nextOffset, int leaderEpoch, long timeMillis) {
+  public record Position(
+      long nextOffset, int leaderEpoch, long timeMillis, @Nullable Long backlogEndOffset) {
+    public Position(long nextOffset, int leaderEpoch, long timeMillis) {
+      this(nextOffset, leaderEpoch, timeMillis, null);
+    }
+
     /** The leader epoch is unknown at any other offset. */
     public Position withNextOffset(long offset) {
-      return offset == nextOffset ? this : new Position(offset, -1, timeMillis);
+      return offset == nextOffset ? this : new Position(offset, -1, timeMillis, backlogEndOffset);
     }
 
     public Position withLeaderEpoch(int epoch) {
-      return new Position(nextOffset, epoch, timeMillis);
+      return new Position(nextOffset, epoch, timeMillis, backlogEndOffset);
     }
+
+    public Position withBacklogEndOffset(@Nullable Long offset) {
+      return new Position(nextOffset, leaderEpoch, timeMillis, offset);
+    }
+  }
+
+  /** Returns these offsets without the components that {@code clusterVersion} does not store. */
+  public SourceOffsets convertToVersion(int clusterVersion) {
+    if (clusterVersion >= BACKLOG_END_VERSION) {
+      return this;
+    }
+    Map<Integer, Position> converted = new TreeMap<>(positions);
+    converted.replaceAll((_, position) -> position.withBacklogEndOffset(null));
+    return new SourceOffsets(topicId, converted);
   }
 
   /**

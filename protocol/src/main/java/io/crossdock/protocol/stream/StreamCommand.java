@@ -58,6 +58,7 @@ public sealed interface StreamCommand {
    *     checkpoint. It takes no events in this epoch, and only the changes of views that are
    *     rewriting too, from cluster version 5 on
    * @param syncMillis the earliest {@link StreamReport.OutputProgress#syncMillis}, if there is one
+   * @param tombstoneDeadlineMillis likewise
    */
   record OutputState(
       OutputSpec spec,
@@ -66,7 +67,8 @@ public sealed interface StreamCommand {
       StoredState state,
       List<ViewScan> viewScans,
       boolean isRewriting,
-      @Nullable Long syncMillis) {}
+      @Nullable Long syncMillis,
+      @Nullable Long tombstoneDeadlineMillis) {}
 
   /**
    * Ends the current interval with a barrier. Sent only after the previous checkpoint has

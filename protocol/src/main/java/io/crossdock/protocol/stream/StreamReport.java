@@ -58,6 +58,8 @@ public sealed interface StreamReport {
    *     watermark, or the worker has an earlier release
    * @param syncMillis for a source with a primary key, the time from which Kafka must retain the
    *     tombstones of these partitions; null if the output has no rows of them
+   * @param tombstoneDeadlineMillis the time until which Kafka retains them, by the least {@code
+   *     delete.retention.ms} since {@code syncMillis}; null if that is unknown
    * @param partitionCount the partitions of the topic that the worker knows; null like {@code
    *     highestEventMicros}
    */
@@ -68,6 +70,7 @@ public sealed interface StreamReport {
       long watermarkMicros,
       @Nullable Long highestEventMicros,
       @Nullable Long syncMillis,
+      @Nullable Long tombstoneDeadlineMillis,
       @Nullable Integer partitionCount) {}
 
   /**

@@ -200,7 +200,9 @@ record Deployment(
               local,
               views.selectScans(output.getId(), i, workers.size()),
               rewrites.getOutputIds().contains(output.getId()),
-              Watermarks.findSyncMillis(snapshot, output.getId())));
+              Watermarks.findMillis(snapshot, StreamCatalog.buildSyncTimeKey(output.getId())),
+              Watermarks.findMillis(
+                  snapshot, StreamCatalog.buildTombstoneDeadlineKey(output.getId()))));
     }
     return states;
   }

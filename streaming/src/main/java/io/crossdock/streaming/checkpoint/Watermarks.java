@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
@@ -13,6 +14,7 @@ import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamStage;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.rpc.VersionRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,9 +55,8 @@ final class Watermarks {
     return clocks;
   }
 
-  /** See {@link StreamReport.OutputProgress#syncMillis}. */
-  static @Nullable Long findSyncMillis(MetadataView view, String outputId) {
-    return view.get(StreamCatalog.WATERMARKS, StreamCatalog.buildSyncTimeKey(outputId))
+  static @Nullable Long findMillis(MetadataView view, String key) {
+    return view.get(StreamCatalog.WATERMARKS, key)
         .map(time -> TimeUnit.MICROSECONDS.toMillis(time.micros()))
         .orElse(null);
   }
@@ -89,6 +90,7 @@ final class Watermarks {
       MetadataTransaction transaction, List<StreamOutput> outputs, PendingCheckpoint checkpoint) {
     Map<String, Long> watermarks = checkpoint.getWatermarks();
     Map<String, Long> timesByKey = new HashMap<>();
+    Map<String, Long> deadlinesByKey = new HashMap<>();
     for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
       for (StreamReport.OutputProgress progress : source.outputs()) {
         if (progress.highestEventMicros() != null) {
@@ -103,7 +105,18 @@ final class Watermarks {
               TimeUnit.MILLISECONDS.toMicros(progress.syncMillis()),
               Math::min);
         }
+        if (progress.tombstoneDeadlineMillis() != null) {
+          deadlinesByKey.merge(
+              StreamCatalog.buildTombstoneDeadlineKey(progress.outputId()),
+              TimeUnit.MILLISECONDS.toMicros(progress.tombstoneDeadlineMillis()),
+              Math::min);
+        }
       }
+    }
+    // A deadline decreases with the topic's retention.
+    if (ClusterVersion.getVersion(transaction.getSnapshot()) >= VersionRange.VERSION_5) {
+      deadlinesByKey.forEach(
+          (key, micros) -> transaction.put(StreamCatalog.WATERMARKS, key, new Watermark(micros)));
     }
     timesByKey.forEach(
         (key, micros) -> advanceTime(transaction, StreamCatalog.WATERMARKS, key, micros));

@@ -217,7 +217,9 @@ public final class StartupOffsets {
           position == null || range.startOffset() == 0
               ? new SourceOffsets.Position(range.startOffset(), -1, System.currentTimeMillis())
               : position.withNextOffset(range.startOffset());
-      positions.put(range.partitionId(), addLeaderEpoch(start, range));
+      positions.put(
+          range.partitionId(),
+          addLeaderEpoch(start, range).withBacklogEndOffset(range.endOffset()));
     }
     return new SourceOffsets(topic.topicId(), positions);
   }
@@ -263,7 +265,9 @@ public final class StartupOffsets {
               new SourceOffsets.Position(0, -1, System.currentTimeMillis()));
       long offset = Math.clamp(position.nextOffset(), partition.startOffset(), endOffset);
       positions.put(
-          partition.partitionId(), addLeaderEpoch(position.withNextOffset(offset), partition));
+          partition.partitionId(),
+          addLeaderEpoch(position.withNextOffset(offset), partition)
+              .withBacklogEndOffset(endOffset));
     }
     return new SourceOffsets(topic.topicId(), positions);
   }

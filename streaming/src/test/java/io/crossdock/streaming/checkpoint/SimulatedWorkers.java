@@ -174,6 +174,7 @@ final class SimulatedWorkers {
               watermarkMicros,
               null,
               null,
+              null,
               PARTITION_COUNT));
       appends.add(new StreamReport.AppendedFiles(spec.outputId(), files, List.of(), List.of()));
     }

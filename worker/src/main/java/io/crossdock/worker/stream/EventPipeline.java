@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What a source task does with the events of one source for one output. Not thread-safe. */
 final class EventPipeline implements AutoCloseable {
@@ -64,6 +65,7 @@ final class EventPipeline implements AutoCloseable {
   private final String outputId;
   private final String sourceId;
   private final SourceDefinition source;
+  private final int clusterVersion;
   private final OffsetTracker offsets;
   private final WatermarkTracker watermarks;
   private final TombstoneTracker tombstones;
@@ -77,6 +79,7 @@ final class EventPipeline implements AutoCloseable {
   EventPipeline(
       DeployedJob job, StreamTask task, StreamCommand.OutputState output, String sourceId) {
     this.sourceId = sourceId;
+    clusterVersion = job.getDeploy().clusterVersion();
     OutputSpec spec = output.spec();
     outputId = spec.outputId();
     intervalStartMicros = job.getDeploy().interval().getNowMicros(outputId);
@@ -97,6 +100,7 @@ final class EventPipeline implements AutoCloseable {
             KafkaSettings.getTopic(source),
             getOffsets().positions().keySet(),
             output.syncMillis(),
+            output.tombstoneDeadlineMillis(),
             partitionId -> offsets.getPosition(partitionId).nextOffset());
     stages = new PipelineGroup(job, task);
     for (StreamStage stage : spec.plan().listStages(StageHead.SourceEvents.class)) {
@@ -130,7 +134,7 @@ final class EventPipeline implements AutoCloseable {
   }
 
   SourceOffsets getOffsets() {
-    return offsets.getOffsets();
+    return offsets.getOffsets().convertToVersion(clusterVersion);
   }
 
   LogPosition getPosition(int partitionId) {
@@ -143,7 +147,13 @@ final class EventPipeline implements AutoCloseable {
 
   /** Returns the progress at the barrier that precedes the interval {@code next}. */
   StreamReport.OutputProgress takeProgress(
-      CheckpointInterval next, int partitionCount, ConfirmedEnds ends) {
+      CheckpointInterval next,
+      int partitionCount,
+      ConfirmedEnds ends,
+      @Nullable Long tombstoneRetentionMillis) {
+    if (tombstoneRetentionMillis != null) {
+      tombstones.advanceSyncTimes(ends, tombstoneRetentionMillis);
+    }
     if (source.eventTimeColumn() == null) {
       return new StreamReport.OutputProgress(
           outputId,
@@ -151,7 +161,8 @@ final class EventPipeline implements AutoCloseable {
           getOffsets(),
           Long.MAX_VALUE,
           null,
-          source.primaryKey().isEmpty() ? null : tombstones.advanceSyncTimes(ends),
+          source.primaryKey().isEmpty() ? null : tombstones.getSyncMillis(),
+          source.primaryKey().isEmpty() ? null : tombstones.getDeadlineMillis(),
           null);
     }
     watermarks.advanceIdlePartitions(partitionCount, next.getHighestEventMicros(outputId), ends);
@@ -163,6 +174,7 @@ final class EventPipeline implements AutoCloseable {
         getOffsets(),
         watermarks.getWatermarkMicros(intervalStartMicros),
         Math.min(intervalStartMicros, watermarks.getHighestEventMicros()),
+        null,
         null,
         partitionCount);
   }
@@ -184,7 +196,9 @@ final class EventPipeline implements AutoCloseable {
    */
   void addEvents(SharedReader.Events events, StepQueue steps) {
     ErrorAppender errors = scans.getFirst().pipeline().getErrors();
-    if (!source.primaryKey().isEmpty()) {
+    if (source.primaryKey().isEmpty()) {
+      offsets.checkCompaction(events.chunk());
+    } else {
       tombstones.checkChunk(
           events.chunk().getPartitionId(),
           events.chunk().getRecordCount() > 0,

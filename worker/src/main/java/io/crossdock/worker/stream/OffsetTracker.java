@@ -2,6 +2,7 @@ package io.crossdock.worker.stream;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.connectors.kafka.CompactedRange;
 import io.crossdock.connectors.kafka.LogPosition;
 import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.connectors.kafka.RecordChunk;
@@ -38,11 +39,16 @@ final class OffsetTracker {
   private final Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
   private final Set<Integer> exhaustedPartitions = new HashSet<>();
   private final String topic;
+
+  /** False if Kafka has confirmed no start offset, so that any partition can have a backlog. */
+  private final boolean knowsInitialPartitions;
+
   private @Nullable String topicId;
 
   OffsetTracker(String topic, SourceOffsets committed, IntPredicate isLocalPartition) {
     this.topic = topic;
     topicId = committed.topicId();
+    knowsInitialPartitions = topicId != null;
     positions.putAll(committed.positions());
     positions.keySet().removeIf(partitionId -> !isLocalPartition.test(partitionId));
   }
@@ -82,7 +88,8 @@ final class OffsetTracker {
           new SourceOffsets.Position(
               next.nextOffset(),
               next.nextOffset() == firstOffset ? previousEpoch : next.leaderEpoch(),
-              timeMillis < 0 ? System.currentTimeMillis() : timeMillis));
+              timeMillis < 0 ? System.currentTimeMillis() : timeMillis,
+              findBacklogEndOffset(chunk)));
       if (next.nextOffset() >= chunk.getEndOffset()) {
         exhaustedPartitions.add(chunk.getPartitionId());
       } else {
@@ -90,6 +97,39 @@ final class OffsetTracker {
       }
     }
     return consumedCount;
+  }
+
+  /**
+   * Throws 55000 if compaction has removed an unread event after the backlog. Must precede {@link
+   * #consumeChunk}.
+   */
+  void checkCompaction(RecordChunk chunk) {
+    CompactedRange compacted = chunk.getCompactedRange();
+    Long backlogEndOffset = compacted == null ? null : findBacklogEndOffset(chunk);
+    if (compacted != null
+        && backlogEndOffset != null
+        && compacted.endOffset()
+            > Math.max(backlogEndOffset, getPosition(chunk.getPartitionId()).nextOffset())) {
+      throw new MissingOffsetsException(
+          topic,
+          Map.of(
+              chunk.getPartitionId(),
+              "compaction has removed unread records up to offset %d, and the source has no primary key; set the topic's min.compaction.lag.ms above the longest delay of its readers"
+                  .formatted(compacted.endOffset() - 1)),
+          null);
+    }
+  }
+
+  /** An unknown backlog ends at the first known end of the partition. */
+  private @Nullable Long findBacklogEndOffset(RecordChunk chunk) {
+    SourceOffsets.Position position = positions.get(chunk.getPartitionId());
+    if (position == null && knowsInitialPartitions) {
+      return 0L;
+    }
+    if (position != null && position.backlogEndOffset() != null) {
+      return position.backlogEndOffset();
+    }
+    return chunk.getEndOffset() < 0 ? null : chunk.getEndOffset();
   }
 
   LogPosition getPosition(int partitionId) {
@@ -111,7 +151,10 @@ final class OffsetTracker {
     copy.replaceAll((partitionId, position) ->
         exhaustedPartitions.contains(partitionId)
             ? new SourceOffsets.Position(
-                position.nextOffset(), position.leaderEpoch(), System.currentTimeMillis())
+                position.nextOffset(),
+                position.leaderEpoch(),
+                System.currentTimeMillis(),
+                position.backlogEndOffset())
             : position);
     return new SourceOffsets(topicId, copy);
   }

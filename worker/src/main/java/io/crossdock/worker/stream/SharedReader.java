@@ -136,7 +136,9 @@ final class SharedReader implements AutoCloseable {
     monitor.updateLeaders(reader);
     ConfirmedEnds ends = monitor.getConfirmedEnds();
     return pipelines.stream()
-        .map(pipeline -> pipeline.takeProgress(next, reader.getPartitionCount(), ends))
+        .map(pipeline ->
+            pipeline.takeProgress(
+                next, reader.getPartitionCount(), ends, reader.getTombstoneRetentionMillis()))
         .toList();
   }
 

@@ -1,7 +1,9 @@
 package io.crossdock.worker.stream;
 
+import com.google.common.math.LongMath;
 import io.crossdock.connectors.kafka.CompactedRange;
 import io.crossdock.connectors.kafka.ConfirmedEnds;
+import io.crossdock.plan.stream.SourceOffsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -13,15 +15,18 @@ import org.jspecify.annotations.Nullable;
  * Detects that compaction can have removed a tombstone that one output of a source with a primary
  * key has not read. Kafka keeps a tombstone for {@code delete.retention.ms} after it has removed
  * the key's earlier records. The <em>sync time</em> of a partition is the time at which the output
- * began to read it, or a later one up to which it has read all records. Not thread-safe.
+ * began to read it, or a later one up to which it has read all records. Its <em>deadline</em>
+ * follows that by the least retention since then, because a longer one restores no tombstone. Not
+ * thread-safe.
  */
 final class TombstoneTracker {
   /** The partition ended at {@code offset} at the time {@code epochMillis}. */
-  private record End(long offset, long epochMillis) {}
+  private record End(long offset, long epochMillis, long retentionMillis) {}
 
   private final String topic;
   private final IntToLongFunction nextOffsets;
   private final Map<Integer, Long> syncTimes = new HashMap<>();
+  private final Map<Integer, Long> deadlines = new HashMap<>();
 
   /** The earliest confirmed end of each partition that the output has not reached. */
   private final Map<Integer, End> pendingEnds = new HashMap<>();
@@ -30,17 +35,22 @@ final class TombstoneTracker {
    * Starts at the last completed checkpoint.
    *
    * @param restoredSyncMillis null if the output is new, or has skipped its missing offsets
+   * @param restoredDeadlineMillis also null before cluster version 5
    * @param nextOffsets returns the output's position in a partition
    */
   TombstoneTracker(
       String topic,
       Set<Integer> partitionIds,
       @Nullable Long restoredSyncMillis,
+      @Nullable Long restoredDeadlineMillis,
       IntToLongFunction nextOffsets) {
     this.topic = topic;
     this.nextOffsets = nextOffsets;
     if (restoredSyncMillis != null) {
       partitionIds.forEach(partitionId -> syncTimes.put(partitionId, restoredSyncMillis));
+    }
+    if (restoredDeadlineMillis != null) {
+      partitionIds.forEach(partitionId -> deadlines.put(partitionId, restoredDeadlineMillis));
     }
   }
 
@@ -50,27 +60,41 @@ final class TombstoneTracker {
     if (syncMillis != null
         && compacted != null
         && compacted.endOffset() > nextOffsets.applyAsLong(partitionId)) {
-      compacted.checkTombstones(topic, partitionId, syncMillis);
+      boolean isExpired =
+          System.currentTimeMillis() > deadlines.getOrDefault(partitionId, Long.MAX_VALUE);
+      compacted.checkTombstones(
+          topic, partitionId, isExpired ? SourceOffsets.EXPIRED_SYNC_MILLIS : syncMillis);
     }
     if (hasRecords) {
       syncTimes.putIfAbsent(partitionId, System.currentTimeMillis());
     }
   }
 
-  /** Returns the earliest sync time after applying {@code ends}, or null if there is none. */
-  @Nullable Long advanceSyncTimes(ConfirmedEnds ends) {
+  /** {@code retentionMillis} is the topic's current {@code delete.retention.ms}. */
+  void advanceSyncTimes(ConfirmedEnds ends, long retentionMillis) {
     long requestMillis =
         System.currentTimeMillis()
             - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ends.requestNanos());
     pendingEnds.entrySet().removeIf(entry -> tryAdvance(entry.getKey(), entry.getValue()));
     ends.offsets()
         .forEach((partitionId, offset) -> {
-          End end = new End(offset, requestMillis);
+          End end = new End(offset, requestMillis, retentionMillis);
           if (!tryAdvance(partitionId, end)) {
             pendingEnds.putIfAbsent(partitionId, end);
           }
         });
+    syncTimes.forEach((partitionId, millis) ->
+        deadlines.merge(partitionId, LongMath.saturatedAdd(millis, retentionMillis), Math::min));
+  }
+
+  /** Returns the earliest sync time, or null if there is none. */
+  @Nullable Long getSyncMillis() {
     return syncTimes.values().stream().min(Long::compare).orElse(null);
+  }
+
+  /** Returns the earliest deadline, or null if there is none. */
+  @Nullable Long getDeadlineMillis() {
+    return deadlines.values().stream().min(Long::compare).orElse(null);
   }
 
   private boolean tryAdvance(int partitionId, End end) {
@@ -78,6 +102,8 @@ final class TombstoneTracker {
       return false;
     }
     syncTimes.merge(partitionId, end.epochMillis(), Math::max);
+    deadlines.merge(
+        partitionId, LongMath.saturatedAdd(end.epochMillis(), end.retentionMillis()), Math::max);
     return true;
   }
 }

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.metadata.ClusterVersion;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
@@ -80,7 +81,7 @@ final class StartOffsetValidator {
 
   /** Throws 55000 if the first output of a source would continue a consumer group after a gap. */
   private SourceOffsets readStartOffsets(SourceInput input) {
-    SourceOffsets start = staged.readStartOffsets(input.definition());
+    SourceOffsets start = staged.readStartOffsets(input.definition()).convertToVersion(ClusterVersion.getVersion(transaction));
     // A partition without a startup offset starts at its first record.
     SourceOffsets startup = StartupOptions.getOffsets(input.definition());
     if (!start.isPast(start.mergeWith(startup))) {

@@ -3,6 +3,7 @@ package io.crossdock.master.statement.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.access.AccessControl;
@@ -153,8 +154,7 @@ final class StreamStatements {
         }
         if (resume.skipsMissingOffsets()) {
           output.listInputs().forEach(this::skipMissingOffsets);
-          transaction.remove(
-              StreamCatalog.WATERMARKS, StreamCatalog.buildSyncTimeKey(output.getId()));
+          StreamCatalog.removeSyncTimes(transaction, output.getId());
           output = resetProgress(output, resume.isForced());
         }
         putOutput(output.withStatus(StreamOutput.Status.RUNNING, null));
@@ -343,7 +343,7 @@ final class StreamStatements {
     }
     transaction.remove(StreamCatalog.WATERMARKS, output.getId());
     transaction.remove(StreamCatalog.WATERMARKS, StreamCatalog.buildEventTimeKey(output.getId()));
-    transaction.remove(StreamCatalog.WATERMARKS, StreamCatalog.buildSyncTimeKey(output.getId()));
+    StreamCatalog.removeSyncTimes(transaction, output.getId());
     transaction.remove(StreamCatalog.HIGHEST_CLOCKS, output.getId());
     if (transaction.get(ErasureRequest.KEYSPACE, output.getId()).isPresent()) {
       transaction.remove(ErasureRequest.KEYSPACE, output.getId());
@@ -484,7 +484,10 @@ final class StreamStatements {
     SourceOffsets offsets = StreamCatalog.getOffsets(transaction, input);
     SourceDefinition source =
         transaction.get(StreamCatalog.SOURCES, input.sourceId()).orElseThrow();
-    SourceOffsets next = staged.skipMissingOffsets(source, offsets);
+    SourceOffsets next =
+        staged
+            .skipMissingOffsets(source, offsets)
+            .convertToVersion(ClusterVersion.getVersion(transaction));
     if (offsets.topicId() == null) {
       StreamCatalog.putStartOffsets(transaction, input, next);
       return;
