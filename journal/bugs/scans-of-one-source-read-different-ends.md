@@ -6,6 +6,8 @@
 
 **Cause.** Each scan asked Kafka for the end offsets.
 
-**Fix.** `FileListings` keeps the ranges of each source for the statement. A scan that meets a compaction gap in a source with a primary key still extends its own range.
+**Fix.** `FileListings` keeps the ranges of each source for the statement.
 
-**Test.** `StreamOffsetsTest.scansOfOneStatementReadTheSameOffsets`.
+A scan of a source with a primary key still extended its own range at a compaction gap. `KeyedScanSharing` now makes all scans of such a source reads of one stage, which costs an exchange of its changes, before any filter.
+
+**Test.** `StreamOffsetsTest.scansOfOneStatementReadTheSameOffsets` and `CompactedTopicTest.scansOfOneQueryShareTheirRecords`.

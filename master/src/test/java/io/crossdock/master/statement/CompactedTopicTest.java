@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
-import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +63,24 @@ class CompactedTopicTest {
       broker.compactRecords(1);
     });
     assertThat(runSql(session, "SELECT v FROM items")).containsExactlyInAnyOrder("10", "21");
+  }
+
+  @Test
+  void scansOfOneQueryShareTheirRecords() {
+    String query = "SELECT a.v, b.v FROM items a FULL JOIN items b USING (id)";
+    assertThat(runSql(session, "EXPLAIN " + query))
+        .filteredOn(line -> line.contains("Scan"))
+        .hasSize(1);
+    broker.runBeforeNextFetch(() -> {
+      appendRow(2, 21);
+      broker.compactRecords(1);
+    });
+    assertThat(runSql(session, query)).containsExactlyInAnyOrder("10|10", "21|21");
+    assertThat(
+            runSql(
+                session,
+                "WITH w AS (TABLE items) SELECT (SELECT sum(v) FROM w), (SELECT count(*) FROM w), (SELECT v FROM items WHERE id = 1)"))
+        .containsExactly("31|2|10");
   }
 
   /** The scheduler then discards what the consumers of a lost scan have computed. */

@@ -28,6 +28,7 @@ import io.crossdock.sql.optimizer.rule.WindowAggregationRewriter;
 import io.crossdock.sql.optimizer.settings.OptimizerSettings;
 import io.crossdock.sql.optimizer.settings.Rewrite;
 import io.crossdock.sql.optimizer.stage.CopyAdvisor;
+import io.crossdock.sql.optimizer.stage.KeyedScanSharing;
 import io.crossdock.sql.optimizer.stage.MaterializationPlanner;
 import io.crossdock.sql.optimizer.stage.StagePlanner;
 import io.crossdock.sql.optimizer.stage.SubplanSharing;
@@ -74,7 +75,8 @@ public final class Optimizer {
     PlanNode result =
         new MaterializationPlanner(
                 input -> stagePlanner.planSharedStage(rewritePlan(input, estimator, stagePlanner)))
-            .replaceReferences(new TableWriteSorter(idAllocator).sortWrite(plan));
+            .replaceReferences(
+                KeyedScanSharing.shareScans(new TableWriteSorter(idAllocator).sortWrite(plan)));
     result = rewritePlan(result, estimator, stagePlanner);
     if (settings.isEnabled(Rewrite.TOP_N_AGGREGATION)) {
       result =
