@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -104,9 +105,7 @@ public final class TopicPublisher implements AutoCloseable {
       consumer.seekToBeginning(List.of(partition));
       Map<String, Progress> progressById = new HashMap<>();
       progressById.put(target.transactionalId(), Progress.NONE);
-      target
-          .predecessors()
-          .forEach(sink -> progressById.put(sink.transactionalId(), Progress.NONE));
+      listPredecessorKeys().forEach(key -> progressById.put(key, Progress.NONE));
       long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
       while (consumer.position(partition, TIMEOUT) < endOffset) {
         for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
@@ -127,19 +126,28 @@ public final class TopicPublisher implements AutoCloseable {
       Progress progress = requireNonNull(progressById.get(target.transactionalId()));
       hasOwnProgress = !progress.equals(Progress.NONE);
       if (!hasOwnProgress) {
-        target
-            .predecessors()
-            .forEach(sink ->
-                checkPredecessor(sink, requireNonNull(progressById.get(sink.transactionalId()))));
+        target.predecessors().forEach(sink -> checkPredecessor(sink, progressById));
       }
       return progress;
     }
   }
 
+  private List<String> listPredecessorKeys() {
+    return target.predecessors().stream()
+        .flatMap(
+            sink -> Stream.concat(Stream.of(sink.transactionalId()), sink.listInputKeys().stream()))
+        .toList();
+  }
+
   /** A predecessor has no record if it had another progress topic or Kafka cluster. */
-  private void checkPredecessor(TopicTarget.Predecessor sink, Progress progress) {
+  private void checkPredecessor(TopicTarget.Predecessor sink, Map<String, Progress> progressById) {
+    Progress progress = requireNonNull(progressById.get(sink.transactionalId()));
+    boolean isContinuedForOtherInputs =
+        sink.isShared()
+            && progress.equals(Progress.CONTINUED)
+            && sink.listInputKeys().stream().map(progressById::get).allMatch(Progress.NONE::equals);
     if (!progress.equals(Progress.NONE)
-        && !(sink.isShared() && progress.equals(Progress.CONTINUED))
+        && !isContinuedForOtherInputs
         && (progress.checkpointId() != sink.publishedId()
             || progress.messageCount() != Long.MAX_VALUE)) {
       throw new QueryException(
@@ -163,9 +171,7 @@ public final class TopicPublisher implements AutoCloseable {
   public void commitMessages(Progress progress) {
     if (!hasOwnProgress) {
       // A restored copy of a predecessor must not publish this sink's events again.
-      target
-          .predecessors()
-          .forEach(sink -> sendProgress(sink.transactionalId(), Progress.CONTINUED));
+      listPredecessorKeys().forEach(key -> sendProgress(key, Progress.CONTINUED));
     }
     sendProgress(target.transactionalId(), progress);
     producer.commitTransaction();

@@ -271,6 +271,61 @@ class KafkaSinkLifecycleTest {
         .containsExactly("null {'v':1}", "null {'v':2}", "null {'v':3}");
   }
 
+  /** The test repeats the records of one successor, as the original of a restored cluster would. */
+  @Test
+  void successorOfOneSourceFailsIfAnotherClusterHasContinuedThatSource() throws Exception {
+    fixture.createSource("north", 1, "v INTEGER");
+    fixture.createSource("south", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "poles", 1);
+    fixture.executeSql(topic.formatCreateSink("SELECT v FROM north UNION ALL SELECT v FROM south"));
+    fixture.sendValues("north", 1);
+    assertThat(topic.readMessages()).hasSize(1);
+    fixture.executeSql("DROP SINK poles", topic.formatCreateSink("SELECT v FROM north", RESUME));
+    fixture.sendValues("north", 2);
+    assertThat(topic.readMessages()).hasSize(2);
+    String jobIdQuery = "SELECT job_id FROM system.jobs WHERE name = 'poles'";
+    String northId = fixture.queryRows(jobIdQuery).getFirst();
+    fixture.executeSql(
+        "ALTER SINK poles RENAME TO northern",
+        topic.formatCreateSink("SELECT v FROM south", RESUME));
+    String southId = fixture.queryRows(jobIdQuery).getFirst();
+    for (ConsumerRecord<String, String> record : topic.readProgressRecords()) {
+      if (record.key().endsWith(northId)) {
+        fixture.sendChange(
+            "crossdock-progress-poles", 0, record.key().replace(northId, southId), record.value());
+      }
+    }
+    fixture.executeSql("PAUSE JOB poles", "RESUME JOB poles");
+    fixture.sendValues("south", 3);
+    assertThat(fixture.waitForFailure("poles")).contains("another copy of the cluster");
+  }
+
+  @Test
+  void mergeOfDroppedSinksRequiresEqualOffsets() throws Exception {
+    fixture.createSource("kinds", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "merged", 1);
+    String query = "SELECT v FROM kinds";
+    fixture.executeSql(
+        topic.formatCreateSink(query + " WHERE v < 10"),
+        topic.formatCreateSink(query + " WHERE v >= 10").replace("SINK merged", "SINK large"));
+    fixture.sendValues("kinds", 1, 11);
+    fixture.waitUntilCommitted("large");
+    assertThat(topic.readMessages()).hasSize(2);
+    fixture.executeSql("DROP SINK merged");
+    fixture.sendValues("kinds", 2, 12);
+    fixture.waitUntilCommitted("large");
+    fixture.executeSql("DROP SINK large");
+    String merge = topic.formatCreateSink(query, RESUME);
+    fixture.assertRefused(merge, "55000");
+    fixture.assertRefused(merge.replace("SINK merged", "SINK large"), "55000");
+
+    fixture.executeSql(topic.formatCreateSink(query + " WHERE v < 10", RESUME));
+    assertThat(topic.readMessages()).hasSize(4);
+    fixture.executeSql("DROP SINK merged", merge);
+    fixture.sendValues("kinds", 3, 13);
+    assertThat(topic.readMessages()).hasSize(6).doesNotHaveDuplicates();
+  }
+
   private static void recreateTopic(String topic) throws Exception {
     fixture.getAdmin().deleteTopics(List.of(topic)).all().get();
     TestCluster.waitUntil(

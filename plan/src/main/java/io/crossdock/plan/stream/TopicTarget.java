@@ -35,13 +35,34 @@ public record TopicTarget(
    *
    * @param inputCount the number of inputs of the sink whose drop stored this record
    * @param isShared whether another sink of this cluster can continue some of its inputs
+   * @param sourceIds the sources that the sink with this record resumes
    */
   public record Predecessor(
-      String transactionalId, long publishedId, int inputCount, boolean isShared) {
-    /** Returns the record for a sink that resumes {@code resumedCount} of the inputs. */
-    public Predecessor resumeInputs(int resumedCount) {
+      String transactionalId,
+      long publishedId,
+      int inputCount,
+      boolean isShared,
+      List<String> sourceIds) {
+    public Predecessor {
+      // A stored record can lack this component.
+      sourceIds = requireNonNullElse(sourceIds, List.of());
+    }
+
+    /** Returns the record for a sink that resumes the inputs {@code resumedSourceIds}. */
+    public Predecessor resumeInputs(List<String> resumedSourceIds) {
       return new Predecessor(
-          transactionalId, publishedId, inputCount, isShared || resumedCount < inputCount);
+          transactionalId,
+          publishedId,
+          inputCount,
+          isShared || resumedSourceIds.size() < inputCount,
+          resumedSourceIds);
+    }
+
+    /** Returns the keys of the progress records that mark the resumed inputs as continued. */
+    public List<String> listInputKeys() {
+      return isShared || inputCount > 1
+          ? sourceIds.stream().map(sourceId -> transactionalId + "/" + sourceId).toList()
+          : List.of();
     }
   }
 
@@ -98,9 +119,10 @@ public record TopicTarget(
                             sink.transactionalId(),
                             sink.publishedId(),
                             inputCount,
-                            sink.isShared()))
+                            sink.isShared(),
+                            List.of()))
                 : Stream.empty(),
-            Stream.of(new Predecessor(transactionalId, publishedId, inputCount, false)))
+            Stream.of(new Predecessor(transactionalId, publishedId, inputCount, false, List.of())))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.stream;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -194,16 +195,19 @@ final class OutputCreator {
         startSink(outputId, name, plan, topicTarget, statement.options());
     Relation errorTable = acquireErrorTable(outputId, name, plan, topicTarget, predecessors);
     if (!StreamOptions.allowsDuplicates(statement.options())) {
-      List<TopicTarget.Predecessor> publishers =
-          predecessors.stream()
-              .distinct()
-              .flatMap(dropped -> requireNonNull(dropped.details()).publishers().stream())
-              .toList();
+      Map<TopicTarget.Predecessor, List<String>> sourceIdsByPublisher = new LinkedHashMap<>();
+      for (DroppedSink dropped : predecessors.stream().distinct().toList()) {
+        DroppedSink.Details details = requireNonNull(dropped.details());
+        for (TopicTarget.Predecessor publisher : details.publishers()) {
+          sourceIdsByPublisher
+              .computeIfAbsent(publisher, _ -> new ArrayList<>())
+              .add(details.sourceId());
+        }
+      }
       topic =
           topic.withPredecessors(
-              publishers.stream()
-                  .distinct()
-                  .map(sink -> sink.resumeInputs(Collections.frequency(publishers, sink)))
+              sourceIdsByPublisher.entrySet().stream()
+                  .map(entry -> entry.getKey().resumeInputs(entry.getValue()))
                   .toList());
     }
     StreamOutput sink =
