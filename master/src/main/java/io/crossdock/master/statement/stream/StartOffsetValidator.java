@@ -1,9 +1,9 @@
 package io.crossdock.master.statement.stream;
 
-import io.crossdock.metadata.ClusterVersion;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.query.StatementContext;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
@@ -81,7 +81,10 @@ final class StartOffsetValidator {
 
   /** Throws 55000 if the first output of a source would continue a consumer group after a gap. */
   private SourceOffsets readStartOffsets(SourceInput input) {
-    SourceOffsets start = staged.readStartOffsets(input.definition()).convertToVersion(ClusterVersion.getVersion(transaction));
+    SourceOffsets start =
+        staged
+            .readStartOffsets(input.definition())
+            .convertToVersion(ClusterVersion.getVersion(transaction));
     // A partition without a startup offset starts at its first record.
     SourceOffsets startup = StartupOptions.getOffsets(input.definition());
     if (!start.isPast(start.mergeWith(startup))) {
@@ -210,8 +213,43 @@ final class StartOffsetValidator {
       checkDroppedSinks(droppedSinks.stream().filter(writer::canOverlap), start, writer);
       checkOtherSinks(listOverlappingSinks(writer).stream(), _ -> true, input, start, target);
     }
+    if (!allowsDuplicates) {
+      checkMergedSinks(
+          (sinksOfCluster.isEmpty() ? droppedSinks : sinksOfCluster).stream(),
+          predecessor.getFilter(),
+          start,
+          writer);
+    }
     StreamCatalog.putStartOffsets(transaction, input, start);
     return predecessor;
+  }
+
+  /**
+   * Throws 55000 if the filter of {@code writer} takes over the events of a dropped sink that did
+   * not end at {@code start}.
+   */
+  private static void checkMergedSinks(
+      Stream<DroppedSink> droppedSinks,
+      SinkFilter previousFilter,
+      SourceOffsets start,
+      Writer writer) {
+    droppedSinks
+        .filter(dropped ->
+            !dropped.isReplaced()
+                && !dropped.isSuperseded()
+                && dropped.isResumable()
+                && writer.canOverlap(dropped)
+                && !previousFilter.canOverlap(dropped.getFilter())
+                && (dropped.offsets().isPast(start) || start.isPast(dropped.offsets())))
+        .forEach(dropped -> {
+          throw new QueryException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "the new filter includes events of the dropped sink \"%s\", which ended at other offsets, so %s would lack or repeat the events in between; resume each sink with its own filter, and stop both in one transaction after they have caught up. WITH (%s = true) accepts missing or repeated events"
+                  .formatted(
+                      dropped.sinkName(),
+                      writer.target().describeTarget(),
+                      StreamOptions.ALLOW_DUPLICATES));
+        });
   }
 
   private String readTopicId(SourceInput input) {
@@ -242,6 +280,9 @@ final class StartOffsetValidator {
                             && !previousFilter.canOverlap(dropped.getFilter()))),
             start,
             writer);
+        if (!isMoved) {
+          checkMergedSinks(listDroppedSinks(writer, input).stream(), previousFilter, start, writer);
+        }
         for (StreamOutput other : listOverlappingSinks(writer)) {
           if (StreamCatalog.listAllInputs(transaction, other).stream()
                   .anyMatch(otherInput -> hasSameTopic(otherInput, input, start))
