@@ -1,17 +1,18 @@
 package io.crossdock.kafka;
 
-import org.apache.kafka.common.requests.AbstractRequest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartiti
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -132,6 +134,26 @@ public final class LeaderClient implements AutoCloseable {
             .formatted(topic.name(), timeout.toMillis()));
   }
 
+  /** Returns true if most of {@code brokers} reply that they lack the topic. */
+  public boolean confirmMissingTopic(String topicName, Collection<Node> brokers, Duration timeout)
+      throws InterruptedException {
+    MetadataRequest.Builder request = new MetadataRequest.Builder(List.of(topicName), false);
+    Predicate<Map<Integer, MetadataResponse>> isConfirmed =
+        replies ->
+            2
+                    * replies.values().stream()
+                        .filter(reply ->
+                            reply.errors().get(topicName) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
+                        .count()
+                > brokers.size();
+    return isConfirmed.test(
+        connections.sendRequests(
+            Maps.toMap(brokers, _ -> request),
+            MetadataResponse.class,
+            isConfirmed,
+            System.nanoTime() + timeout.toNanos()));
+  }
+
   /** Omits the partitions whose request can be repeated. */
   private Map<Integer, ListOffsetsResultInfo> requestOffsets(
       String topicName, ReplicaViews views, OffsetQuery query, long deadlineNanos)
@@ -151,11 +173,15 @@ public final class LeaderClient implements AutoCloseable {
         Maps.transformValues(
             partitionsByLeader,
             partitions ->
-new RequestBuilder(ListOffsetsRequest.Builder.forConsumer(true, query.isolationLevel())
-                    .setTimeoutMs(timeoutMillis)
-                    .setTargetTimes(
-                        List.of(
-                            new ListOffsetsTopic().setName(topicName).setPartitions(partitions))), query));
+                new RequestBuilder(
+                    ListOffsetsRequest.Builder.forConsumer(true, query.isolationLevel())
+                        .setTimeoutMs(timeoutMillis)
+                        .setTargetTimes(
+                            List.of(
+                                new ListOffsetsTopic()
+                                    .setName(topicName)
+                                    .setPartitions(partitions))),
+                    query));
     Map<Integer, ListOffsetsResultInfo> offsets = new TreeMap<>();
     connections
         .sendRequests(Map.copyOf(requests), ListOffsetsResponse.class, _ -> false, deadlineNanos)

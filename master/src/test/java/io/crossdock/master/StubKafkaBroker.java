@@ -84,6 +84,7 @@ public final class StubKafkaBroker implements AutoCloseable {
   private volatile int maxEndOffset = Integer.MAX_VALUE;
   private final AtomicInteger unknownEpochCount = new AtomicInteger();
   private volatile int unreplicatedRecordCount;
+  private volatile boolean lacksTopic;
   private volatile boolean isSilent;
   private volatile Runnable offsetRequestAction = () -> {};
   private final AtomicInteger fetchCount = new AtomicInteger();
@@ -178,6 +179,11 @@ public final class StubKafkaBroker implements AutoCloseable {
 
   public int getPort() {
     return serverSocket.getLocalPort();
+  }
+
+  /** Makes this broker reply that the topic does not exist. */
+  public void forgetTopic() {
+    lacksTopic = true;
   }
 
   public void truncateLog(int endOffset) {
@@ -304,6 +310,9 @@ public final class StubKafkaBroker implements AutoCloseable {
                 .setLeaderEpoch(leaderEpoch)
                 .setReplicaNodes(replicaIds)
                 .setIsrNodes(replicaIds));
+    if (lacksTopic) {
+      topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code()).setPartitions(List.of());
+    }
     reply.topics().add(topic);
     return reply;
   }

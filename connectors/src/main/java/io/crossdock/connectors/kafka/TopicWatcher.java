@@ -1,6 +1,5 @@
 package io.crossdock.connectors.kafka;
 
-import org.apache.kafka.clients.admin.Config;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.kafka.KafkaClients;
@@ -22,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -174,8 +174,8 @@ final class TopicWatcher implements AutoCloseable {
       unknownTopicCount = 0;
       return true;
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof UnknownTopicOrPartitionException
-          && ++unknownTopicCount >= MAX_UNKNOWN_TOPIC_REPLIES) {
+      boolean isUnknown = e.getCause() instanceof UnknownTopicOrPartitionException;
+      if (isUnknown && ++unknownTopicCount >= MAX_UNKNOWN_TOPIC_REPLIES && confirmMissingTopic()) {
         throw new QueryException(
             SqlState.UNDEFINED_OBJECT, "topic \"%s\" does not exist".formatted(topic), e);
       }
@@ -187,9 +187,20 @@ final class TopicWatcher implements AutoCloseable {
       }
       if (e.getCause() instanceof TimeoutException) {
         replyListener.accept(false);
+      }
+      if (isUnknown || e.getCause() instanceof TimeoutException) {
         replaceAdmin();
       }
       return false;
+    }
+  }
+
+  /** A stale broker lacks the topics that were created since it lost its controller. */
+  private boolean confirmMissingTopic() throws InterruptedException {
+    try (LeaderClient brokers = new LeaderClient(properties)) {
+      return brokers.confirmMissingTopic(topic, admin.describeCluster().nodes().get(), TIMEOUT);
+    } catch (ExecutionException e) {
+      return !(e.getCause() instanceof RetriableException);
     }
   }
 
