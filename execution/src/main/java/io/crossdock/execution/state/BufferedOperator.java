@@ -55,7 +55,7 @@ abstract class BufferedOperator extends SteppedOperator {
                 columns.indexOf(order.column()), order.isAscending(), order.nullsFirst(), false));
   }
 
-  /** Registers the store of the next input. */
+  /** Registers the store of the next input, or a further one after those of all inputs. */
   final <T extends RowStore> T addStore(T store) {
     stores.add(store);
     buffers.add(new WeightedRows(store.layout));
@@ -106,7 +106,7 @@ abstract class BufferedOperator extends SteppedOperator {
     addFlushSteps(true);
     steps.addAction(() -> {
       addTimeSteps(nowMicros, watermarkMicros);
-      for (int i = 0; i < stores.size(); i++) {
+      for (int i = 0; i < context.stage().getInputs().size(); i++) {
         TimeBound bound = context.stage().getInputs().get(i).bound();
         if (bound != null) {
           stores

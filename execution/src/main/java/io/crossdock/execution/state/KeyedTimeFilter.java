@@ -2,17 +2,11 @@ package io.crossdock.execution.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.execution.expression.Evaluator;
-import io.crossdock.execution.expression.ExpressionCompiler;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.StateFileManifest;
-import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.ConstantVector;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.ScalarValue;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -21,19 +15,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the time of rows with a threshold that follows the clock or the watermark. It stores the
  * rows that the threshold has not passed, in the order of their times, and inserts or retracts them
- * when it does. Not thread-safe.
+ * when it does. Before a fall of the threshold, it also stores the passed rows that will return.
+ * Not thread-safe.
  */
 final class KeyedTimeFilter extends BufferedOperator {
-  // A threshold in local time or in months can fall back, at a quarter hour and for a few days.
-  private static final long FALLBACK_ALIGNMENT_MICROS = TimeUnit.MINUTES.toMicros(15);
-  private static final long MAX_FALLBACK_MICROS = TimeUnit.DAYS.toMicros(4);
+  // A threshold in local time or in months can fall back for a few days.
+  private static final Duration MAX_FALLBACK = Duration.ofDays(4);
 
   private final KeyedFunction.TimeFilter function;
-  private final @Nullable Evaluator threshold;
+  private final @Nullable ClockThreshold threshold;
   private final RowStore store;
 
-  /** The threshold has passed the times before it. It never decreases. */
+  /** The passed rows from {@link #firstReturningMicros} on. */
+  private final RowStore passedStore;
+
+  /** The threshold has passed the times before it. */
   private long endMicros = Long.MIN_VALUE;
+
+  /** The least value that {@link #endMicros} can still have. It never decreases. */
+  private long firstReturningMicros = Long.MIN_VALUE;
+
+  /** The clock of a restore can follow a fall that the last checkpoint has not applied. */
+  private boolean isRestored = true;
 
   KeyedTimeFilter(
       StateContext context,
@@ -47,34 +50,49 @@ final class KeyedTimeFilter extends BufferedOperator {
     threshold =
         function.threshold() == null
             ? null
-            : new ExpressionCompiler(
-                    List.of(KeyedFunction.TimeFilter.CLOCK), operatorContext.getEvaluationContext())
-                .compile(function.threshold());
-    store =
+            : new ClockThreshold(function.threshold(), operatorContext.getEvaluationContext());
+    RowLayout layout =
+        createLayout(function.columns(), function.columns().indexOf(function.time()));
+    store = addStore(new RowStore(shared, layout, manifests));
+    passedStore =
         addStore(
             new RowStore(
                 shared,
-                createLayout(function.columns(), function.columns().indexOf(function.time())),
+                new RowLayout(1, layout.types(), layout.keyIndexes(), layout.timeIndex(), null),
                 manifests));
-    for (long micros = nowMicros - nowMicros % FALLBACK_ALIGNMENT_MICROS;
-        micros > nowMicros - MAX_FALLBACK_MICROS;
-        micros -= FALLBACK_ALIGNMENT_MICROS) {
-      advanceThreshold(micros - 1, Long.MIN_VALUE);
+    if (!function.followsFalls()) {
+      for (long micros = nowMicros - nowMicros % ClockThreshold.SAMPLE_INTERVAL_MICROS;
+          micros > nowMicros - TimeUnit.MICROSECONDS.convert(MAX_FALLBACK);
+          micros -= ClockThreshold.SAMPLE_INTERVAL_MICROS) {
+        advanceThreshold(micros - 1, Long.MIN_VALUE);
+      }
     }
     advanceThreshold(nowMicros, Long.MIN_VALUE);
   }
 
   @Override
   void addTimeSteps(long nowMicros, long watermarkMicros) {
+    long previousEndMicros = endMicros;
     advanceThreshold(nowMicros, watermarkMicros);
+    if (function.followsFalls() && (isRestored || endMicros < previousEndMicros)) {
+      // Those that are still past then pass again.
+      passedStore.addDrainSteps(
+          Long.MAX_VALUE,
+          returning -> {
+            store.addAppendStep(returning, returning.getSortedRows());
+            addEmitSteps(returning, function.keepsPastRows());
+          });
+      store.addFinishRunStep();
+    }
+    isRestored = false;
     store.addDrainSteps(
         endMicros,
         passed -> {
-          if (!function.keepsPastRows()) {
-            passed.negateWeights();
-          }
-          steps.addStep(passed.createReadStep(passed.getSortedRows(), this::addOutputStep));
+          addRetainStep(passed);
+          addEmitSteps(passed, !function.keepsPastRows());
         });
+    passedStore.addFinishRunStep();
+    passedStore.addDrainSteps(firstReturningMicros, _ -> {});
   }
 
   @Override
@@ -88,7 +106,27 @@ final class KeyedTimeFilter extends BufferedOperator {
             this::addOutputStep));
     store.addAppendStep(changes, futureRows);
     store.addFinishRunStep();
+    addRetainStep(changes);
+    passedStore.addFinishRunStep();
     steps.addAction(changes::clear);
+  }
+
+  /** Adds the step that stores those of {@code rows} that are past, but can return. */
+  private void addRetainStep(WeightedRows rows) {
+    if (firstReturningMicros < endMicros) {
+      FlatVector times = rows.getColumn(store.layout.timeIndex());
+      passedStore.addAppendStep(
+          rows,
+          rows.selectSortedRows(
+              row -> times.getLong(row) >= firstReturningMicros && times.getLong(row) < endMicros));
+    }
+  }
+
+  private void addEmitSteps(WeightedRows rows, boolean isRetraction) {
+    if (isRetraction) {
+      steps.addAction(rows::negateWeights);
+    }
+    steps.addStep(rows.createReadStep(rows.getSortedRows(), this::addOutputStep));
   }
 
   private void advanceThreshold(long nowMicros, long watermarkMicros) {
@@ -96,13 +134,14 @@ final class KeyedTimeFilter extends BufferedOperator {
       endMicros =
           requireNonNull(context.stage().getInputs().getFirst().bound())
               .getFirstAcceptedMicros(nowMicros, watermarkMicros);
+      firstReturningMicros = endMicros;
       return;
     }
-    ColumnVector clock =
-        ConstantVector.of(DataType.TIMESTAMPTZ, new ScalarValue.LongValue(nowMicros), 1);
-    ColumnVector result = threshold.evaluate(RowBatch.of(1, clock), null, 1);
-    long micros = result.getLong(0);
+    long micros = threshold.computeMicros(nowMicros);
     boolean isEqualPast = function.operator().matchesOrder(0) == function.keepsPastRows();
-    endMicros = Math.max(endMicros, isEqualPast ? micros + 1 : micros);
+    endMicros = Math.max(firstReturningMicros, isEqualPast ? micros + 1 : micros);
+    long fallMicros =
+        function.followsFalls() ? threshold.findLowestFall(nowMicros, MAX_FALLBACK) : endMicros;
+    firstReturningMicros = Math.clamp(fallMicros, firstReturningMicros, endMicros);
   }
 }

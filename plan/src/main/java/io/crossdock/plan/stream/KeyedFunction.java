@@ -74,12 +74,15 @@ public sealed interface KeyedFunction {
    * @param threshold a timestamp that grows with {@link #CLOCK}, and reads no other column. If it
    *     is null, the threshold is the first time that the input accepts, so the rows before it are
    *     final
+   * @param followsFalls whether the passed rows return if the threshold falls, as local time does
+   *     in autumn; since cluster version 5. Otherwise it keeps its highest value
    */
   record TimeFilter(
       List<Column> columns,
       Column time,
       ComparisonOperator operator,
-      @Nullable Expression threshold)
+      @Nullable Expression threshold,
+      boolean followsFalls)
       implements KeyedFunction {
     /** The time of the checkpoint. Its id is outside every plan's ids. */
     public static final Column CLOCK =

@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 final class SimulatedJob implements AutoCloseable {
   static final long START_MICROS =
       TimeUnit.SECONDS.toMicros(Instant.parse("2026-01-01T00:00:00Z").getEpochSecond());
-  static final StreamTarget VIEW = new StreamTarget(StreamTarget.Kind.VIEW, 0, null);
+  static final StreamTarget VIEW = new StreamTarget(StreamTarget.Kind.VIEW, 0, null).enableFalls();
 
   private static final List<DataType.Field> FIELDS =
       List.of(

@@ -39,6 +39,7 @@ final class FlowPlanner {
   private final StreamTarget target;
   private final Function<PlanNode.TableScan, @Nullable ViewInput> views;
   private final TableReads reads;
+  private final FallingThresholds thresholds;
 
   /** The columns of the conditions that apply the retention. */
   private final Set<Column> retentionTimes;
@@ -55,7 +56,9 @@ final class FlowPlanner {
       StreamTarget target,
       Function<PlanNode.TableScan, @Nullable ViewInput> views,
       TableReads reads,
-      Set<Column> retentionTimes) {
+      Set<Column> retentionTimes,
+      FallingThresholds thresholds) {
+    this.thresholds = thresholds;
     this.reads = reads;
     this.retentionTimes = retentionTimes;
     this.graph = graph;
@@ -97,7 +100,11 @@ final class FlowPlanner {
     }
     KeyedFunction function =
         new KeyedFunction.TimeFilter(
-            flow.columns(), flow.columns().get(bound.timeIndex()), ComparisonOperator.LESS, null);
+            flow.columns(),
+            flow.columns().get(bound.timeIndex()),
+            ComparisonOperator.LESS,
+            null,
+            false);
     return Flow.ofFunction(
         List.of(graph.partitionByRow(flow).withBound(bound)), function, flow.columns(), false);
   }
@@ -232,7 +239,11 @@ final class FlowPlanner {
               .addFilter(List.of(new Expression.Not(new Expression.IsNull(time))));
       KeyedFunction.TimeFilter function =
           new KeyedFunction.TimeFilter(
-              flow.columns(), time, condition.operator(), condition.threshold());
+              flow.columns(),
+              time,
+              condition.operator(),
+              condition.threshold(),
+              thresholds.followsFalls(condition, flow.isWeighted()));
       TimeBound bound =
           retentionTimes.contains(time) && !flow.isWeighted() && !function.keepsPastRows()
               ? new TimeBound(flow.columns().indexOf(time), true, target.retentionMicros(), null)
@@ -242,7 +253,7 @@ final class FlowPlanner {
                   List.of(graph.partitionByRow(flow).withBound(bound)),
                   function,
                   flow.columns(),
-                  flow.isWeighted() || !function.keepsPastRows())
+                  flow.isWeighted() || !function.keepsPastRows() || function.followsFalls())
               .selectColumns(input.columns());
     }
     return flow;

@@ -79,12 +79,29 @@ public final class StreamPlanner {
       StreamTarget target,
       Function<PlanNode.TableScan, @Nullable ViewInput> views,
       Set<Column> retentionTimes) {
+    return FallingThresholds.selectPlan(
+        target,
+        context,
+        thresholds ->
+            planStages(query, optimizer, context, ids, target, views, retentionTimes, thresholds));
+  }
+
+  private static StreamPlan planStages(
+      PlanNode query,
+      UnaryOperator<PlanNode> optimizer,
+      EvaluationContext context,
+      IdAllocator ids,
+      StreamTarget target,
+      Function<PlanNode.TableScan, @Nullable ViewInput> views,
+      Set<Column> retentionTimes,
+      FallingThresholds thresholds) {
     TableReads reads = new TableReads(query, target, views);
     PlanNode root =
         OptimizerMarkers.removeMarkers(
             optimizer.apply(inlineDomainSources(reads.protectLookups(query))));
     StageGraph graph = new StageGraph();
-    FlowPlanner planner = new FlowPlanner(graph, ids, target, views, reads, retentionTimes);
+    FlowPlanner planner =
+        new FlowPlanner(graph, ids, target, views, reads, retentionTimes, thresholds);
     if (!reads.isStream(root)) {
       throw QueryException.createUnsupported(
           "a streaming query whose result does not depend on its source");

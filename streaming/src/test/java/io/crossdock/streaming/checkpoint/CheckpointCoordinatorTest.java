@@ -295,7 +295,7 @@ class CheckpointCoordinatorTest {
     Column time = new Column(0, "time", DataType.TIMESTAMPTZ);
     KeyedFunction filter =
         new KeyedFunction.TimeFilter(
-            List.of(time), time, ComparisonOperator.GREATER, KeyedFunction.TimeFilter.CLOCK);
+            List.of(time), time, ComparisonOperator.GREATER, KeyedFunction.TimeFilter.CLOCK, false);
     StreamPlan plan = getOutput("view").spec().plan();
     StreamStage keyed = plan.getStage(1);
     StreamPlan filtered =

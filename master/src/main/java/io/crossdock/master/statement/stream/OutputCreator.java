@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.stream;
 
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -46,8 +45,8 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -324,11 +323,11 @@ final class OutputCreator {
   }
 
   private StreamPlan planStream(PlanNode query, StreamTarget target) {
+    boolean hasVersion5 = ClusterVersion.getVersion(transaction) >= VersionRange.VERSION_5;
     StreamPlan plan =
         new OutputPlanner(context.getScanPlanner(), getOwnerContext(), ids)
-            .planStream(query, target, this::findViewInput);
-    if (plan.readsCheckpointId()
-        && ClusterVersion.getVersion(transaction) < VersionRange.VERSION_5) {
+            .planStream(query, hasVersion5 ? target.enableFalls() : target, this::findViewInput);
+    if (plan.readsCheckpointId() && !hasVersion5) {
       throw new QueryException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "this correlated subquery on a table needs cluster version %d; run ALTER CLUSTER FINALIZE UPGRADE"

@@ -1,0 +1,106 @@
+package io.crossdock.sqltests.stream;
+
+import static io.crossdock.sqltests.stream.IncrementalViewTest.assertSameRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
+import io.crossdock.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Views equal their queries while an expression of {@code now()} falls. */
+class FallingThresholdTest {
+  private static final String LOCAL_TIME = "(now() AT TIME ZONE 'Europe/London')";
+  private static final Instant END_OF_SUMMER_TIME = Instant.parse("2026-10-25T01:00:00Z");
+  private static final int STEP_COUNT = 16;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM x WHERE ts > %s",
+        "SELECT k, count(*), max(v) FROM x WHERE ts <= %s GROUP BY k",
+        "SELECT k FROM x GROUP BY k HAVING max(ts) < %s",
+        "SELECT * FROM (SELECT DISTINCT ON (k) * FROM x ORDER BY k, v, ts) a WHERE ts >= %s",
+        "SELECT * FROM x WHERE ts < %1$s AND ts > %1$s - INTERVAL '30' MINUTE",
+        "SELECT * FROM x WHERE ts > (now() - INTERVAL '10' MINUTE) AT TIME ZONE 'Europe/London'"
+      })
+  void viewFollowsLocalTimeInAutumn(String query) throws IOException {
+    checkView(
+        query.formatted(LOCAL_TIME),
+        END_OF_SUMMER_TIME,
+        END_OF_SUMMER_TIME.plus(Duration.ofMinutes(30)),
+        Duration.ofMinutes(11));
+  }
+
+  @Test
+  void viewFollowsTheEndOfAShorterMonth() throws IOException {
+    checkView(
+        "SELECT * FROM x WHERE ts > now() - INTERVAL '1' MONTH",
+        Instant.parse("2026-03-30T00:00:00Z"),
+        Instant.parse("2026-02-28T12:00:00Z"),
+        Duration.ofHours(7));
+  }
+
+  @Test
+  void viewThatOnlyAppendsCanHaveASink() throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      String sql = "SELECT * FROM x WHERE ts < " + LOCAL_TIME;
+      assertThat(job.createOutput("due", sql, SimulatedJob.VIEW).getPlan().isAppendOnly()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("step 8")
+  void viewThatOnlyAppendsFollowsLocalTimeInAutumn() throws IOException {
+    viewFollowsLocalTimeInAutumn("SELECT * FROM x WHERE ts < %s");
+  }
+
+  /** The steps surround {@code fallTime}, and the events {@code eventTime}. */
+  private void checkView(String sql, Instant fallTime, Instant eventTime, Duration stepDuration)
+      throws IOException {
+    Random random = new Random(1);
+    long stepMicros = TimeUnit.MICROSECONDS.convert(stepDuration);
+    try (SimulatedJob job = new SimulatedJob(directory, random)) {
+      SimulatedOutput view = job.createOutput("falling", sql, SimulatedJob.VIEW);
+      for (int step = 0; step < STEP_COUNT; step++) {
+        long nowMicros = toMicros(fallTime) + (step - STEP_COUNT / 2) * stepMicros;
+        Map<String, List<List<Object>>> events =
+            Map.of(
+                "x",
+                Stream.generate(() ->
+                        List.<Object>of(
+                            toMicros(eventTime) + random.nextLong(-4 * stepMicros, 4 * stepMicros),
+                            random.nextLong(30),
+                            "",
+                            random.nextLong(1000),
+                            0.0))
+                    .limit(10)
+                    .toList());
+        StepTime time = new StepTime(nowMicros, Long.MIN_VALUE);
+        if (random.nextInt(3) == 0) {
+          job.abortStep(events, time);
+        }
+        job.commitStep(events, time);
+        assertSameRows(view.readRows(), job.runQuery(sql), "step " + step);
+      }
+    }
+  }
+
+  private static long toMicros(Instant time) {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, time);
+  }
+}
