@@ -1,5 +1,7 @@
 package io.crossdock.metastore;
 
+import java.util.function.Predicate;
+import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataView;
 import java.util.List;
@@ -16,6 +18,16 @@ public record MasterRegistration(String name, long incarnation, boolean isLive) 
   public static boolean isCurrent(MetadataView view, String name, long incarnation) {
     return view.get(KEYSPACE, name)
         .equals(Optional.of(new MasterRegistration(name, incarnation, true)));
+  }
+
+  /**
+   * Returns whether the master {@code localName} maintains something whose creator's name {@code
+   * isCreator} accepts: its own, or as the leader that of no live master.
+   */
+  public static boolean isResponsible(MetadataLog log, String localName, Predicate<String> isCreator) {
+    return isCreator.test(localName)
+        || (log.isLeader()
+            && listLive(log.getLocalSnapshot()).stream().map(MasterRegistration::name).noneMatch(isCreator));
   }
 
   public static List<MasterRegistration> listLive(MetadataView view) {

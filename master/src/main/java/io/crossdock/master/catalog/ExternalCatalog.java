@@ -1,5 +1,7 @@
 package io.crossdock.master.catalog;
 
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.metadata.Cancellation;
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -60,14 +62,26 @@ public final class ExternalCatalog implements AutoCloseable {
    * @param sessionId that of the client's catalog instance; null if it sends none
    */
   public record Client(String userName, String address, @Nullable String sessionId) {
-    /** Adds a row to the audit log. {@code failure} is null for a success. */
-    void recordRequest(ClusterHistory history, String description, @Nullable SqlState failure) {
+    private static final String AUDIT_PREFIX = "/* Iceberg REST */ ";
+
+    /** Adds a failed request to the audit log. */
+    void recordRequest(ClusterHistory history, String description, SqlState failure) {
       history.recordEvent(
           AuditEvent.Kind.STATEMENT,
           userName,
           address,
-          "/* Iceberg REST */ " + description,
+          AUDIT_PREFIX + description,
           failure);
+    }
+
+    /** Commits {@code transaction} with the rows of {@code descriptions} in the audit log. */
+    void commitRequest(ClusterHistory history, SqlTransaction transaction, Cancellation cancellation, List<String> descriptions) {
+      history.commitStatements(
+          transaction,
+          cancellation,
+          userName,
+          address,
+          descriptions.stream().map(description -> AUDIT_PREFIX + description).toList());
     }
   }
 

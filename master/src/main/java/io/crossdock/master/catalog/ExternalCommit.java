@@ -123,23 +123,22 @@ final class ExternalCommit {
   private void commitChanges(Runnable stager) {
     ResourceGroup.resolveGroup(services.context().log().getLocalSnapshot(), client.userName())
         .applyTimeout(cancellation, Duration.ZERO);
-    SqlState failureState = null;
     try (SnapshotPins.Pin _ = transaction.acquireStatementPin()) {
       stager.run();
-      transaction.commit(cancellation);
+      client.commitRequest(services.history(), transaction, cancellation, definitions);
     } catch (RuntimeException e) {
       QueryException failure = QueryException.from(e);
       transaction.rollBack(failure);
-      failureState = failure.getSqlState();
+      SqlState failureState = failure.getSqlState();
       if (failureState == SqlState.INSUFFICIENT_PRIVILEGE && definitions.isEmpty()) {
         definitions.add("commit to " + quotedName);
+      }
+      for (String sql : definitions) {
+        client.recordRequest(services.history(), sql, failureState);
       }
       throw e;
     } finally {
       cancellation.close();
-      for (String sql : definitions) {
-        client.recordRequest(services.history(), sql, failureState);
-      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crossdock.master.history;
 
+import io.crossdock.metadata.Keyspace;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ public record AuditEvent(
     @Nullable String sql,
     Outcome outcome,
     @Nullable String sqlState) {
+  /** The events that a commit has logged, until a master has written them to the warehouse. */
+  static final Keyspace<AuditEvent> KEYSPACE = new Keyspace<>("audit_events", AuditEvent.class);
+
   /** What the client did. */
   public enum Kind {
     LOGIN,

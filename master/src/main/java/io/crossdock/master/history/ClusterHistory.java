@@ -1,5 +1,15 @@
 package io.crossdock.master.history;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Comparator;
+import java.util.Collection;
+import java.time.temporal.ChronoUnit;
+import io.crossdock.rpc.VersionRange;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.metadata.ClusterVersion;
+import io.crossdock.metadata.Cancellation;
 import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -41,6 +51,7 @@ public final class ClusterHistory implements AutoCloseable {
   private final Supplier<List<Connection>> peerConnections;
   private final EventLog<JobSummary> queries;
   private final EventLog<AuditEvent> auditEvents;
+  private final CommittedAuditEvents committedEvents;
   private final PeriodicTask flusher = new PeriodicTask();
   private final PeriodicTask expiry = new PeriodicTask();
 
@@ -72,6 +83,7 @@ public final class ClusterHistory implements AutoCloseable {
             context.config().resolveInWarehouse("_history/audit_log"),
             auditRetention,
             InstantSource.system());
+    committedEvents = new CommittedAuditEvents(context.log(), context.config().name(), auditEvents);
     context
         .transport()
         .registerHandler(
@@ -81,7 +93,7 @@ public final class ClusterHistory implements AutoCloseable {
 
   /** Requires that this master has claimed the warehouse. */
   public void start() {
-    flusher.start("history-flusher", FLUSH_INTERVAL, this::flushLogs);
+    flusher.start("history-flusher", FLUSH_INTERVAL, () -> flushLogs(true));
     expiry.start(
         "history-expiry",
         EXPIRY_INTERVAL,
@@ -99,7 +111,7 @@ public final class ClusterHistory implements AutoCloseable {
   public List<SystemTable<?>> listSystemTables() {
     return List.of(
         new SystemTable<>("query_history", JobSummary.class, false, () -> readRows(queries)),
-        new SystemTable<>("audit_log", AuditEvent.class, false, () -> readRows(auditEvents)));
+        new SystemTable<>("audit_log", AuditEvent.class, false, this::readAuditEvents));
   }
 
   public void recordJob(JobSummary job) {
@@ -124,20 +136,77 @@ public final class ClusterHistory implements AutoCloseable {
             != null) {
       return;
     }
-    auditEvents.addRow(
-        new AuditEvent(
-            Instant.now(),
-            kind,
-            Ascii.truncate(userName, MAX_USER_NAME_LENGTH, "..."),
-            clientAddress,
-            context.config().name(),
-            sql == null ? null : abbreviateSql(sql),
-            switch (failure) {
-              case null -> AuditEvent.Outcome.SUCCEEDED;
-              case STATEMENT_COMPLETION_UNKNOWN -> AuditEvent.Outcome.UNKNOWN;
-              default -> AuditEvent.Outcome.FAILED;
-            },
-            failure == null ? null : failure.getCode()));
+    auditEvents.addRow(createEvent(Instant.now(), kind, userName, clientAddress, sql, failure));
+  }
+
+  /**
+   * Commits {@code transaction}, and records the success of {@code statements} in its log entry, so
+   * that no crash separates them. The caller records a failure.
+   */
+  public void commitStatements(
+      SqlTransaction transaction,
+      Cancellation cancellation,
+      String userName,
+      @Nullable String clientAddress,
+      List<String> statements) {
+    // Equal statements must have different rows, because a recovery skips rows that exist.
+    Instant time = Instant.now().truncatedTo(ChronoUnit.MICROS);
+    List<AuditEvent> events =
+        IntStream.range(0, statements.size())
+            .mapToObj(index ->
+                createEvent(
+                    time.plus(index, ChronoUnit.MICROS),
+                    AuditEvent.Kind.STATEMENT,
+                    userName,
+                    clientAddress,
+                    statements.get(index),
+                    null))
+            .toList();
+    AtomicBoolean isLogged = new AtomicBoolean();
+    transaction.setCommitExtension(attempt -> {
+      isLogged.set(
+          !events.isEmpty()
+              && auditEvents.isEnabled()
+              && attempt.hasWrites()
+              && ClusterVersion.getVersion(attempt) >= VersionRange.VERSION_5);
+      if (isLogged.get()) {
+        events.forEach(event -> committedEvents.stageEvent(attempt, event));
+      }
+    });
+    transaction.commit(cancellation);
+    if (!isLogged.get()) {
+      events.forEach(auditEvents::addRow);
+    }
+  }
+
+  /** Blocks until the earlier rows are durable, but at most for {@link #FLUSH_TIMEOUT}. */
+  public void waitForFlush() {
+    startFlush()
+        .orTimeout(FLUSH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> null)
+        .join();
+  }
+
+  private AuditEvent createEvent(
+      Instant time,
+      AuditEvent.Kind kind,
+      String userName,
+      @Nullable String clientAddress,
+      @Nullable String sql,
+      @Nullable SqlState failure) {
+    return new AuditEvent(
+        time,
+        kind,
+        Ascii.truncate(userName, MAX_USER_NAME_LENGTH, "..."),
+        clientAddress,
+        context.config().name(),
+        sql == null ? null : abbreviateSql(sql),
+        switch (failure) {
+          case null -> AuditEvent.Outcome.SUCCEEDED;
+          case STATEMENT_COMPLETION_UNKNOWN -> AuditEvent.Outcome.UNKNOWN;
+          default -> AuditEvent.Outcome.FAILED;
+        },
+        failure == null ? null : failure.getCode());
   }
 
   /** Keeps the end too, which has the roles of a GRANT and the path of an export. */
@@ -149,6 +218,16 @@ public final class ClusterHistory implements AutoCloseable {
             + sql.substring(sql.length() - endLength);
   }
 
+  private List<AuditEvent> readAuditEvents() {
+    // An event leaves the log only after its write, so the log is read first.
+    Collection<AuditEvent> logged =
+        context.log().getLocalSnapshot().list(AuditEvent.KEYSPACE).values();
+    return Stream.concat(readRows(auditEvents).stream(), logged.stream())
+        .distinct()
+        .sorted(Comparator.comparing(AuditEvent::occurredAt))
+        .toList();
+  }
+
   private <R extends Record> List<R> readRows(EventLog<R> eventLog) {
     CompletableFuture<Void> peerFlushes =
         CompletableFuture.allOf(
@@ -157,7 +236,7 @@ public final class ClusterHistory implements AutoCloseable {
                     peer.request(
                         Lane.CONTROL, new FlushHistory(), FlushHistory.class, FLUSH_TIMEOUT))
                 .toArray(CompletableFuture<?>[]::new));
-    flushLogs();
+    flushLogs(false);
     peerFlushes.exceptionally(_ -> null).join();
     try {
       return eventLog.readRows();
@@ -168,19 +247,24 @@ public final class ClusterHistory implements AutoCloseable {
   }
 
   private CompletableFuture<Void> startFlush() {
-    return CompletableFuture.runAsync(this::flushLogs, Thread::startVirtualThread);
+    return CompletableFuture.runAsync(() -> flushLogs(false), Thread::startVirtualThread);
   }
 
-  private void flushLogs() {
+  /** With {@code updatesLog}, it also needs a quorum. */
+  private void flushLogs(boolean updatesLog) {
     try {
+      boolean hasCommittedEvents = !committedEvents.listEvents().isEmpty();
       // Without the marker, the warehouse is an empty mount point.
-      if ((auditEvents.hasUnwrittenRows() || queries.hasUnwrittenRows())
+      if ((hasCommittedEvents || auditEvents.hasUnwrittenRows() || queries.hasUnwrittenRows())
           && context
               .blobStore()
               .findInfo(WarehouseOwnership.getMarkerLocation(context.config()))
               .isPresent()) {
-        auditEvents.flushRows();
+        committedEvents.writeEvents();
         queries.flushRows();
+        if (updatesLog && hasCommittedEvents) {
+          committedEvents.moveEvents();
+        }
       }
     } catch (IOException e) {
       LOGGER.warn("The write of the history failed and will be repeated: {}", e.toString());

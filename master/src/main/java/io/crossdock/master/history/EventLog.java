@@ -86,7 +86,7 @@ public final class EventLog<R extends Record> {
 
   /** Does not block. */
   public void addRow(R row) {
-    if (retention.isPositive() && !pendingRows.offer(row)) {
+    if (isEnabled() && !pendingRows.offer(row)) {
       droppedRowCount.incrementAndGet();
     }
   }
@@ -102,18 +102,27 @@ public final class EventLog<R extends Record> {
       LOGGER.error("{} lacks {} rows, which could not be written in time", directory, droppedCount);
     }
     for (int count = pendingRows.size(); count > 0; count--) {
-      if (fileContent.size() >= MAX_FILE_BYTES
-          || clock.millis() - fileStartMillis >= MAX_FILE_AGE.toMillis()) {
-        writeFile();
-        fileContent.reset();
-        fileStartMillis = Math.max(clock.millis(), fileStartMillis + 1);
-        fileLocation = directory + "/" + fileStartMillis + "-" + UUID.randomUUID() + ".jsonl.gz";
-      }
-      isFileChanged = true;
-      fileContent.writeBytes(
-          (JSON.writeValueAsString(pendingRows.remove()) + "\n").getBytes(UTF_8));
+      appendRow(pendingRows.element());
+      pendingRows.remove();
     }
     writeFile();
+  }
+
+  /** Adds a row to the current file, unless it throws. {@link #flushRows} makes it durable. */
+  synchronized void appendRow(R row) throws IOException {
+    if (fileContent.size() >= MAX_FILE_BYTES
+        || clock.millis() - fileStartMillis >= MAX_FILE_AGE.toMillis()) {
+      writeFile();
+      fileContent.reset();
+      fileStartMillis = Math.max(clock.millis(), fileStartMillis + 1);
+      fileLocation = directory + "/" + fileStartMillis + "-" + UUID.randomUUID() + ".jsonl.gz";
+    }
+    isFileChanged = true;
+    fileContent.writeBytes((JSON.writeValueAsString(row) + "\n").getBytes(UTF_8));
+  }
+
+  boolean isEnabled() {
+    return retention.isPositive();
   }
 
   private void writeFile() throws IOException {

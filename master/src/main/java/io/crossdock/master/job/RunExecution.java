@@ -240,8 +240,7 @@ final class RunExecution {
                   view, findRun(view).orElseThrow(), counters, services.context().config());
         }
       });
-      transaction.commit();
-      audit.finishStatements(0, null);
+      audit.commitTransaction(transaction, new Cancellation());
     }
   }
 

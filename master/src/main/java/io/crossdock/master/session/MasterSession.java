@@ -719,7 +719,7 @@ final class MasterSession implements Session {
     for (int attempt = 1; ; attempt++) {
       Cancellation cancellation = startCancellation();
       try {
-        open.changes.commit(cancellation);
+        audit.commitTransaction(open.changes, cancellation);
         return;
       } catch (WritePlan.RewriteConflictException conflict) {
         if (rewrite == null || attempt == StatementExecutor.MAX_REWRITE_ATTEMPTS) {

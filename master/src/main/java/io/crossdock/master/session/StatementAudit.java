@@ -1,5 +1,7 @@
 package io.crossdock.master.session;
 
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.metadata.Cancellation;
 import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.history.ClusterHistory;
 import io.crossdock.sql.ParsedQuery;
@@ -61,10 +63,22 @@ public final class StatementAudit {
             || parsed.statement() instanceof Statement.CopyTo
             || parsed.statement() instanceof Statement.Query)) {
       recordStatement(redactSql(parsed, false), null);
+      history.waitForFlush();
     } else if (isAudited) {
       pendingStatements.add(new PendingStatement(redactSql(parsed, false), savepointId));
     }
     return result;
+  }
+
+  /** Commits {@code transaction} with the records of its statements. After a failure, finish them. */
+  public void commitTransaction(SqlTransaction transaction, Cancellation cancellation) {
+    history.commitStatements(
+        transaction,
+        cancellation,
+        userName,
+        clientAddress,
+        pendingStatements.stream().map(statement -> sqlPrefix + statement.sql()).toList());
+    pendingStatements.clear();
   }
 
   /**

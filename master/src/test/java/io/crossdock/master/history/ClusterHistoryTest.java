@@ -1,5 +1,6 @@
 package io.crossdock.master.history;
 
+import static io.crossdock.metadata.Polling.waitUntil;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -124,6 +125,49 @@ class ClusterHistoryTest {
               "admin|COPY (SELECT * FROM t WHERE name = '...') TO '%s'|NULL".formatted(file),
               "admin|CALL system.expire_snapshots( 't')|NULL",
               "admin|SELECT pg_cancel_backend(0)|NULL");
+    }
+  }
+
+  /** A master that cannot write the history before it stops loses what a crash would lose. */
+  @Test
+  void committedChangesHaveOneAuditRowAfterTheLossOfUnwrittenRows() throws IOException {
+    Path logDirectory = directory.resolve("warehouse/_history/audit_log");
+    try (InProcessCluster cluster = new InProcessCluster(directory, 3, 1)) {
+      Files.createDirectories(logDirectory.getParent());
+      Files.createFile(logDirectory);
+      try (Session admin = cluster.openSession("master-2");
+          ExternalCatalog catalog =
+              cluster.getMaster("master-2").getSessionFactory().openExternalCatalog(Duration.ZERO)) {
+        runSql(admin, "CREATE ROLE ana; CREATE TABLE t (id int)");
+        runSql(admin, "BEGIN; GRANT SELECT ON t TO ana; GRANT SELECT ON t TO ana; COMMIT");
+        runSql(admin, "CREATE JOB script AS $$ TABLE t; DROP TABLE t $$; WAIT FOR JOB script");
+        catalog.createSchema(new ExternalCatalog.Client("admin", "127.0.0.1", null), "rest");
+      }
+      cluster.removeMaster("master-2");
+      cluster.close();
+      Files.delete(logDirectory);
+      cluster.restartNodes();
+
+      try (Session admin = cluster.openSession("master-1")) {
+        String filter = " WHERE sql IS NOT NULL AND sql NOT LIKE 'CREATE JOB%' ORDER BY occurred_at";
+        List<String> expected =
+            List.of(
+                "CREATE ROLE ana",
+                "CREATE TABLE t (id int)",
+                "GRANT SELECT ON t TO ana",
+                "GRANT SELECT ON t TO ana",
+                "/* Job script */ DROP TABLE t",
+                "/* Iceberg REST */ CREATE SCHEMA \"rest\"");
+        assertThat(runSql(admin, "SELECT sql FROM system.audit_log" + filter)).isEqualTo(expected);
+        waitUntil(() -> cluster.getLog("master-1").readSnapshot().list(AuditEvent.KEYSPACE).isEmpty());
+        assertThat(
+                runSql(
+                    admin,
+                    "SELECT sql FROM read_json('%s/*.gz', columns => 'occurred_at timestamptz, sql text')"
+                            .formatted(logDirectory)
+                        + filter))
+            .isEqualTo(expected);
+      }
     }
   }
 

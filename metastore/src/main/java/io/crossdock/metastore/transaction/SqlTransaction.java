@@ -117,6 +117,7 @@ public final class SqlTransaction {
   private final List<String> writeIds = new ArrayList<>();
   private final List<TransactionJob> jobs = new ArrayList<>();
   private Consumer<MetadataView> sessionCheck = _ -> {};
+  private Consumer<MetadataTransaction> commitExtension = _ -> {};
   private @Nullable FixedSnapshot fixedSnapshot;
   private @Nullable MetadataTransaction view;
   private SnapshotPins.@Nullable Pin statementPin;
@@ -183,6 +184,11 @@ public final class SqlTransaction {
   /** Makes {@code check} a precondition of every statement and of the commit. */
   public void setSessionCheck(Consumer<MetadataView> check) {
     sessionCheck = check;
+  }
+
+  /** Lets {@code extension} add writes to each attempt of the commit. */
+  public void setCommitExtension(Consumer<MetadataTransaction> extension) {
+    commitExtension = extension;
   }
 
   /** Returns whether a statement has read the metadata. */
@@ -497,14 +503,14 @@ public final class SqlTransaction {
                 ? commitDates::applyTo
                 : UnaryOperator.identity();
         Supplier<MetadataTransaction> nextAttempt =
-            () -> dating.apply(applyChanges(log.readSnapshot(), cancellation));
+            () -> extendAttempt(dating.apply(applyChanges(log.readSnapshot(), cancellation)));
         boolean needsNewView =
             isViewStale
                 || fixedSnapshot != null
                 || log.getLocalSnapshot().getIndex() - getView().getSnapshot().getIndex()
                     > MAX_VIEW_AGE;
         commitAttempt(
-            needsNewView ? nextAttempt.get() : dating.apply(getView()), nextAttempt, cancellation);
+            needsNewView ? nextAttempt.get() : extendAttempt(dating.apply(getView())), nextAttempt, cancellation);
       }
       startCleanup(
           List.of(),
@@ -515,6 +521,11 @@ public final class SqlTransaction {
     }
     releaseSnapshot();
     jobs.forEach(job -> job.finish(null));
+  }
+
+  private MetadataTransaction extendAttempt(MetadataTransaction attempt) {
+    commitExtension.accept(attempt);
+    return attempt;
   }
 
   /**
