@@ -263,7 +263,11 @@ public final class MasterServer implements AutoCloseable {
     new NodeVersions(context, masters).addTo(systemCatalog);
     new ClusterTables(config, log, masters, workers).addTo(systemCatalog);
     systemCatalog.addTable(
-        new SystemTable<>("jobs", JobSummary.class, true, services.jobs()::listJobs));
+        new SystemTable<>(
+            "jobs",
+            JobSummary.class,
+            true,
+            () -> services.jobs().listJobs().stream().map(history::redactJob).toList()));
     systemCatalog.addTable(
         new SystemTable<>("jobs", JobSummary.class, false, durableJobs::listJobs));
     systemCatalog.addTable(

@@ -1,11 +1,11 @@
 package io.crossdock.metastore;
 
-import java.util.function.Predicate;
-import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.Keyspace;
+import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataView;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The logged identity of a master process. A restart, or a return after a suspicion, registers the
@@ -24,10 +24,13 @@ public record MasterRegistration(String name, long incarnation, boolean isLive) 
    * Returns whether the master {@code localName} maintains something whose creator's name {@code
    * isCreator} accepts: its own, or as the leader that of no live master.
    */
-  public static boolean isResponsible(MetadataLog log, String localName, Predicate<String> isCreator) {
+  public static boolean isResponsible(
+      MetadataLog log, String localName, Predicate<String> isCreator) {
     return isCreator.test(localName)
         || (log.isLeader()
-            && listLive(log.getLocalSnapshot()).stream().map(MasterRegistration::name).noneMatch(isCreator));
+            && listLive(log.getLocalSnapshot()).stream()
+                .map(MasterRegistration::name)
+                .noneMatch(isCreator));
   }
 
   public static List<MasterRegistration> listLive(MetadataView view) {

@@ -4,6 +4,7 @@ import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.history.StoredErrors;
 import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.lease.JobOwnership;
@@ -103,7 +104,8 @@ public final class StreamManager implements StreamService {
             new IcebergStreamTables.Warehouse(
                 context.blobStore(),
                 WarehouseOwnership.getMarkerLocation(context.config()),
-                context.config().resolveInWarehouse(FilePack.DIRECTORY_NAME)));
+                context.config().resolveInWarehouse(FilePack.DIRECTORY_NAME),
+                new StoredErrors(context.blobStore(), context.config())));
   }
 
   public static StreamService start(MasterContext context) {

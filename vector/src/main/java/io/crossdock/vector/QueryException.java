@@ -68,6 +68,11 @@ public class QueryException extends RuntimeException {
             sqlState, "an expression of a view failed; the view's owner gets the full message");
   }
 
+  /** Returns the message for a node's log, from which no value can be erased. */
+  public String getLoggedMessage() {
+    return sqlState.mayQuoteValue() ? sqlState.name() : getMessage().replaceAll("\\R", " ");
+  }
+
   public SqlState getSqlState() {
     return sqlState;
   }

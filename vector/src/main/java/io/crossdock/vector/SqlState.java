@@ -120,6 +120,11 @@ public enum SqlState {
     return isDataError() || this == FEATURE_NOT_SUPPORTED || this == PROGRAM_LIMIT_EXCEEDED;
   }
 
+  /** Returns whether the message can have a value of a row, which must stay erasable. */
+  public boolean mayQuoteValue() {
+    return isRefusalOfValue() || code.startsWith("23");
+  }
+
   public String getCode() {
     return code;
   }

@@ -1,7 +1,5 @@
 package io.crossdock.master.catalog;
 
-import io.crossdock.metastore.transaction.SqlTransaction;
-import io.crossdock.metadata.Cancellation;
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +15,7 @@ import io.crossdock.master.catalog.ClientTableState.Outcome;
 import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.history.ClusterHistory;
 import io.crossdock.master.statement.query.StatementServices;
+import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.PeriodicTask;
 import io.crossdock.metastore.Garbage;
@@ -26,6 +25,7 @@ import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.garbage.PackGroup;
 import io.crossdock.metastore.garbage.ReaderLeases;
 import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement.Privilege;
@@ -67,15 +67,15 @@ public final class ExternalCatalog implements AutoCloseable {
     /** Adds a failed request to the audit log. */
     void recordRequest(ClusterHistory history, String description, SqlState failure) {
       history.recordEvent(
-          AuditEvent.Kind.STATEMENT,
-          userName,
-          address,
-          AUDIT_PREFIX + description,
-          failure);
+          AuditEvent.Kind.STATEMENT, userName, address, AUDIT_PREFIX + description, failure);
     }
 
     /** Commits {@code transaction} with the rows of {@code descriptions} in the audit log. */
-    void commitRequest(ClusterHistory history, SqlTransaction transaction, Cancellation cancellation, List<String> descriptions) {
+    void commitRequest(
+        ClusterHistory history,
+        SqlTransaction transaction,
+        Cancellation cancellation,
+        List<String> descriptions) {
       history.commitStatements(
           transaction,
           cancellation,

@@ -1,23 +1,18 @@
 package io.crossdock.master.history;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Comparator;
-import java.util.Collection;
-import java.time.temporal.ChronoUnit;
-import io.crossdock.rpc.VersionRange;
-import io.crossdock.metastore.transaction.SqlTransaction;
-import io.crossdock.metadata.ClusterVersion;
-import io.crossdock.metadata.Cancellation;
 import com.google.common.base.Ascii;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.PeriodicTask;
+import io.crossdock.metastore.history.StoredErrors;
 import io.crossdock.metastore.system.SystemTable;
+import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.metastore.warehouse.WarehouseOwnership;
 import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.job.JobSummary;
 import io.crossdock.vector.QueryException;
@@ -27,10 +22,17 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,10 @@ public final class ClusterHistory implements AutoCloseable {
   private final EventLog<JobSummary> queries;
   private final EventLog<AuditEvent> auditEvents;
   private final CommittedAuditEvents committedEvents;
+  private final Duration queryRetention;
+  private final StoredErrors errors;
+  private final HistoryErasure erasure;
+  private final PeriodicTask eraser = new PeriodicTask();
   private final PeriodicTask flusher = new PeriodicTask();
   private final PeriodicTask expiry = new PeriodicTask();
 
@@ -75,14 +81,21 @@ public final class ClusterHistory implements AutoCloseable {
             context.blobStore(),
             context.config().resolveInWarehouse("_history/query_history"),
             queryRetention,
-            InstantSource.system());
+            InstantSource.system(),
+            context.config().name(),
+            this::redactJob);
+    this.queryRetention = queryRetention;
+    errors = new StoredErrors(context.blobStore(), context.config());
+    erasure = new HistoryErasure(context.log(), context.config().name(), queries, errors);
     auditEvents =
         new EventLog<>(
             AuditEvent.class,
             context.blobStore(),
             context.config().resolveInWarehouse("_history/audit_log"),
             auditRetention,
-            InstantSource.system());
+            InstantSource.system(),
+            context.config().name(),
+            UnaryOperator.identity());
     committedEvents = new CommittedAuditEvents(context.log(), context.config().name(), auditEvents);
     context
         .transport()
@@ -94,6 +107,16 @@ public final class ClusterHistory implements AutoCloseable {
   /** Requires that this master has claimed the warehouse. */
   public void start() {
     flusher.start("history-flusher", FLUSH_INTERVAL, () -> flushLogs(true));
+    eraser.start(
+        "history-eraser",
+        FLUSH_INTERVAL,
+        () -> {
+          try {
+            erasure.applyErasures();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
     expiry.start(
         "history-expiry",
         EXPIRY_INTERVAL,
@@ -102,6 +125,9 @@ public final class ClusterHistory implements AutoCloseable {
             Instant now = context.tableStore().getRetentionTime(Instant.now());
             queries.deleteExpiredFiles(now);
             auditEvents.deleteExpiredFiles(now);
+            if (context.log().isLeader()) {
+              erasure.deleteExpiredEntries(now.minus(queryRetention).minus(Duration.ofDays(1)));
+            }
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -112,6 +138,15 @@ public final class ClusterHistory implements AutoCloseable {
     return List.of(
         new SystemTable<>("query_history", JobSummary.class, false, () -> readRows(queries)),
         new SystemTable<>("audit_log", AuditEvent.class, false, this::readAuditEvents));
+  }
+
+  public StoredErrors getErrors() {
+    return errors;
+  }
+
+  /** Returns the row of a session's job without the values that an erasure covers. */
+  public JobSummary redactJob(JobSummary job) {
+    return HistoryErasure.redactJob(context.log().getLocalSnapshot(), job);
   }
 
   public void recordJob(JobSummary job) {
@@ -275,6 +310,7 @@ public final class ClusterHistory implements AutoCloseable {
   public void close() {
     flusher.close();
     expiry.close();
+    eraser.close();
     startFlush().orTimeout(FLUSH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 }

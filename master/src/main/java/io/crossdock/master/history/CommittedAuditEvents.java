@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.UUID;
 
 /**
- * Moves the audit events that share a log entry with their change into the warehouse. A master moves
- * its own, and the leader those of lost masters. Thread-safe.
+ * Moves the audit events that share a log entry with their change into the warehouse. A master
+ * moves its own, and the leader those of lost masters. Thread-safe.
  */
 final class CommittedAuditEvents {
   private static final int MAX_BATCH_EVENT_COUNT = 5000;
@@ -44,7 +44,8 @@ final class CommittedAuditEvents {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
     return snapshot.list(AuditEvent.KEYSPACE).entrySet().stream()
         .filter(entry ->
-            MasterRegistration.isResponsible(log, masterName, entry.getValue().masterName()::equals))
+            MasterRegistration.isResponsible(
+                log, masterName, entry.getValue().masterName()::equals))
         .sorted(Comparator.comparing(entry -> entry.getValue().occurredAt()))
         .limit(MAX_BATCH_EVENT_COUNT)
         .toList();

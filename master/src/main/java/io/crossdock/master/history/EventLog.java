@@ -3,6 +3,7 @@ package io.crossdock.master.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import io.crossdock.catalog.ConcurrentCalls;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
@@ -23,6 +24,8 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
@@ -63,6 +66,8 @@ public final class EventLog<R extends Record> {
   private final String directory;
   private final Duration retention;
   private final InstantSource clock;
+  private final String writerName;
+  private final UnaryOperator<R> redaction;
   private final BlockingQueue<R> pendingRows = new LinkedBlockingQueue<>(MAX_PENDING_ROW_COUNT);
   private final AtomicLong droppedRowCount = new AtomicLong();
   private final ByteArrayOutputStream fileContent = new ByteArrayOutputStream();
@@ -70,13 +75,20 @@ public final class EventLog<R extends Record> {
   private long fileStartMillis;
   private volatile boolean isFileChanged;
 
-  /** A {@code retention} of zero records nothing. */
+  /**
+   * A {@code retention} of zero records nothing. {@code redaction} applies to each row that is
+   * written or read.
+   */
   EventLog(
       Class<R> rowType,
       BlobStore blobStore,
       String directory,
       Duration retention,
-      InstantSource clock) {
+      InstantSource clock,
+      String writerName,
+      UnaryOperator<R> redaction) {
+    this.writerName = writerName;
+    this.redaction = redaction;
     this.rowType = rowType;
     this.blobStore = blobStore;
     this.directory = directory;
@@ -110,15 +122,59 @@ public final class EventLog<R extends Record> {
 
   /** Adds a row to the current file, unless it throws. {@link #flushRows} makes it durable. */
   synchronized void appendRow(R row) throws IOException {
-    if (fileContent.size() >= MAX_FILE_BYTES
+    if (fileLocation.isEmpty()
+        || fileContent.size() >= MAX_FILE_BYTES
         || clock.millis() - fileStartMillis >= MAX_FILE_AGE.toMillis()) {
       writeFile();
       fileContent.reset();
       fileStartMillis = Math.max(clock.millis(), fileStartMillis + 1);
-      fileLocation = directory + "/" + fileStartMillis + "-" + UUID.randomUUID() + ".jsonl.gz";
+      fileLocation =
+          directory + "/" + fileStartMillis + "-" + UUID.randomUUID() + buildFileSuffix(writerName);
     }
     isFileChanged = true;
-    fileContent.writeBytes((JSON.writeValueAsString(row) + "\n").getBytes(UTF_8));
+    fileContent.writeBytes(encodeRow(redaction.apply(row)));
+  }
+
+  private static byte[] encodeRow(Record row) {
+    return (JSON.writeValueAsString(row) + "\n").getBytes(UTF_8);
+  }
+
+  private static String buildFileSuffix(String writerName) {
+    return "-" + Hashing.murmur3_32_fixed().hashString(writerName, UTF_8) + ".jsonl.gz";
+  }
+
+  /**
+   * Applies the redaction to the written rows. {@code isSelected} gets a test for the name of a
+   * file's writer, because only that writer knows whether it still adds rows.
+   */
+  void redactFiles(Predicate<Predicate<String>> isSelected) throws IOException {
+    closeFile();
+    for (BlobInfo file : blobStore.list(directory)) {
+      String location = file.location();
+      if (FILE_NAME.matcher(location).find()
+          && isSelected.test(name -> location.endsWith(buildFileSuffix(name)))
+          && !isOpenFile(location)) {
+        List<R> rows =
+            readText(location).lines().map(line -> JSON.readValue(line, rowType)).toList();
+        List<R> redacted = rows.stream().map(redaction).toList();
+        if (!redacted.equals(rows)) {
+          ByteArrayOutputStream content = new ByteArrayOutputStream();
+          redacted.forEach(row -> content.writeBytes(encodeRow(row)));
+          replaceFile(location, content);
+          blobStore.deleteOldVersions(location);
+        }
+      }
+    }
+  }
+
+  private synchronized void closeFile() throws IOException {
+    writeFile();
+    fileLocation = "";
+  }
+
+  /** A listing can spell the directory in another way. */
+  private synchronized boolean isOpenFile(String location) {
+    return fileLocation.endsWith(location.substring(location.lastIndexOf('/')));
   }
 
   boolean isEnabled() {
@@ -127,13 +183,17 @@ public final class EventLog<R extends Record> {
 
   private void writeFile() throws IOException {
     if (isFileChanged) {
-      ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-      try (OutputStream output = new GZIPOutputStream(compressed)) {
-        fileContent.writeTo(output);
-      }
-      blobStore.replaceAll(fileLocation, compressed.toByteArray());
+      replaceFile(fileLocation, fileContent);
       isFileChanged = false;
     }
+  }
+
+  private void replaceFile(String location, ByteArrayOutputStream content) throws IOException {
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(compressed)) {
+      content.writeTo(output);
+    }
+    blobStore.replaceAll(location, compressed.toByteArray());
   }
 
   void deleteExpiredFiles(Instant now) throws IOException {
@@ -167,7 +227,10 @@ public final class EventLog<R extends Record> {
         if (characterCount > MAX_READ_CHARACTERS) {
           return rows.reversed();
         }
-        text.lines().toList().reversed().forEach(line -> rows.add(JSON.readValue(line, rowType)));
+        text.lines()
+            .toList()
+            .reversed()
+            .forEach(line -> rows.add(redaction.apply(JSON.readValue(line, rowType))));
       }
     }
     return rows.reversed();

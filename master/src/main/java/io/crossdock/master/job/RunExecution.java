@@ -19,6 +19,7 @@ import io.crossdock.metastore.DurablePin;
 import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.history.ValueErasure;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobRun;
@@ -98,6 +99,10 @@ final class RunExecution {
   private final Cancellation cancellation = new Cancellation();
   private final JobRegistry.RunQueries queries;
   private final StatementAudit audit;
+
+  /** Precedes the snapshot that the statement reads. */
+  private final Instant startTime;
+
   private volatile @Nullable RunningJob running;
   private volatile DemandQueue.@Nullable Permit demandPermit;
   private volatile @Nullable String retryReason;
@@ -117,6 +122,7 @@ final class RunExecution {
     this.run = run;
     log = services.context().log();
     runId = job.getRunId(run);
+    startTime = run.planLocation() == null ? Instant.now() : run.submittedAt();
     queries = new JobRegistry.RunQueries(runId);
     audit =
         new StatementAudit(
@@ -202,7 +208,10 @@ final class RunExecution {
         LOGGER.warn("Run {} will be repeated: {}", runId, error.getMessage());
         retryReason = "waiting to retry after: " + error.getMessage();
       } else {
-        LOGGER.warn("Run {} of job {} failed", runId, job.name(), error);
+        LOGGER
+            .atWarn()
+            .setCause(error.getSqlState().mayQuoteValue() ? null : error)
+            .log("Run {} of job {} failed: {}", runId, job.name(), error.getLoggedMessage());
         recordFailure(error);
       }
     } finally {
@@ -429,7 +438,20 @@ final class RunExecution {
       return;
     }
     try {
-      log.update(view -> finishRun(view, error, getCounters()));
+      RunningJob current = running;
+      String message =
+          services
+              .history()
+              .getErrors()
+              .storeMessage(
+                  log.getLocalSnapshot(),
+                  error,
+                  current == null
+                      ? queries.getTableKeys()
+                      : ValueErasure.buildTableKeys(current.getPlan().plan()),
+                  startTime);
+      log.update(
+          view -> finishRun(view, new QueryException(error.getSqlState(), message), getCounters()));
     } catch (QueryException e) {
       LOGGER.info("The failure of run {} was not recorded: {}", runId, e.getMessage());
     }

@@ -1,9 +1,9 @@
 package io.crossdock.master.session;
 
-import io.crossdock.metastore.transaction.SqlTransaction;
-import io.crossdock.metadata.Cancellation;
 import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.history.ClusterHistory;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Redaction;
@@ -70,7 +70,9 @@ public final class StatementAudit {
     return result;
   }
 
-  /** Commits {@code transaction} with the records of its statements. After a failure, finish them. */
+  /**
+   * Commits {@code transaction} with the records of its statements. After a failure, finish them.
+   */
   public void commitTransaction(SqlTransaction transaction, Cancellation cancellation) {
     history.commitStatements(
         transaction,

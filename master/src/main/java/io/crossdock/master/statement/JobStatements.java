@@ -21,6 +21,7 @@ import io.crossdock.vector.text.ValueText;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -151,12 +152,20 @@ final class JobStatements {
                       SqlState.QUERY_CANCELED, "job \"%s\" was dropped".formatted(name)));
       JobRun run = latest.selectReportedRun(latest.findRun(runNumber).orElseThrow());
       if (run.errorState() != null) {
+        String text = requireNonNull(run.error());
+        String message =
+            scope
+                .services()
+                .history()
+                .getErrors()
+                .loadMessages(log.getLocalSnapshot(), List.of(text))
+                .apply(text);
         throw new QueryException(
             run.errorState(),
             run.runNumber() == runNumber
-                ? requireNonNull(run.error())
+                ? message
                 : "the backfill of job \"%s\" for %s failed: %s; execute it again, or end the backfill with CANCEL JOB"
-                    .formatted(name, run.scheduledTime(), run.error()));
+                    .formatted(name, run.scheduledTime(), message));
       }
       if (run.state().isTerminal()) {
         return;

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import com.google.common.collect.Comparators;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.ParquetFileSet;
 import io.crossdock.catalog.PortableFiles;
@@ -16,6 +17,7 @@ import io.crossdock.master.statement.query.TableVersions;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.ReplacedTables;
+import io.crossdock.metastore.history.ValueErasure;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.metastore.transaction.TableCommit;
 import io.crossdock.sql.QualifiedName;
@@ -188,6 +190,7 @@ final class Procedures {
       if (table.metadataLocation() == null) {
         table.checkKind(Relation.Kind.TABLE);
       }
+      ValueErasure.stageErasure(view, table, Comparators.min(cutoff, Instant.now()));
       ReplacedTables.expireEntries(view, table, cutoff);
       for (ReplacedTables.Entry entry : ReplacedTables.listEntries(view, table)) {
         if (scope.loadTable(entry.table()).getHistory().listVersions().stream()

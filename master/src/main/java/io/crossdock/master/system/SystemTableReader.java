@@ -6,6 +6,7 @@ import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
+import io.crossdock.metastore.history.StoredErrors;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.scheduler.stage.StageSummary;
@@ -15,10 +16,12 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.text.Utf8;
 import io.crossdock.vector.text.ValueText;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -110,11 +113,14 @@ public final class SystemTableReader {
   }
 
   private final SystemCatalog catalog;
+  private final StoredErrors errors;
   private final MetadataView metadata;
   private final AccessControl access;
 
   /** System tables are always current, so {@code metadata} must not be a transaction's snapshot. */
-  public SystemTableReader(SystemCatalog catalog, MetadataView metadata, String userName) {
+  public SystemTableReader(
+      SystemCatalog catalog, StoredErrors errors, MetadataView metadata, String userName) {
+    this.errors = errors;
     this.catalog = catalog;
     this.metadata = metadata;
     access = new AccessControl(metadata, userName);
@@ -127,9 +133,34 @@ public final class SystemTableReader {
     }
     String policyName = tableName.equals("query_history") ? "jobs" : tableName;
     List<DataType.Field> columns = catalog.findColumns(tableName).orElseThrow();
-    return new Rows(
-        columns,
-        readVisibleRows(tableName).stream().map(row -> maskRow(policyName, row, columns)).toList());
+    List<List<ScalarValue>> rows =
+        readVisibleRows(tableName).stream().map(row -> maskRow(policyName, row, columns)).toList();
+    int errorIndex = columns.indexOf(new DataType.Field("error", DataType.TEXT));
+    return new Rows(columns, errorIndex < 0 ? rows : loadErrors(rows, errorIndex));
+  }
+
+  /** Replaces the references to {@link StoredErrors} with their messages. */
+  private List<List<ScalarValue>> loadErrors(List<List<ScalarValue>> rows, int errorIndex) {
+    UnaryOperator<String> messages =
+        errors.loadMessages(
+            metadata,
+            rows.stream()
+                .map(row -> row.get(errorIndex))
+                .filter(error -> !error.isNull())
+                .map(ScalarValue::toString)
+                .toList());
+    return rows.stream()
+        .map(row -> {
+          if (row.get(errorIndex).isNull()) {
+            return row;
+          }
+          List<ScalarValue> values = new ArrayList<>(row);
+          values.set(
+              errorIndex,
+              ScalarValue.ofText(Utf8.replaceNul(messages.apply(row.get(errorIndex).toString()))));
+          return values;
+        })
+        .toList();
   }
 
   private List<Row> readVisibleRows(String tableName) {

@@ -1,8 +1,8 @@
 package io.crossdock.master.history;
 
-import static io.crossdock.metadata.Polling.waitUntil;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
+import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -137,19 +137,21 @@ class ClusterHistoryTest {
       Files.createFile(logDirectory);
       try (Session admin = cluster.openSession("master-2");
           ExternalCatalog catalog =
-              cluster.getMaster("master-2").getSessionFactory().openExternalCatalog(Duration.ZERO)) {
+              cluster
+                  .getMaster("master-2")
+                  .getSessionFactory()
+                  .openExternalCatalog(Duration.ZERO)) {
         runSql(admin, "CREATE ROLE ana; CREATE TABLE t (id int)");
         runSql(admin, "BEGIN; GRANT SELECT ON t TO ana; GRANT SELECT ON t TO ana; COMMIT");
         runSql(admin, "CREATE JOB script AS $$ TABLE t; DROP TABLE t $$; WAIT FOR JOB script");
         catalog.createSchema(new ExternalCatalog.Client("admin", "127.0.0.1", null), "rest");
       }
-      cluster.removeMaster("master-2");
-      cluster.close();
+      cluster.stopMaster("master-2");
       Files.delete(logDirectory);
-      cluster.restartNodes();
 
       try (Session admin = cluster.openSession("master-1")) {
-        String filter = " WHERE sql IS NOT NULL AND sql NOT LIKE 'CREATE JOB%' ORDER BY occurred_at";
+        String filter =
+            " WHERE sql IS NOT NULL AND sql NOT LIKE 'CREATE JOB%' ORDER BY occurred_at";
         List<String> expected =
             List.of(
                 "CREATE ROLE ana",
@@ -159,7 +161,8 @@ class ClusterHistoryTest {
                 "/* Job script */ DROP TABLE t",
                 "/* Iceberg REST */ CREATE SCHEMA \"rest\"");
         assertThat(runSql(admin, "SELECT sql FROM system.audit_log" + filter)).isEqualTo(expected);
-        waitUntil(() -> cluster.getLog("master-1").readSnapshot().list(AuditEvent.KEYSPACE).isEmpty());
+        waitUntil(
+            () -> cluster.getLog("master-1").readSnapshot().list(AuditEvent.KEYSPACE).isEmpty());
         assertThat(
                 runSql(
                     admin,
@@ -194,7 +197,9 @@ class ClusterHistoryTest {
             BlobStores.create(null),
             directory.toString(),
             Duration.ofDays(2),
-            InstantSource.system());
+            InstantSource.system(),
+            "master-1",
+            note -> note);
     log.addRow(new Note(1, "before"));
     log.addRow(new Note(2, "x".repeat((int) (Runtime.getRuntime().maxMemory() / 128))));
     log.addRow(new Note(3, "after"));
@@ -212,7 +217,9 @@ class ClusterHistoryTest {
             BlobStores.create(null),
             logDirectory.toString(),
             Duration.ofDays(2),
-            now::get);
+            now::get,
+            "master-1",
+            note -> note);
     List<Note> notes =
         IntStream.range(0, 1000).mapToObj(id -> new Note(id, "line\n".repeat(100))).toList();
     notes.forEach(log::addRow);

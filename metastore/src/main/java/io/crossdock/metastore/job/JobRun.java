@@ -95,6 +95,24 @@ public record JobRun(
         replacedDefinition);
   }
 
+  public JobRun withError(String message) {
+    return new JobRun(
+        runNumber,
+        state,
+        scheduledTime,
+        submittedAt,
+        startedAt,
+        finishedAt,
+        epoch,
+        planLocation,
+        errorState,
+        message,
+        counters,
+        isBackfill,
+        statementIndex,
+        replacedDefinition);
+  }
+
   JobRun withDefinition(Definition definition) {
     return copyRun(counters, isBackfill, definition);
   }

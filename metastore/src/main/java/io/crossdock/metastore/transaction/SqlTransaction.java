@@ -510,7 +510,9 @@ public final class SqlTransaction {
                 || log.getLocalSnapshot().getIndex() - getView().getSnapshot().getIndex()
                     > MAX_VIEW_AGE;
         commitAttempt(
-            needsNewView ? nextAttempt.get() : extendAttempt(dating.apply(getView())), nextAttempt, cancellation);
+            needsNewView ? nextAttempt.get() : extendAttempt(dating.apply(getView())),
+            nextAttempt,
+            cancellation);
       }
       startCleanup(
           List.of(),

@@ -2,6 +2,7 @@ package io.crossdock.scheduler.job;
 
 import com.google.common.base.Ascii;
 import io.crossdock.metadata.Cancellation;
+import io.crossdock.metastore.history.ValueErasure;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobState;
 import io.crossdock.metastore.lease.JobKind;
@@ -88,6 +89,12 @@ public final class JobRegistry {
       ScopedValue.where(CURRENT, this).run(action);
     }
 
+    /** Returns those of the latest query; see {@link ValueErasure}. */
+    public @Nullable String getTableKeys() {
+      TrackedJob query = latest;
+      return query == null ? null : query.tableKeys;
+    }
+
     public JobCounters getCounters() {
       return Optional.ofNullable(latest)
           .map(query -> query.running)
@@ -119,6 +126,7 @@ public final class JobRegistry {
     private volatile @Nullable Instant startedAt;
     private volatile @Nullable RunningJob running;
     private volatile DemandQueue.@Nullable Permit demandPermit;
+    private volatile @Nullable String tableKeys;
     private @Nullable JobPlan plan;
     private @Nullable QueryException cancellationError;
     private boolean isCommitting;
@@ -154,6 +162,7 @@ public final class JobRegistry {
 
     /** Blocks until the job is admitted, then starts its tasks. */
     public RunningJob start(JobPlan plan) {
+      tableKeys = ValueErasure.buildTableKeys(plan.plan());
       cancellation.waitFor(permit.getAdmission());
       DemandQueue.Permit granted = waitForPermit(requestResources(plan, workloadClass, userName));
       startedAt = Instant.now();
@@ -272,7 +281,7 @@ public final class JobRegistry {
             userName,
             error.getSqlState().getCode(),
             summary.elapsedMs(),
-            error.getMessage().replaceAll("\\R", " "));
+            error.getLoggedMessage());
       } else if (workloadClass == WorkloadClass.BATCH) {
         LOGGER.info(
             "Job {} of user {} succeeded after {} ms", jobId, userName, summary.elapsedMs());
@@ -304,7 +313,8 @@ public final class JobRegistry {
           Duration.between(submittedAt, Objects.requireNonNullElse(startedAt, now)).toMillis(),
           Duration.between(submittedAt, now).toMillis(),
           job == null ? JobCounters.ZERO : job.getCounters(),
-          roleId);
+          roleId,
+          tableKeys);
     }
   }
 
@@ -406,7 +416,8 @@ public final class JobRegistry {
         0,
         0,
         JobCounters.ZERO,
-        roleId);
+        roleId,
+        null);
   }
 
   /** Enqueues an admitted job for memory and disk space. The caller must close the permit. */

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.job;
 
+import io.crossdock.metastore.history.ValueErasure;
 import io.crossdock.metastore.job.JobCounters;
 import io.crossdock.metastore.job.JobState;
 import io.crossdock.metastore.lease.JobKind;
@@ -7,9 +8,14 @@ import io.crossdock.metastore.system.InternalColumn;
 import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One row of {@code system.jobs}. */
+/**
+ * One row of {@code system.jobs}.
+ *
+ * @param tableKeys see {@link ValueErasure}
+ */
 public record JobSummary(
     String jobId,
     @Nullable String name,
@@ -23,7 +29,8 @@ public record JobSummary(
     long queueMs,
     long elapsedMs,
     JobCounters counters,
-    @InternalColumn @Nullable String roleId) {
+    @InternalColumn @Nullable String roleId,
+    @InternalColumn @Nullable String tableKeys) {
   /** Creates the row of a durable job or a stream, whose role cannot be dropped. */
   public JobSummary(
       String jobId,
@@ -51,6 +58,7 @@ public record JobSummary(
         queueMs,
         elapsedMs,
         counters,
+        null,
         null);
   }
 
@@ -72,7 +80,9 @@ public record JobSummary(
         queueMs + earlier.queueMs,
         elapsedMs + Duration.between(earlier.submittedAt, submittedAt).toMillis(),
         counters.addCounters(earlier.counters),
-        roleId);
+        roleId,
+        ValueErasure.joinTableKeys(
+            Stream.concat(Stream.ofNullable(earlier.tableKeys), Stream.ofNullable(tableKeys))));
   }
 
   JobSummary withTruncatedError(int maxLength) {
@@ -89,7 +99,8 @@ public record JobSummary(
         queueMs,
         elapsedMs,
         counters,
-        roleId);
+        roleId,
+        tableKeys);
   }
 
   JobSummary withCurrentState(JobState newState, @Nullable String newError) {
@@ -106,6 +117,26 @@ public record JobSummary(
         queueMs,
         Duration.between(submittedAt, Instant.now()).toMillis(),
         counters,
-        roleId);
+        roleId,
+        tableKeys);
+  }
+
+  /** Returns this row with texts that have no value, so that no later erasure changes it. */
+  public JobSummary withErasedTexts(String newSql, @Nullable String newError) {
+    return new JobSummary(
+        jobId,
+        name,
+        kind,
+        state,
+        userName,
+        newSql,
+        newError,
+        queueReason,
+        submittedAt,
+        queueMs,
+        elapsedMs,
+        counters,
+        roleId,
+        ValueErasure.NO_TABLES);
   }
 }

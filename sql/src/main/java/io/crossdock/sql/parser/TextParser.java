@@ -78,14 +78,18 @@ public final class TextParser {
       }
       depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
       boolean isHidden =
-          token.category == Category.STRING
-              ? redaction.includesLevel(depth > 0 ? Redaction.NESTED_STRINGS : Redaction.STRINGS)
-              : switch (previous == null ? "" : previous.getKeyword()) {
-                case "=" ->
-                    redaction.includesLevel(Redaction.OPTION_VALUES) && !token.matches("secret");
-                case "secret", "to" -> redaction.includesLevel(Redaction.ALL_VALUES);
-                default -> false;
-              };
+          redaction == Redaction.LITERALS
+              ? token.category == Category.STRING || token.category == Category.NUMBER
+              : token.category == Category.STRING
+                  ? redaction.includesLevel(
+                      depth > 0 ? Redaction.NESTED_STRINGS : Redaction.STRINGS)
+                  : switch (previous == null ? "" : previous.getKeyword()) {
+                    case "=" ->
+                        redaction.includesLevel(Redaction.OPTION_VALUES)
+                            && !token.matches("secret");
+                    case "secret", "to" -> redaction.includesLevel(Redaction.ALL_VALUES);
+                    default -> false;
+                  };
       redacted.append(isHidden ? "'...'" : text.substring(token.startOffset, token.endOffset));
       previous = token;
     }

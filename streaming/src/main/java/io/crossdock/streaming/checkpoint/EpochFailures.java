@@ -2,9 +2,11 @@ package io.crossdock.streaming.checkpoint;
 
 import com.google.common.collect.Maps;
 import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.access.DependencyChecks;
 import io.crossdock.metastore.stream.JoinedVersions;
 import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamReport;
@@ -46,6 +48,7 @@ final class EpochFailures {
   private final StreamTables tables;
   private final JobHistory history;
   private final Map<String, String> outputErrors = new TreeMap<>();
+  private final Map<String, QueryException> dataErrors = new TreeMap<>();
   private final Map<String, JoinedVersions> failedJoins = new TreeMap<>();
 
   EpochFailures(JobEpoch job, MetadataLog log, StreamTables tables, JobHistory history) {
@@ -57,6 +60,12 @@ final class EpochFailures {
 
   /** Starts the next epoch, without the failed outputs. */
   void endEpoch(CheckpointLog checkpointLog) {
+    MetadataSnapshot snapshot = log.getLocalSnapshot();
+    dataErrors.forEach((outputId, error) ->
+        snapshot
+            .get(StreamCatalog.OUTPUTS, outputId)
+            .ifPresent(
+                output -> outputErrors.put(outputId, tables.storeError(snapshot, output, error))));
     checkpointLog.endEpoch(outputErrors, failedJoins);
   }
 
@@ -152,11 +161,15 @@ final class EpochFailures {
       for (String outputId : outputIds) {
         if (!RETRYABLE_ERROR_CLASSES.contains(errorClass)
             || history.recordOutputFailure(outputId) >= MAX_OUTPUT_FAILURE_COUNT) {
-          outputErrors.put(
-              outputId,
-              sqlState.isDataError()
-                  ? DependencyChecks.redactDataError(log.getLocalSnapshot(), outputId, message)
-                  : message);
+          if (sqlState.isDataError()) {
+            dataErrors.put(
+                outputId,
+                new QueryException(
+                    sqlState,
+                    DependencyChecks.redactDataError(log.getLocalSnapshot(), outputId, message)));
+          } else {
+            outputErrors.put(outputId, message);
+          }
         }
       }
     }

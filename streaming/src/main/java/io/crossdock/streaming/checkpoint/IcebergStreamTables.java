@@ -5,9 +5,14 @@ import io.crossdock.catalog.ErrorRetraction;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.history.StoredErrors;
+import io.crossdock.metastore.history.ValueErasure;
 import io.crossdock.metastore.stream.OutputFailedException;
+import io.crossdock.metastore.stream.RelationIndex;
+import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.PlanNode;
@@ -66,12 +71,30 @@ public final class IcebergStreamTables implements StreamTables {
   private final Warehouse warehouse;
 
   /** The store of the tables, the location of its marker file, and that of its packs. */
-  public record Warehouse(PackingBlobStore blobStore, String markerLocation, String packRoot) {}
+  public record Warehouse(
+      PackingBlobStore blobStore, String markerLocation, String packRoot, StoredErrors errors) {}
 
   public IcebergStreamTables(TableStore store, SnapshotPins pins, Warehouse warehouse) {
     this.store = store;
     this.pins = pins;
     this.warehouse = warehouse;
+  }
+
+  @Override
+  public String storeError(MetadataSnapshot snapshot, StreamOutput output, QueryException error) {
+    RelationIndex relations = new RelationIndex(snapshot);
+    Stream<Relation> tables =
+        Stream.concat(
+            output.dependencies().stream().flatMap(input -> relations.findRelation(input).stream()),
+            Stream.of(output.tableId(), output.errorTableId())
+                .flatMap(id -> relations.findById(id).stream()));
+    return warehouse
+        .errors()
+        .storeMessage(
+            snapshot,
+            error,
+            ValueErasure.joinTableKeys(tables.flatMap(ValueErasure::streamKeys)),
+            Instant.now());
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamStage;
@@ -10,6 +12,7 @@ import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.ViewScan;
+import io.crossdock.vector.QueryException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,9 @@ public interface StreamTables {
       String baseLocation,
       FileChanges changes,
       List<WrittenFile> retractionFiles);
+
+  /** Returns the text that the log may have for {@code error}, which can quote a joined row. */
+  String storeError(MetadataSnapshot snapshot, StreamOutput output, QueryException error);
 
   /** Returns the parent of the directories of packs. */
   String getPackRoot();

@@ -69,7 +69,7 @@ class IcebergStreamTablesTest {
         new IcebergStreamTables(
             store,
             new SnapshotPins(new InMemoryMetadataLog()),
-            new IcebergStreamTables.Warehouse(null, "unused-marker", "unused-packs"));
+            new IcebergStreamTables.Warehouse(null, "unused-marker", "unused-packs", null));
     assertThatThrownBy(() -> tables.prepareCommit(location, changes, false))
         .hasMessageContaining("mounted the warehouse");
   }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.metadata.InMemoryMetadataLog;
+import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.garbage.SnapshotPins;
+import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.OutputSpec;
 import io.crossdock.plan.stream.StreamStage;
@@ -165,5 +167,10 @@ final class SimulatedTables implements StreamTables {
   @Override
   public void preparePacked(String packLocation, Consumer<StreamTables> preparation) {
     preparation.accept(this);
+  }
+
+  @Override
+  public String storeError(MetadataSnapshot snapshot, StreamOutput output, QueryException error) {
+    return error.getMessage();
   }
 }

@@ -215,7 +215,7 @@ final class DeployedJob {
       LOG.warn(
           "A task of stream job {} failed: {}",
           getEpoch(),
-          error.getMessage(),
+          error.getLoggedMessage(),
           error.getSqlState() == SqlState.INTERNAL_ERROR ? failure : null);
       sendReport(
           new StreamReport.TaskFailed(

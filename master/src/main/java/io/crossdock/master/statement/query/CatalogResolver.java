@@ -180,6 +180,7 @@ public final class CatalogResolver implements PostgresCatalog.SessionView {
                 name.name(),
                 new SystemTableReader(
                         catalog,
+                        scope.services().history().getErrors(),
                         scope.services().context().log().getLocalSnapshot(),
                         sessionUserName)
                     ::readTable));
