@@ -34,6 +34,23 @@ role's privileges, or dropping it, releases the files.
 ## A session can change its role's timeouts
 
 Kept. `ALTER ROLE ... SET` gives an initial value, as in PostgreSQL. A longer statement loses no data and discloses none, and a superuser can cancel its job.
+The limit that a role cannot raise is its resource group's `max_statement_timeout`, and the manual presents no other timeout as a limit.
+
+## A writer can fill the warehouse
+
+Kept. Neither the brief nor the manual promises a quota, and a role needs a grant to write at all. A full warehouse fails writes with an explicit error and
+holds streams at their last checkpoint, which the brief allows under overload: no event is dropped, and no write appears in part.
+
+## A first grant can give 40001
+
+Kept. A `REPEATABLE READ` transaction whose role had no privilege at its snapshot cannot read a version that expired, or a table that was dropped, before its first grant. The grant applies, as the manual
+promises: the statement passes its privilege check, and the repeated transaction succeeds. The brief allows an explicit error in place of an answer. To return those rows, their files would have to stay for any
+role that can log in, which was [a security bug](../bugs/role-without-grants-stopped-file-deletion.md). Taking the snapshot at the grant instead would change what the transaction reads.
+
+## Durations and the totals of nodes include hidden rows
+
+Restored for [`system.worker_counters`](../bugs/worker-counters-showed-hidden-work.md). Kept for durations, which every client can measure itself, and for the CPU, memory and disk totals of `system.nodes`,
+which `/metrics` and the web UI show to every role. The manual states both.
 
 ## A staged statement commits after a revocation
 

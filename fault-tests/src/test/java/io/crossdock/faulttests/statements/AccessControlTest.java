@@ -254,7 +254,6 @@ GRANT SELECT ON open_accounts TO account_reader
   }
 
   @Test
-  @ExpectedFailure("totals that include hidden rows")
   void workerCountersExcludeTasksOnHiddenRows() throws Exception {
     String taskCounts =
         "SELECT name FROM system.worker_counters WHERE name LIKE '%_task_count' AND total > 0";

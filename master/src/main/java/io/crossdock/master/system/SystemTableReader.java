@@ -41,11 +41,13 @@ public final class SystemTableReader {
           "default_privileges",
           "load_samples",
           "resource_groups",
-          "worker_counters",
           "source_offsets");
 
   private static final Map<String, Set<String>> PUBLIC_COLUMNS =
       Map.of(
+          // The increase of a total during a query has the figures that its own counters hide.
+          "worker_counters",
+          Set.of("worker_name", "incarnation", "name"),
           "sessions",
           Set.of("pid", "user_name", "master_name", "application_name"),
           "jobs",
