@@ -65,5 +65,5 @@ A confirmation required a valid lease after the write, so it failed above 5 s pe
 | The copy writes `ID.takeover` and checks again; an original without a lease lists those files after its write | Chosen. Each side writes before it reads, so one of them detects the other. A refused copy deletes its file and has logged nothing |
 
 With a valid lease a commit makes the same requests as before; without one it makes one more. An expired lease is not extended while another log's intent exists.
-Otherwise a resumed original would log generations faster than its copy, and displace it. The cost: a copy that crashes between its intent and its refusal leaves a file that
-an operator must delete, and the original's log names it. The timeout is 6 minutes, which is two renewals of six requests of 30 s.
+Otherwise a resumed original would log generations faster than its copy, and displace it. A copy that crashes after its intent leaves the file, which
+[expires](bugs/leftover-takeover-file-blocked-commits.md). The timeout is 6 minutes, which is two renewals of six requests of 30 s.

@@ -8,6 +8,10 @@
 **Cause.** A starting master writes its claim before it serves or deletes anything, as the documentation of warehouse ownership states.
 
 **Fix.** A master whose stored claim still identifies its directory writes an empty generation file instead, which refuses older copies of the log too.
-After a reboot or a restore it still waits, because the claim is what keeps a copy of the cluster from deleting the original's files.
+After a reboot or a restore it needs a new claim, for which it deletes files of a reserve.
 
-**Test.** `WarehouseOwnershipTest.restartsOnAFullWarehouseAndStillRefusesAnOlderLog`.
+A later trial restarted a master from a copied directory on a full tmpfs. Without free blocks, it became ready, and `DROP TABLE` freed space. Without free inodes, even
+an ordinary restart hung: the master rewrote the empty marker file, and wrote its takeover file without the reserve. It now skips an existing marker, and uses the
+reserve for all three writes.
+
+**Test.** `WarehouseOwnershipTest.restartsOnAFullWarehouseAndStillRefusesAnOlderLog` and `startsOnAWarehouseThatRefusesEmptyFilesToo`.

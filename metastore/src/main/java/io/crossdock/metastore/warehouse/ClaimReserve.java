@@ -5,30 +5,39 @@ import io.crossdock.storage.BlobStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Files whose deletion frees the space for a claim in a full warehouse. */
+/** Files whose deletion frees the blocks and inodes for a master's start in a full warehouse. */
 record ClaimReserve(BlobStore blobStore, String claimDirectory) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClaimReserve.class);
 
-  /** Another writer can take the freed space first. */
-  private static final List<String> FILE_NAMES = List.of("/1.reserve", "/2.reserve", "/3.reserve");
+  /**
+   * One inode for the intent of each of five masters, and one for a claim's temporary file. Another
+   * writer can also take the freed space first.
+   */
+  private static final List<String> FILE_NAMES =
+      IntStream.rangeClosed(1, 6).mapToObj(index -> "/" + index + ".reserve").toList();
 
   /** One disk block for each of 8 masters. */
   private static final int FILE_BYTES = 32 << 10;
 
-  /** Writes a claim. After each failure, deletes one file of the reserve and tries again. */
-  void writeClaim(String location, byte[] claim) throws IOException {
+  interface BlobWrite {
+    void writeBlob() throws IOException;
+  }
+
+  /** Runs {@code write}. After each failure, deletes one file of the reserve and tries again. */
+  void runWrite(BlobWrite write) throws IOException {
     for (String name : FILE_NAMES) {
       try {
-        blobStore.replaceAll(location, claim);
+        write.writeBlob();
         return;
       } catch (IOException _) {
         blobStore.delete(claimDirectory + name);
       }
     }
-    blobStore.replaceAll(location, claim);
+    write.writeBlob();
   }
 
   /** Writes the files that {@code listedFiles} lacks, as far as the warehouse has space. */

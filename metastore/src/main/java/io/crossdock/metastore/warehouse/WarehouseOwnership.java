@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.catalog.FileLocations;
 import io.crossdock.metadata.ClusterId;
@@ -24,12 +26,14 @@ import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -80,6 +84,16 @@ public final class WarehouseOwnership implements AutoCloseable {
    * TRUST_LOCAL_LOG.
    */
   private static final int MAX_POSTPONEMENT_COUNT = 10;
+
+  /** The number of tables whose metadata files a starting master looks up concurrently. */
+  private static final int TABLES_PER_CHECK = 64;
+
+  /** Exceeds the number of generations that a copy can log without storing its claim. */
+  private static final long FENCING_GENERATION_COUNT = 1_000_000;
+
+  private interface BlobRequest<T> {
+    T sendRequest(String location) throws IOException;
+  }
 
   /** The warehouse is not this master's. Trying again does not help. */
   public static final class ForeignWarehouseException extends IOException {
@@ -135,6 +149,7 @@ public final class WarehouseOwnership implements AutoCloseable {
   private final AtomicReference<List<String>> supersededLocations =
       new AtomicReference<>(List.of());
   private final TakeoverDelay takeoverDelay;
+  private final IntentExpiry intentExpiry;
   private final WarehouseLease lease;
   private final ClaimReserve reserve;
 
@@ -149,6 +164,7 @@ public final class WarehouseOwnership implements AutoCloseable {
   public WarehouseOwnership(
       MasterConfig config, MetadataLog log, BlobStore blobStore, LongSupplier nanoClock) {
     takeoverDelay = new TakeoverDelay(nanoClock);
+    intentExpiry = new IntentExpiry(nanoClock);
     lease = new WarehouseLease(nanoClock, renewal::requestRun);
     this.config = config;
     this.log = log;
@@ -180,7 +196,7 @@ public final class WarehouseOwnership implements AutoCloseable {
     String intentLocation = claimDirectory + "/" + TakeoverIntent.getFileName(directoryId);
     try {
       while (!tryClaimWarehouse(directoryId, hasRegisteredPeer)) {
-        blobStore.writeAll(intentLocation, new byte[0]);
+        reserve.runWrite(() -> blobStore.writeAll(intentLocation, new byte[0]));
         hasWrittenIntent = true;
       }
     } catch (ForeignWarehouseException e) {
@@ -266,7 +282,9 @@ public final class WarehouseOwnership implements AutoCloseable {
             log.getLocalSnapshot().getIndex(),
             generation,
             directoryId);
-    blobStore.writeAll(markerLocation, new byte[0]);
+    if (files.stream().noneMatch(file -> file.location().equals(markerLocation))) {
+      reserve.runWrite(() -> blobStore.writeAll(markerLocation, new byte[0]));
+    }
     storeClaim(claim, claims.values());
     reserve.restoreFiles(files);
     ownClaim = claim;
@@ -277,7 +295,7 @@ public final class WarehouseOwnership implements AutoCloseable {
   /** A master whose stored claim still identifies it starts on a full warehouse too. */
   private void storeClaim(Claim claim, Collection<Claim> storedClaims) throws IOException {
     try {
-      reserve.writeClaim(ownClaimLocation, RecordCodec.encode(claim));
+      reserve.runWrite(() -> blobStore.replaceAll(ownClaimLocation, RecordCodec.encode(claim)));
     } catch (IOException e) {
       if (storedClaims.stream()
           .noneMatch(stored ->
@@ -376,15 +394,45 @@ public final class WarehouseOwnership implements AutoCloseable {
   private List<BlobInfo> checkClaims() throws IOException {
     WarehouseLease.CheckTime checkStart = lease.readClocks();
     List<BlobInfo> files = blobStore.list(claimDirectory);
-    long claimedGeneration = getHighestGeneration(readClaims(files), files);
+    Map<String, Claim> claims = readClaims(files);
+    long claimedGeneration = getHighestGeneration(claims, files);
     if (claimedGeneration > getGeneration(log.getLocalSnapshot()).value()) {
       checkGeneration(claimedGeneration);
     }
+    expireIntents(files, claims.values(), checkStart.nanos());
     if (!lease.isValid()) {
       checkIntents(files);
     }
     lease.extendLease(checkStart);
     return files;
+  }
+
+  /** The read of {@code files} and {@code claims} started at {@code checkStartNanos}. */
+  private void expireIntents(List<BlobInfo> files, Collection<Claim> claims, long checkStartNanos)
+      throws IOException {
+    List<String> names = TakeoverIntent.listUnloggedNames(files, log.getLocalSnapshot());
+    boolean hasStoredClaim =
+        claims.stream()
+            .map(Claim::directoryId)
+            .filter(Objects::nonNull)
+            .map(TakeoverIntent::getFileName)
+            .anyMatch(names::contains);
+    switch (intentExpiry.getNextStep(hasStoredClaim ? List.of() : names, checkStartNanos)) {
+      case NONE -> {}
+      case FENCE -> {
+        writeGenerationFile(
+            log.updateAndGet(transaction ->
+                advanceGeneration(
+                    transaction,
+                    getGeneration(transaction).value() + FENCING_GENERATION_COUNT,
+                    false)));
+        intentExpiry.recordFencing();
+      }
+      case DELETE -> {
+        LOGGER.info("Deleting {} in {}, whose masters have stored no claim", names, claimDirectory);
+        blobStore.deleteAll(names.stream().map(name -> claimDirectory + "/" + name).toList());
+      }
+    }
   }
 
   private void checkIntents(List<BlobInfo> files) throws IOException {
@@ -504,21 +552,38 @@ public final class WarehouseOwnership implements AutoCloseable {
    * or the deletion of a claim. Only the restore removes files that the log refers to.
    */
   private void checkTablesExist(MetadataSnapshot snapshot) throws IOException {
-    for (String location : listMetadataLocations(snapshot)) {
-      // Other masters can have replaced and deleted that version since the snapshot.
-      if (blobStore.findInfo(location).isEmpty()
-          && listMetadataLocations(log.readSnapshot()).contains(location)) {
+    for (List<String> locations :
+        Lists.partition(listMetadataLocations(snapshot), TABLES_PER_CHECK)) {
+      List<String> missingLocations = findMissingFiles(locations);
+      if (!missingLocations.isEmpty()) {
+        // Other masters can have replaced and deleted those versions since the snapshot.
+        missingLocations.retainAll(Set.copyOf(listMetadataLocations(log.readSnapshot())));
+      }
+      if (!missingLocations.isEmpty()) {
         throw postponeRefusal(
             new ForeignWarehouseException(
                 "master %s cannot use the warehouse %s: it is older than the log, and lacks %s. Restore every master's directory from the same backup as the warehouse. If that file is lost, delete the claims in %s, keep or create the empty file %s, and start again"
                     .formatted(
                         config.name(),
                         config.warehouseLocation(),
-                        location,
+                        missingLocations.getFirst(),
                         claimDirectory,
                         markerLocation)));
       }
+      // A running master logs each generation before it stores it, so the claims soon catch up.
+      if (locations.size() == TABLES_PER_CHECK) {
+        List<BlobInfo> files = blobStore.list(claimDirectory);
+        if (getHighestGeneration(readClaims(files), files) >= getGeneration(snapshot).value()) {
+          return;
+        }
+      }
     }
+  }
+
+  private List<String> findMissingFiles(List<String> locations) throws IOException {
+    return new ArrayList<>(
+        Maps.filterValues(requestConcurrently(locations, blobStore::findInfo), Optional::isEmpty)
+            .keySet());
   }
 
   private static List<String> listMetadataLocations(MetadataSnapshot snapshot) {
@@ -545,28 +610,36 @@ public final class WarehouseOwnership implements AutoCloseable {
             .formatted(config.name(), config.warehouseLocation(), markerLocation));
   }
 
-  /** Reads concurrently, because serial requests to a slow blob store can outlast the lease. */
   private Map<String, Claim> readClaims(List<BlobInfo> files) throws IOException {
-    Map<String, Future<byte[]>> readsByLocation = new TreeMap<>();
-    for (BlobInfo blob : files) {
-      if (blob.location().endsWith(CLAIM_SUFFIX)) {
-        FutureTask<byte[]> read = new FutureTask<>(() -> blobStore.readAll(blob.location()));
-        MasterThreads.startThread("warehouse-claim-reader", read);
-        readsByLocation.put(blob.location(), read);
-      }
+    return requestConcurrently(
+        files.stream().map(BlobInfo::location).filter(name -> name.endsWith(CLAIM_SUFFIX)).toList(),
+        location -> RecordCodec.decode(blobStore.readAll(location), Claim.class));
+  }
+
+  /**
+   * Serial requests to a slow blob store can outlast the lease. Returns the replies by location.
+   */
+  private static <T> Map<String, T> requestConcurrently(
+      List<String> locations, BlobRequest<T> request) throws IOException {
+    Map<String, Future<T>> futuresByLocation = new TreeMap<>();
+    for (String location : locations) {
+      FutureTask<T> task = new FutureTask<>(() -> request.sendRequest(location));
+      MasterThreads.startThread("warehouse-claim-reader", task);
+      futuresByLocation.put(location, task);
     }
-    Map<String, Claim> claimsByLocation = new TreeMap<>();
-    for (Map.Entry<String, Future<byte[]>> read : readsByLocation.entrySet()) {
+    Map<String, T> repliesByLocation = new TreeMap<>();
+    for (Map.Entry<String, Future<T>> future : futuresByLocation.entrySet()) {
       try {
-        byte[] bytes = requireNonNull(Uninterruptibles.getUninterruptibly(read.getValue()));
-        claimsByLocation.put(read.getKey(), RecordCodec.decode(bytes, Claim.class));
+        repliesByLocation.put(
+            future.getKey(),
+            requireNonNull(Uninterruptibles.getUninterruptibly(future.getValue())));
       } catch (ExecutionException e) {
         Throwable cause = requireNonNull(e.getCause());
         Throwables.throwIfUnchecked(cause);
         throw (IOException) cause;
       }
     }
-    return claimsByLocation;
+    return repliesByLocation;
   }
 
   /** The log holds absolute locations, so a copy with its own warehouse would use the original. */

@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -75,6 +76,33 @@ class WarehouseOwnershipTest {
     nowNanos = TakeoverDelay.DELAY.toNanos();
     copy.claimWarehouse(() -> false);
     assertThat(copy.getLease().isValid()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsOnAWarehouseThatRefusesEmptyFilesToo(boolean isRestored) throws IOException {
+    BlobStore delegate = BlobStores.create(null);
+    int maxFileCount = delegate.list(directory + "/warehouse").size();
+    blobStore =
+        Reflection.newProxy(
+            BlobStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().matches("writeAll|replaceAll")
+                  && delegate.list(directory + "/warehouse").size() >= maxFileCount) {
+                throw new IOException("No space left on device");
+              }
+              return method.invoke(delegate, arguments);
+            });
+    WarehouseOwnership master =
+        isRestored
+            ? createCopy()
+            : createOwnership(log, HOST, "original", MasterConfig.StartupMode.JOIN);
+    if (isRestored) {
+      assertDelayed(master);
+      nowNanos = TakeoverDelay.DELAY.toNanos();
+    }
+    master.claimWarehouse(() -> false);
+    assertThat(master.getLease().isValid()).isTrue();
   }
 
   /** Refuses files that are not empty until deletions have freed {@code missingBytes}. */
@@ -171,7 +199,11 @@ class WarehouseOwnershipTest {
 
   /** Returns the table's metadata file. */
   private Path createTable() throws IOException {
-    Path tableDirectory = directory.resolve("warehouse/t");
+    return createTable("t");
+  }
+
+  private Path createTable(String name) throws IOException {
+    Path tableDirectory = directory.resolve("warehouse/" + name);
     Path metadataFile =
         Files.createFile(
             Files.createDirectories(tableDirectory.resolve("metadata")).resolve("0.json"));
@@ -179,9 +211,9 @@ class WarehouseOwnershipTest {
         Relations.putRelation(
             transaction,
             new Relation(
-                "t",
+                name,
                 "public",
-                "t",
+                name,
                 Relation.Kind.TABLE,
                 "admin",
                 tableDirectory.toString(),
@@ -205,6 +237,50 @@ class WarehouseOwnershipTest {
 
     Files.delete(claimFile);
     claimWarehouse(log, HOST, "original");
+  }
+
+  @Test
+  void looksUpTablesConcurrentlyUntilARunningMasterHasStoredItsRenewal() throws IOException {
+    for (int i = 0; i < 300; i++) {
+      createTable("t" + i);
+    }
+    log.update(transaction ->
+        transaction.put(
+            WarehouseOwnership.GENERATIONS, "id", new WarehouseOwnership.Generation(5, true)));
+    BlobStore delegate = BlobStores.create(null);
+    CountDownLatch concurrentLookups = new CountDownLatch(8);
+    AtomicLong lookupCount = new AtomicLong();
+    blobStore =
+        Reflection.newProxy(
+            BlobStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("findInfo")
+                  && arguments[0].toString().endsWith(".json")) {
+                if (lookupCount.incrementAndGet() == 1) {
+                  Files.createFile(directory.resolve("warehouse/_owner/5.generation"));
+                }
+                concurrentLookups.countDown();
+                assertThat(concurrentLookups.await(30, TimeUnit.SECONDS)).isTrue();
+              }
+              return method.invoke(delegate, arguments);
+            });
+
+    claimWarehouse(log, HOST, "original");
+
+    assertThat(lookupCount).hasValueLessThan(100);
+  }
+
+  @Test
+  void findsAMissingFileAmongManyTables() throws IOException {
+    for (int i = 0; i < 100; i++) {
+      createTable("t" + i);
+    }
+    Files.delete(createTable("u"));
+    log.update(transaction ->
+        transaction.put(
+            WarehouseOwnership.GENERATIONS, "id", new WarehouseOwnership.Generation(5, true)));
+    assertThatThrownBy(() -> claimWarehouse(log, HOST, "original"))
+        .hasMessageContainingAll("older than the log", "u/metadata/0.json");
   }
 
   @Test
@@ -430,6 +506,65 @@ class WarehouseOwnershipTest {
     requireNonNull(copy.get()).renewClaim();
     assertThatThrownBy(original::renewClaim).hasMessageContaining("older copy");
     assertThatThrownBy(confirmation::join).hasMessageContaining("older copy");
+  }
+
+  @Test
+  void removesTheIntentOfACopyThatHasCrashedDuringItsStart() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    Path intentFile = Files.createFile(directory.resolve("warehouse/_owner/crashed.takeover"));
+    nowNanos += TakeoverDelay.DELAY.toNanos();
+    assertThatThrownBy(original::renewClaim).hasMessageContaining(".takeover");
+
+    renewRepeatedly(original);
+
+    assertThat(intentFile).doesNotExist();
+    assertThat(original.getLease().isValid()).isTrue();
+  }
+
+  @Test
+  void stopsACopyThatResumesAfterTheRemovalOfItsIntent() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    interceptWrite(".claim", () -> renewRepeatedly(original));
+    WarehouseOwnership copy = createCopy();
+    assertDelayed(copy);
+    nowNanos = TakeoverDelay.DELAY.toNanos();
+
+    copy.claimWarehouse(() -> false);
+
+    assertThat(original.getLease().isValid()).isTrue();
+    assertThat(copy.getLease().isValid()).isFalse();
+    assertThatThrownBy(copy::renewClaim).hasMessageContaining("older copy");
+    original.renewClaim();
+  }
+
+  @Test
+  void keepsTheIntentOfACopyThatHasStoredItsClaim() throws IOException {
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    WarehouseOwnership copy = createCopy();
+    assertDelayed(copy);
+    nowNanos = TakeoverDelay.DELAY.toNanos();
+    copy.claimWarehouse(() -> false);
+    // The original has logged the copy's generation too, so only the intent reveals the copy.
+    log.update(transaction ->
+        transaction.put(
+            WarehouseOwnership.GENERATIONS, "id", new WarehouseOwnership.Generation(3, true)));
+
+    renewRepeatedly(original);
+
+    assertThatThrownBy(original::renewClaim).hasMessageContaining(".takeover");
+    copy.renewClaim();
+  }
+
+  /** Runs the periodic renewals of 3 minutes, which an intent may refuse. */
+  private void renewRepeatedly(WarehouseOwnership master) {
+    for (int i = 0; i < 18; i++) {
+      nowNanos += TimeUnit.SECONDS.toNanos(10);
+      try {
+        master.renewClaim();
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining(".takeover");
+      }
+    }
   }
 
   @Test
