@@ -2,13 +2,21 @@ package io.crossdock.master.statement;
 
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 
+import io.crossdock.catalog.DataFileInfo;
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.api.SqlParser;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Rewrites the files of a table that have the values of a dropped column. */
 record ColumnErasure(QualifiedName tableName) {
@@ -24,6 +32,43 @@ record ColumnErasure(QualifiedName tableName) {
             .tableStore()
             .findFilesWithDroppedColumn(scope.loadTable(relation))
         : List.of();
+  }
+
+  /** Returns false if the transaction has created or renamed the table, or changed its columns. */
+  boolean hasCommittedColumns(StatementScope scope) {
+    List<TableColumn> columns = scope.loadTable(scope.getWritableTable(tableName)).getColumns();
+    return findCommittedVersion(scope)
+        .filter(version -> version.getColumns().equals(columns))
+        .isPresent();
+  }
+
+  /** Returns those of {@code locations} that the transaction has not added. */
+  Set<String> selectCommittedFiles(List<String> locations, StatementScope scope) {
+    return findCommittedVersion(scope).orElseThrow().describeFiles(Set.copyOf(locations)).stream()
+        .map(DataFileInfo::path)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** Returns the committed files that the transaction has removed. */
+  Set<String> listRemovedFiles(StatementScope scope) {
+    IcebergTable own = scope.loadTable(scope.getWritableTable(tableName));
+    Set<String> locations =
+        findCommittedVersion(scope)
+            .filter(version -> !version.getMetadataLocation().equals(own.getMetadataLocation()))
+            .stream()
+            .flatMap(version -> version.listDataFiles().stream())
+            .map(DataFileInfo::path)
+            .collect(Collectors.toCollection(HashSet::new));
+    own.describeFiles(locations).forEach(file -> locations.remove(file.path()));
+    return locations;
+  }
+
+  private Optional<IcebergTable> findCommittedVersion(StatementScope scope) {
+    Relation table = scope.getWritableTable(tableName);
+    return Relations.findRelation(
+            scope.transaction().getSnapshot(), table.schemaName(), table.name())
+        .filter(committed -> committed.id().equals(table.id()))
+        .map(scope::loadTable);
   }
 
   /** Returns an UPDATE that rewrites every file. */

@@ -463,29 +463,30 @@ public final class StatementExecutor {
     StatementScope scope = firstScope;
     List<String> locations = erasure.findFiles(scope);
 
-    if (!locations.isEmpty() && isCommitted(scope.getWritableTable(erasure.tableName()), scope)) {
+    if (!locations.isEmpty() && erasure.hasCommittedColumns(scope)) {
+      Set<String> committedLocations = erasure.selectCommittedFiles(locations, scope);
+      Set<String> removedLocations = erasure.listRemovedFiles(scope);
       transaction.getStatementPin().narrowTo(List.of());
       new RewriteCommitter(erasure.tableName(), false)
-          .commitRewrites(sql, locations, scope, cancellation);
+          .commitRewrites(sql, List.copyOf(committedLocations), scope, cancellation);
       transaction.getStatementPin().widen();
       transaction.getReads().discardStatementReads();
       scope = scope.withTransaction(transaction.refreshView());
       // The view of a REPEATABLE READ transaction lacks the separate commits.
-      locations =
-          erasure.findFiles(
-              scope.withTransaction(
-                  new MetadataTransaction(services.context().log().getLocalSnapshot())));
+      if (committedLocations.containsAll(locations)) {
+        locations =
+            erasure
+                .findFiles(
+                    scope.withTransaction(
+                        new MetadataTransaction(services.context().log().getLocalSnapshot())))
+                .stream()
+                .filter(location -> !removedLocations.contains(location))
+                .toList();
+      }
     }
     if (!locations.isEmpty()) {
       var _ = executeWrite(erasure.buildUpdate(scope), List.of(), scope, cancellation);
     }
-  }
-
-  /** Returns false if this transaction has changed {@code table}. */
-  private static boolean isCommitted(Relation table, StatementScope scope) {
-    return Relations.findRelation(
-            scope.transaction().getSnapshot(), table.schemaName(), table.name())
-        .equals(Optional.of(table));
   }
 
   /** A separate commit changes no row, but would conflict with what this transaction has done. */

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
 import io.crossdock.storage.BlobStores;
-import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -220,15 +219,16 @@ class TimeTravelTest {
     waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
   }
 
-  @Test
-  @ExpectedFailure("the commit of the erasure.*another write changed the rows")
-  void erasesADroppedColumnBesideARowChangeAfterItsOwnInsert() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void erasesADroppedColumnBesideARowChangeAfterItsOwnInsert(String isolation) throws IOException {
     List<Path> erasedFiles =
         writeFiles(
             ".parquet",
             "CREATE TABLE t WITH (partitioning = 'id') AS SELECT generate_series(1, 2) AS id, 7 AS pin");
     runSql("ALTER TABLE t DROP COLUMN pin");
-    runSql("BEGIN; INSERT INTO t VALUES (4); CALL system.expire_snapshots('t')");
+    runSql("BEGIN ISOLATION LEVEL " + isolation);
+    runSql("INSERT INTO t VALUES (4); CALL system.expire_snapshots('t')");
     try (Session other = cluster.openSession("master-1")) {
       InProcessCluster.runSql(other, "UPDATE t SET id = 3 WHERE id = 2");
     }
@@ -236,6 +236,21 @@ class TimeTravelTest {
         .as("the commit of the erasure")
         .doesNotThrowAnyException();
     assertThat(readRows("")).containsExactly("1", "3", "4");
+    waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void erasesADroppedColumnBetweenItsOwnRowChanges(String isolation) throws IOException {
+    List<Path> erasedFiles =
+        writeFiles(
+            ".parquet",
+            "CREATE TABLE t WITH (partitioning = 'id') AS SELECT generate_series(1, 3) AS id, 7 AS pin");
+    runSql("ALTER TABLE t DROP COLUMN pin");
+    runSql("BEGIN ISOLATION LEVEL " + isolation);
+    runSql("DELETE FROM t WHERE id = 1; CALL system.expire_snapshots('t')");
+    runSql("UPDATE t SET id = 4 WHERE id = 2; COMMIT");
+    assertThat(readRows("")).containsExactly("3", "4");
     waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
   }
 
