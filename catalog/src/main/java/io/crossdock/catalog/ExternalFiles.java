@@ -1,5 +1,7 @@
 package io.crossdock.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Predicates;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -11,8 +13,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -24,10 +29,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The data files that the snapshots of another engine add to a table and remove from it. */
 public final class ExternalFiles {
+  /** Added files whose rows one statement copies. */
+  public record Group(List<DataFile> files, boolean isSeparateAppend) {
+    public long countRows() {
+      return files.stream().mapToLong(DataFile::recordCount).sum();
+    }
+  }
+
   private final TableMetadata target;
   private final TableStore store;
   private final List<DataFile> addedFiles;
   private final Map<String, DataFile> removedFiles;
+  private final Set<String> appendedLocations = new HashSet<>();
   private final List<Manifest> replacedManifests;
   private final Set<String> stagedLocations = new HashSet<>();
 
@@ -56,7 +69,11 @@ public final class ExternalFiles {
       after = new LinkedHashSet<>(Manifest.listManifests(target, snapshot, fileIo));
       Set<Manifest> newManifests = Sets.difference(after, before);
       newManifests.forEach(manifest -> addStagedFile(staging, manifest.getFile().path()));
+      Set<String> earlierLocations = newFiles.keySet();
       newFiles = readDataFiles(newManifests);
+      if (DataOperations.APPEND.equals(snapshot.operation())) {
+        appendedLocations.addAll(Sets.difference(newFiles.keySet(), earlierLocations));
+      }
       newFiles.keySet().stream().filter(staging::containsFile).forEach(stagedLocations::add);
     }
     replacedManifests = List.copyOf(Sets.difference(before, after));
@@ -104,8 +121,20 @@ public final class ExternalFiles {
         .anyMatch(file -> removedFiles.containsKey(file.location()));
   }
 
-  public long countAddedRows() {
-    return addedFiles.stream().mapToLong(DataFile::recordCount).sum();
+  /**
+   * Returns the added files. Those of appends that accompany a removal form a last group, because a
+   * reader of appends would skip their rows in the removal's snapshot.
+   */
+  public List<Group> listAddedGroups() {
+    Map<Boolean, List<DataFile>> filesByAppend =
+        addedFiles.stream()
+            .collect(
+                Collectors.partitioningBy(file ->
+                    !removedFiles.isEmpty() && appendedLocations.contains(file.location())));
+    return Stream.of(false, true)
+        .map(isAppend -> new Group(requireNonNull(filesByAppend.get(isAppend)), isAppend))
+        .filter(group -> !group.files.isEmpty())
+        .toList();
   }
 
   public Set<String> getRemovedLocations() {
@@ -136,12 +165,13 @@ public final class ExternalFiles {
   }
 
   /**
-   * Writes a table of the added files, and returns its metadata location. It has no constraint,
-   * partition value or bound, so no result depends on what the client states about its rows.
+   * Writes a table of the files of {@code group}, and returns its metadata location. It has no
+   * constraint, partition value or bound, so no result depends on what the client states about its
+   * rows.
    *
    * @param keepsEncodings whether the files use the encodings of the existing table's columns
    */
-  public String writeSourceTable(String rootDirectory, boolean keepsEncodings) {
+  public String writeSourceTable(Group group, String rootDirectory, boolean keepsEncodings) {
     Schema schema =
         new Schema(target.schema().columns().stream().map(NestedField::asOptional).toList());
     StagedTable staged =
@@ -159,7 +189,7 @@ public final class ExternalFiles {
                         : Map.of())
                 .build());
     AppendFiles append = staged.getTable().newAppend();
-    for (DataFile file : addedFiles) {
+    for (DataFile file : group.files) {
       append.appendFile(
           SnapshotWriter.createFileBuilder(staged.current().spec(), List.of())
               .withPath(file.location())

@@ -152,6 +152,11 @@ public final class ExternalUpdate {
     return streamAddedSnapshots().anyMatch(ExternalUpdate::isRowChange);
   }
 
+  public boolean isCompaction() {
+    return streamAddedSnapshots()
+        .allMatch(snapshot -> DataOperations.REPLACE.equals(snapshot.operation()));
+  }
+
   public boolean isFromSpark() {
     return hasSummaryProperty("spark.app.id");
   }

@@ -21,7 +21,21 @@ public sealed interface TableEdit {
     REPLACE
   }
 
-  record WriteFiles(TableChange change) implements TableEdit {}
+  /** Whether a write's snapshot is merged with the earlier ones of its transaction. */
+  enum SnapshotMerge {
+    /** Only in a table that keeps snapshots for incremental readers. */
+    DEFAULT,
+    /** In any table with a history, because a client validates the ancestors of a snapshot. */
+    ALWAYS,
+    /** Like ALWAYS, except where an incremental reader must see the write as an append. */
+    UNLESS_READ_INCREMENTALLY
+  }
+
+  record WriteFiles(TableChange change, SnapshotMerge merge) implements TableEdit {
+    public WriteFiles(TableChange change) {
+      this(change, SnapshotMerge.DEFAULT);
+    }
+  }
 
   /**
    * Appends Parquet files that stay where they are. Before its commit, the caller rewrites those of

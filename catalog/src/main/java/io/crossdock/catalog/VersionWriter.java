@@ -162,9 +162,7 @@ final class VersionWriter {
   TableStore.PreparedVersion writeEdit(
       TableEdit edit, boolean isBaseCommitted, @Nullable Instant replacedAt) {
     TableEdit.Operation operation = stageEdit(edit, isBaseCommitted);
-    if (!isBaseCommitted
-        && (edit instanceof TableEdit.WriteFiles || edit instanceof TableEdit.AddFiles)
-        && base.getHistory().keepsAncestors()) {
+    if (!isBaseCommitted && mergesSnapshots(edit)) {
       readdedFiles = TransactionSnapshots.mergeSnapshots(staged, restorePoints);
     }
     ManifestClustering.clusterManifests(staged);
@@ -175,7 +173,7 @@ final class VersionWriter {
       stageCommitTime(now, commit.committedLocation());
     }
     if (operation == null
-        || (edit instanceof TableEdit.WriteFiles(TableChange change) && change.keepsRows())) {
+        || (edit instanceof TableEdit.WriteFiles(TableChange change, _) && change.keepsRows())) {
       staged.setProperties(base.getHistory().recordEqualVersion());
     }
     if (operation != null) {
@@ -207,6 +205,19 @@ final class VersionWriter {
             !(edit instanceof TableEdit.ExpireSnapshots(Instant cutoff)
                 && Instant.ofEpochMilli(snapshot.timestampMillis()).isBefore(cutoff)),
         () -> oldFiles);
+  }
+
+  private boolean mergesSnapshots(TableEdit edit) {
+    TableHistory history = base.getHistory();
+    if (!(edit instanceof TableEdit.WriteFiles write)) {
+      return edit instanceof TableEdit.AddFiles && history.keepsAncestors();
+    }
+    return !history.getRetention().isZero()
+        && switch (write.merge()) {
+          case DEFAULT -> history.keepsAncestors();
+          case ALWAYS -> true;
+          case UNLESS_READ_INCREMENTALLY -> !history.keepsAncestors();
+        };
   }
 
   /** An edit that writes no rows keeps their snapshot id, even if it has rewritten manifests. */
@@ -246,7 +257,7 @@ final class VersionWriter {
   /** Returns null for {@link TableEdit.Maintenance}. */
   private TableEdit.@Nullable Operation stageEdit(TableEdit edit, boolean isBaseCommitted) {
     switch (edit) {
-      case TableEdit.WriteFiles(TableChange change) -> {
+      case TableEdit.WriteFiles(TableChange change, _) -> {
         stageChange(change);
         return change.isAppend()
             ? TableEdit.Operation.APPEND

@@ -215,7 +215,8 @@ final class ExternalCommit {
       if (update.mayRemoveRows() && !update.isMerge()) {
         checkOverwrite(update, reads.scan(), files, table, scope);
       }
-      stageConflictCheck(table, scope, files.getRemovedLocations().isEmpty());
+      stageConflictCheck(
+          table, scope, files.getRemovedLocations().isEmpty(), update.isCompaction());
     }
     if (effect.base() == null || update.replacesTable()) {
       stageCreation(effect.base(), effect.target());
@@ -237,8 +238,18 @@ final class ExternalCommit {
               .getFileWrites()
               .addWrite(view, scope.withTransaction(view).getWritableTable(name), removal));
     }
-    if (files.hasAddedFiles()) {
-      copyRows(files, effect.target().listColumnNames(), table != null && !update.replacesTable());
+    for (ExternalFiles.Group group : files.listAddedGroups()) {
+      transaction
+          .getFileWrites()
+          .setSnapshotMerge(
+              group.isSeparateAppend()
+                  ? TableEdit.SnapshotMerge.UNLESS_READ_INCREMENTALLY
+                  : TableEdit.SnapshotMerge.ALWAYS);
+      copyRows(
+          files,
+          group,
+          effect.target().listColumnNames(),
+          table != null && !update.replacesTable());
     }
     if (!files.listStagedLocations().isEmpty()) {
       List<Garbage> garbage =
@@ -365,15 +376,18 @@ final class ExternalCommit {
   /**
    * The client may have read any row, also for an append, such as an upsert of a new key. So a row
    * change or another client's commit during the copy fails it. An append of SQL is ordered after
-   * it.
+   * it. A compaction reads only the files that it removes, which must exist at the commit.
    */
-  private void stageConflictCheck(Relation table, StatementScope scope, boolean isAppend) {
+  private void stageConflictCheck(
+      Relation table, StatementScope scope, boolean isAppend, boolean isCompaction) {
     MetadataView start = scope.transaction().getSnapshot();
     List<TableColumn> columns = scope.loadTable(table).getColumns();
     Relations.Rewrite commit = new Relations.Rewrite(UUID.randomUUID().toString());
     transaction.stageChange(view -> {
       for (Keyspace<Relations.Rewrite> commits :
-          List.of(Relations.LAST_REWRITES, Relations.LAST_EXTERNAL_APPENDS)) {
+          isCompaction
+              ? List.of(Relations.LAST_ROLLBACKS)
+              : List.of(Relations.LAST_REWRITES, Relations.LAST_EXTERNAL_APPENDS)) {
         if (!view.get(commits, table.id()).equals(start.get(commits, table.id()))) {
           throw createConflict("another write changed its rows");
         }
@@ -480,7 +494,11 @@ final class ExternalCommit {
   }
 
   /** The source table exists only within the transaction. */
-  private void copyRows(ExternalFiles files, List<String> columnNames, boolean keepsEncodings) {
+  private void copyRows(
+      ExternalFiles files,
+      ExternalFiles.Group group,
+      List<String> columnNames,
+      boolean keepsEncodings) {
     StatementScope scope = createScope();
     QualifiedName sourceName = new QualifiedName(name.schema(), "staged_" + UUID.randomUUID());
     String values =
@@ -492,7 +510,9 @@ final class ExternalCommit {
             .collect(Collectors.joining(", "));
     CatalogStatements.stageTable(
         CatalogStatements.createTableEntry(
-            sourceName, scope, directory -> files.writeSourceTable(directory, keepsEncodings)),
+            sourceName,
+            scope,
+            directory -> files.writeSourceTable(group, directory, keepsEncodings)),
         false,
         scope,
         transaction);
@@ -506,11 +526,11 @@ final class ExternalCommit {
                         .collect(Collectors.joining(", ")),
                     values,
                     quoteName(sourceName)));
-    if (!commandTag.equals("INSERT 0 " + files.countAddedRows())) {
+    if (!commandTag.equals("INSERT 0 " + group.countRows())) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE,
           "the added files do not have the %d rows that their manifests state"
-              .formatted(files.countAddedRows()));
+              .formatted(group.countRows()));
     }
     var _ = executeSql("DROP TABLE " + quoteName(sourceName));
   }

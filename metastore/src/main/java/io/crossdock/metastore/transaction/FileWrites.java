@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableEdit;
+import io.crossdock.catalog.TableEdit.SnapshotMerge;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.Garbage;
@@ -15,8 +16,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +75,9 @@ public final class FileWrites {
               List.of(),
               writes.getFirst().change.replacesAllFiles(),
               writes.stream().allMatch(write -> write.change.keepsRows()));
-      commit = new TableCommit(owner, tableStore, new TableEdit.WriteFiles(change));
+      commit =
+          new TableCommit(
+              owner, tableStore, new TableEdit.WriteFiles(change, getMerge(writes.getFirst())));
     }
 
     /**
@@ -113,6 +118,8 @@ public final class FileWrites {
   private final SqlTransaction owner;
   private final TableStore tableStore;
   private final Map<String, PendingWrites> pendingByTableId = new HashMap<>();
+  private final NavigableMap<Integer, SnapshotMerge> mergesByChangeIndex =
+      new TreeMap<>(Map.of(0, SnapshotMerge.DEFAULT));
   private final List<String> supersededFiles = new ArrayList<>();
 
   FileWrites(SqlTransaction owner, TableStore tableStore) {
@@ -128,6 +135,15 @@ public final class FileWrites {
         .computeIfAbsent(table.id(), _ -> new PendingWrites(table, new ArrayList<>()))
         .writes()
         .add(write);
+  }
+
+  /** Applies to the writes of the changes that are staged from now on. */
+  public void setSnapshotMerge(SnapshotMerge merge) {
+    mergesByChangeIndex.put(owner.getPreparingChangeIndex(), merge);
+  }
+
+  private SnapshotMerge getMerge(Write write) {
+    return requireNonNull(mergesByChangeIndex.floorEntry(write.changeIndex)).getValue();
   }
 
   public boolean hasPendingWrites(String tableId) {
@@ -153,7 +169,8 @@ public final class FileWrites {
           Relations.getRelation(view, pending.table().schemaName(), pending.table().name());
       Batch batch = writes.getFirst().batch;
       if (batch == null || !batch.isReusable(writes, table)) {
-        batch = mergeWrites(writes);
+        SnapshotMerge merge = getMerge(writes.getFirst());
+        batch = mergeWrites(writes.stream().takeWhile(write -> getMerge(write) == merge).toList());
       }
       batch.applyTo(view, table);
       writes = writes.subList(batch.writes.size(), writes.size());
