@@ -14,6 +14,9 @@ the retention counts from the later of a version's start and end.
 
 An independent model-run test of the first fix found that one fast worker, which registered first, dated the versions for 5 minutes. A result is now kept only once most clocks have agreed.
 
-Costs: after a true correction of most clocks backwards, versions are dated too late for 5 minutes. A master whose only worker has been ahead since the master's start adopts that clock, because two clocks have no majority.
+Costs: after a true correction of most clocks backwards, versions are dated too late for 5 minutes.
+
+A master also adopted the clock of its only worker if that had been ahead since the master's start, so `AS OF` an earlier `now()` lacked committed rows. Two clocks have no majority, so the stored dates now decide:
+the master uses the worker's clock only while its own is before the latest version that it has loaded. If it is slow by less than that version's age, the dates are early, but in order and in agreement with `now()`.
 
 **Test.** `CommitClockTest` and `RetentionClockTest.datesVersionsByTheCorrectedClock`, which need the new classes and so could not run before the fix. The script that showed the bug on processes passes.

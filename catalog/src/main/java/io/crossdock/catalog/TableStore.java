@@ -29,8 +29,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,22 +75,24 @@ public final class TableStore implements ScanPlanner {
   private final Cache<String, IcebergTable> tables;
   private final UnaryOperator<String> directoryResolver;
   private final InstantSource confirmedClock;
-  private final Supplier<Duration> clockOffset;
+  private final Function<Instant, Duration> clockOffset;
+
+  private final LongAccumulator latestVersionMillis;
 
   public TableStore(BlobStore blobStore) {
-    this(blobStore, _ -> {}, InstantSource.system(), () -> Duration.ZERO);
+    this(blobStore, _ -> {}, InstantSource.system(), _ -> Duration.ZERO);
   }
 
   /**
    * {@code writeListener} receives the metadata files of each version, by location, before they are
    * durable. {@code confirmedClock} ignores short steps of the wall clock, and {@code clockOffset}
-   * corrects the dates of versions.
+   * corrects the dates of versions, given the latest date of a loaded one.
    */
   public TableStore(
       BlobStore blobStore,
       Consumer<Map<String, byte[]>> writeListener,
       InstantSource confirmedClock,
-      Supplier<Duration> clockOffset) {
+      Function<Instant, Duration> clockOffset) {
     this(
         blobStore,
         Runtime.getRuntime().maxMemory() / MANIFEST_CACHE_HEAP_DIVISOR,
@@ -99,7 +102,7 @@ public final class TableStore implements ScanPlanner {
   }
 
   TableStore(BlobStore blobStore, long manifestCacheBytes) {
-    this(blobStore, manifestCacheBytes, _ -> {}, InstantSource.system(), () -> Duration.ZERO);
+    this(blobStore, manifestCacheBytes, _ -> {}, InstantSource.system(), _ -> Duration.ZERO);
   }
 
   private TableStore(
@@ -107,10 +110,11 @@ public final class TableStore implements ScanPlanner {
       long manifestCacheBytes,
       Consumer<Map<String, byte[]>> writeListener,
       InstantSource confirmedClock,
-      Supplier<Duration> clockOffset) {
+      Function<Instant, Duration> clockOffset) {
     this.blobStore = blobStore;
     this.confirmedClock = confirmedClock;
     this.clockOffset = clockOffset;
+    latestVersionMillis = new LongAccumulator(Math::max, 0);
     this.metadataFiles =
         new MetadataFiles(blobStore, new ManifestCache(manifestCacheBytes), writeListener);
     metadataListings = new MetadataListings(metadataFiles);
@@ -139,11 +143,12 @@ public final class TableStore implements ScanPlanner {
     metadataListings = shared.metadataListings;
     confirmedClock = shared.confirmedClock;
     clockOffset = shared.clockOffset;
+    latestVersionMillis = shared.latestVersionMillis;
   }
 
   /** Returns how far {@link #getCommitTime} is ahead of the wall clock. */
   public Duration getClockOffset() {
-    return clockOffset.get();
+    return clockOffset.apply(Instant.ofEpochMilli(latestVersionMillis.get()));
   }
 
   /** Returns the date of a version that is written now. */
@@ -212,6 +217,7 @@ public final class TableStore implements ScanPlanner {
     if (table == null) {
       TableMetadata metadata = parseMetadata(metadataLocation);
       table = new IcebergTable(metadata, readOnlyIo);
+      latestVersionMillis.accumulate(metadata.lastUpdatedMillis());
       tables.put(metadataLocation, table);
       // A view has a new version every few seconds, and the earlier ones are rarely read again.
       long version = StagedTable.parseVersion(metadataLocation);
@@ -248,7 +254,7 @@ public final class TableStore implements ScanPlanner {
    */
   public PreparedVersion prepareEdit(
       String baseLocation, TableEdit edit, boolean isBaseCommitted, @Nullable Instant replacedAt) {
-    return edit instanceof TableEdit.WriteFiles(TableChange change) && change.isEmpty()
+    return edit instanceof TableEdit.WriteFiles(TableChange change, _) && change.isEmpty()
         ? new PreparedVersion(baseLocation, List.of(), List.of())
         : startVersion(baseLocation).writeEdit(edit, isBaseCommitted, replacedAt);
   }

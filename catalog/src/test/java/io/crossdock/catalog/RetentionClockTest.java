@@ -30,7 +30,7 @@ class RetentionClockTest {
             BlobStores.create(null),
             _ -> {},
             InstantSource.offset(InstantSource.system(), Duration.ofDays(-stepDays)),
-            () -> Duration.ZERO);
+            _ -> Duration.ZERO);
     String location =
         store.createTable(
             directory.toString(),
@@ -53,7 +53,7 @@ class RetentionClockTest {
   void datesVersionsByTheCorrectedClock(int offsetDays, @TempDir Path directory) {
     Duration offset = Duration.ofDays(offsetDays);
     InstantSource clock = InstantSource.offset(InstantSource.system(), offset);
-    TableStore store = new TableStore(BlobStores.create(null), _ -> {}, clock, () -> offset);
+    TableStore store = new TableStore(BlobStores.create(null), _ -> {}, clock, _ -> offset);
     Instant start = clock.instant().minusMillis(1);
     String location =
         store.createTable(

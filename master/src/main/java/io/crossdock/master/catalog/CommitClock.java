@@ -2,6 +2,7 @@ package io.crossdock.master.catalog;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -44,8 +45,12 @@ public final class CommitClock {
     this.workerClocks = workerClocks;
   }
 
-  /** Returns the duration to add to the wall clock. Detects only the steps between two calls. */
-  public synchronized Duration getOffset() {
+  /**
+   * Returns the duration to add to the wall clock. Detects only the steps between two calls.
+   *
+   * @param latestVersionTime the latest known date of a version, which decides between two clocks
+   */
+  public synchronized Duration getOffset(Instant latestVersionTime) {
     List<Long> workerMillis = workerClocks.get();
     long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(ticker.read());
     long wallMillis = wallClock.millis();
@@ -67,7 +72,8 @@ public final class CommitClock {
       offset = median >= -MAX_HEARTBEAT_DELAY_MILLIS ? roundToZero(Math.max(0, median)) : median;
       if (!hasMajority(offsets, offset)) {
         // The first worker to register can be the only one whose clock is wrong.
-        return Duration.ofMillis(offset);
+        boolean isBehindVersion = wallMillis + TOLERANCE_MILLIS < latestVersionTime.toEpochMilli();
+        return Duration.ofMillis(workerMillis.size() > 1 || isBehindVersion ? offset : 0);
       }
     }
     originMillis = OptionalLong.of(wallMillis + offset - monotonicMillis);

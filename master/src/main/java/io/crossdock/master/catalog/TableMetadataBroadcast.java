@@ -8,9 +8,11 @@ import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -33,7 +35,7 @@ public final class TableMetadataBroadcast {
       Transport transport,
       Supplier<List<Connection>> peers,
       InstantSource confirmedClock,
-      Supplier<Duration> clockOffset) {
+      Function<Instant, Duration> clockOffset) {
     TableStore store =
         new TableStore(
             blobStore, files -> sendFiles(files, peers.get()), confirmedClock, clockOffset);

@@ -27,7 +27,10 @@ class CommitClockTest {
           },
           () -> workerMillis);
 
-  /** Returns the error of a commit's time a minute later. All errors are in seconds. */
+  /**
+   * Returns the error of a commit's time a minute later, 5 s after another commit. All errors are
+   * in seconds.
+   */
   private long measureError(long masterError, long... workerErrors) {
     elapsedSeconds += 60;
     masterErrorSeconds = masterError;
@@ -35,7 +38,8 @@ class CommitClockTest {
         LongStream.of(workerErrors)
             .mapToObj(error -> 1000 * (START_SECONDS + elapsedSeconds + error))
             .toList();
-    return masterError + clock.getOffset().toSeconds();
+    return masterError
+        + clock.getOffset(Instant.ofEpochSecond(START_SECONDS + elapsedSeconds - 5)).toSeconds();
   }
 
   @Test
@@ -53,6 +57,12 @@ class CommitClockTest {
   void doesNotKeepTheTimeOfAFastWorkerThatRegistersFirst() {
     measureError(0, 3600);
     assertThat(measureError(0, 3600, 0)).isZero();
+  }
+
+  @Test
+  void ignoresItsOnlyWorkerIfThatStartsAhead() {
+    assertThat(measureError(0, 3600)).isZero();
+    assertThat(measureError(0, 3600)).isZero();
   }
 
   @Test

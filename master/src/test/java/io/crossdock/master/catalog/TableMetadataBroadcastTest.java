@@ -41,7 +41,7 @@ class TableMetadataBroadcastTest {
         NettyTransport receiver = bindTransport()) {
       TableStore reader =
           TableMetadataBroadcast.createTableStore(
-              writeOnlyStore, receiver, List::of, InstantSource.system(), () -> Duration.ZERO);
+              writeOnlyStore, receiver, List::of, InstantSource.system(), _ -> Duration.ZERO);
       receiver.registerHandler(Ping.class, (ping, context) -> context.reply(ping));
       receiver.startAccepting();
       Connection peer = sender.getConnection(receiver.getLocalAddress());
@@ -51,7 +51,7 @@ class TableMetadataBroadcastTest {
               sender,
               () -> List.of(peer),
               InstantSource.system(),
-              () -> Duration.ZERO);
+              _ -> Duration.ZERO);
       WrittenFile file =
           new WrittenFile(
               "s3://bucket/t/data/a.parquet", 1000, 100, List.of(), List.of(4L), List.of());
