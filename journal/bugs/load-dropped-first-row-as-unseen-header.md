@@ -23,3 +23,14 @@ Limit: data whose bytes have the form of an ordinary header, such as `kiel,offen
 **A regression of that fix.** An independent model-run test found that `SELECT *` refused ordinary headers such as `城市,GDP`, `Sample,pH` and `Project,Open,Closed`, because mixed letter case,
 a placeholder or recurring text alone counted as proof of data. Only placeholders together with mixed case now do. `Kiel,ausstehend` cannot be told from `Sample,pH`, so a result that shows
 its names accepts it. `FileLoadTest.resultThatShowsTheNamesConfirmsAnUnusualHeader` has these files.
+
+**No exact rule exists.** `Kiel,Offen` above `Ulm,5` and `Team,Wins` above `Ulm,5` differ only in the meaning of their words, and so do `kiel,offen` and `lager,bestand`. The statement can be the same too. So a rule
+without a dictionary of every language treats each pair alike. Three such rules remain, and each fails one requirement:
+
+| Rule for a first row of text above a typed column | Failure |
+| --- | --- |
+| It is the header | `count(*)` silently lacks a row of data |
+| It is the header only if the statement or its result has its names | `count(*)` of every ordinary file needs `header => true` |
+| It is data | Every ordinary file has an extra row and only text columns |
+
+Deleting `HeaderWording` would give the second rule. It stays, because it only selects between the first two.
