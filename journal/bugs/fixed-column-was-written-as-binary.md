@@ -6,6 +6,7 @@
 
 **Cause.** The column is `BYTEA`, and the plan of a write has no length for it.
 
-**Not fixed.** The length would be a new component of plans, with a check of each value and an encoder. Refusing the write would stop `DELETE` on such tables.
+**Fix.** The columns of a write's target have the length as a modifier, and the Parquet writer stores `FIXED_LEN_BYTE_ARRAY`. A value of another length is 22023, and an error row of a sink.
+The chunks have no bounds, since a truncated one would lack the length. A worker of an earlier release ignores the modifier. `rewrite_data_files` repairs a table once its values have the length.
 
-**Test.** `ExternalCommitTest.writesAFixedColumnOfARegisteredTableWithItsType` is an expected failure.
+**Test.** `ExternalCommitTest.writesAFixedColumnOfARegisteredTableWithItsType`.

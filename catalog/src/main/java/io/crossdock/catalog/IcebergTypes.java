@@ -243,6 +243,23 @@ final class IcebergTypes {
         modifier);
   }
 
+  /** Returns {@code columns} with the lengths that a writer needs for the type {@code fixed}. */
+  static List<TableColumn> addFixedLengths(List<TableColumn> columns, Schema schema) {
+    return columns.stream()
+        .map(column ->
+            new TableColumn(
+                column.fieldId(),
+                column.name(),
+                column.type(),
+                column.nullable(),
+                addFixedLengths(column.children(), schema),
+                column.type().equals(DataType.BYTEA)
+                        && schema.findType(column.fieldId()) instanceof Types.FixedType fixed
+                    ? TypeModifier.ofFixedLength(fixed.length())
+                    : column.modifier()))
+        .toList();
+  }
+
   static DataType toSqlType(Type primitiveType) {
     return switch (primitiveType.typeId()) {
       case BOOLEAN -> DataType.BOOLEAN;

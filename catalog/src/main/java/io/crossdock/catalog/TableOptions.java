@@ -347,7 +347,7 @@ final class TableOptions {
             TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, WriteTarget.DEFAULT_FILE_SIZE_BYTES);
     return new WriteTarget(
         directory,
-        columns,
+        IcebergTypes.addFixedLengths(columns, metadata.schema()),
         List.copyOf(partitionFields),
         sortFields,
         compression,

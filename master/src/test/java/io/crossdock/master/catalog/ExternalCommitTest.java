@@ -1,5 +1,6 @@
 package io.crossdock.master.catalog;
 
+import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,7 +11,6 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.storage.BlobStores;
-import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -276,11 +276,13 @@ class ExternalCommitTest {
     assertThat(runSql(session, "TABLE merged")).containsExactly("5");
   }
 
-  @Test
-  void compactionOfAPartitionCommitsInSteps() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", snapshot_retention = '1 day'"})
+  void compactionOfAPartitionCommitsInSteps(String options) throws IOException {
+    runSql(session, "DROP TABLE IF EXISTS stepped");
     runSql(
         session,
-        "CREATE TABLE stepped WITH (partitioning = 'hub', snapshot_retention = '1 day') AS SELECT 1 AS hub");
+        "CREATE TABLE stepped WITH (partitioning = 'hub'%s) AS SELECT 1 AS hub".formatted(options));
     runSql(session, "INSERT INTO stepped VALUES (1)");
     IcebergClient client = loadTable("stepped");
     Table table = client.getTable();
@@ -350,26 +352,38 @@ class ExternalCommitTest {
   }
 
   @Test
-  @ExpectedFailure("FIXED_LEN_BYTE_ARRAY")
   void writesAFixedColumnOfARegisteredTableWithItsType() throws IOException {
     Path metadataFile =
         Files.writeString(
             directory.resolve("codes.metadata.json"),
             TableMetadataParser.toJson(
                 TableMetadata.newTableMetadata(
-                    new Schema(NestedField.optional(1, "code", Types.FixedType.ofLength(4))),
+                    new Schema(
+                        NestedField.optional(1, "code", Types.FixedType.ofLength(4)),
+                        NestedField.optional(
+                            2, "parts", Types.ListType.ofOptional(3, Types.FixedType.ofLength(2)))),
                     PartitionSpec.unpartitioned(),
                     directory.resolve("codes").toString(),
                     Map.of())));
     runSql(session, "CALL system.register_table('public', 'codes', '%s')".formatted(metadataFile));
-    runSql(session, "INSERT INTO codes VALUES ('abcd')");
+    runSql(
+        session,
+        "INSERT INTO codes VALUES ('abcd', ARRAY['xy'::bytea, NULL]), (NULL, NULL), ('efgh', NULL)");
+    runSql(session, "DELETE FROM codes WHERE code = 'efgh'");
+    assertSqlState(session, "INSERT INTO codes VALUES ('abc', NULL)", "22023");
+    assertSqlState(session, "UPDATE codes SET parts = ARRAY['xyz'::bytea]", "22023");
+    assertThat(
+            runSql(
+                session,
+                "SELECT encode(code || parts[1], 'escape') FROM codes WHERE code = 'abcd'"))
+        .containsExactly("abcdxy");
 
     DataFile file = getOnlyFile(loadTable("codes").getTable());
     ParquetFooter footer =
         ParquetFooter.readFooter(BlobStores.create(null), file.location(), file.fileSizeInBytes());
-    assertThat(
-            footer.rowGroups().getFirst().getChunk(footer.fields().getFirst().requireLeaf()).type)
-        .hasToString("FIXED_LEN_BYTE_ARRAY");
+    assertThat(footer.fields().stream().limit(2).flatMap(field -> field.getLeaves().stream()))
+        .extracting(leaf -> leaf.storageType() + " " + leaf.typeLength())
+        .containsExactly("FIXED_LEN_BYTE_ARRAY 4", "FIXED_LEN_BYTE_ARRAY 2");
   }
 
   private static Schema createTextSchema(String... columnNames) {
@@ -568,6 +582,35 @@ class ExternalCommitTest {
         .hasMessageContaining("several values");
     assertThat(runSql(session, "TABLE tenants"))
         .containsExactlyInAnyOrder(tenant.toString(), collidingTenant);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void incrementalReadHasTheRowsThatAClientAppendsAfterItsDeletion(boolean rewritesFile)
+      throws IOException {
+    runSql(session, "DROP TABLE IF EXISTS upserted");
+    runSql(session, "CREATE TABLE upserted WITH (snapshot_retention = '1 day') AS SELECT 1 AS id");
+    IcebergClient client = loadTable("upserted");
+    Table table = client.getTable();
+    long startId = table.currentSnapshot().snapshotId();
+    Transaction upsert = table.newTransaction();
+    OverwriteFiles deletion = upsert.newOverwrite().deleteFile(getOnlyFile(table));
+    if (rewritesFile) {
+      deletion.addFile(client.writeFile("SELECT 2 AS id"));
+    }
+    deletion.commit();
+    upsert.newAppend().appendFile(client.writeFile("SELECT 3 AS id")).commit();
+    upsert.newAppend().appendFile(client.writeFile("SELECT 4 AS id")).commit();
+    upsert.commitTransaction();
+
+    try (CloseableIterable<FileScanTask> tasks =
+        table.newIncrementalAppendScan().fromSnapshotExclusive(startId).planFiles()) {
+      assertThat(Streams.stream(tasks).mapToLong(task -> task.file().recordCount()).sum())
+          .isEqualTo(2);
+    }
+    assertThat(runSql(session, "SELECT sum(id) FROM upserted"))
+        .containsExactly(rewritesFile ? "9" : "7");
+    assertThat(runSql(session, "SELECT count(*) FROM \"upserted$snapshots\"")).containsExactly("2");
   }
 
   @Test

@@ -3,7 +3,9 @@ package io.crossdock.parquet.write;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LittleEndian;
 import io.crossdock.parquet.format.XxHash64;
+import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.vector.BooleanVector;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.ScalarValue;
@@ -14,7 +16,7 @@ import io.crossdock.vector.encoding.ByteSink;
 import org.apache.parquet.format.Encoding;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes booleans and 128-bit values as PLAIN. */
+/** Encodes booleans, 128-bit values and bytes of a fixed length as PLAIN. */
 final class PlainEncoder implements ValueEncoder {
   private static final int INT128_BYTES = 16;
 
@@ -47,9 +49,11 @@ final class PlainEncoder implements ValueEncoder {
       return new EncodedValues(Encoding.PLAIN, ScalarValue.ofNull(), ScalarValue.ofNull(), 0);
     }
     EncodedValues result =
-        pending instanceof BooleanVector booleans
-            ? encodeBooleans(booleans, sink)
-            : encodeInt128((Int128Vector) pending, sink);
+        switch (pending) {
+          case BooleanVector booleans -> encodeBooleans(booleans, sink);
+          case BytesVector bytes -> encodeFixedBytes(bytes, sink);
+          default -> encodeInt128((Int128Vector) pending, sink);
+        };
     pending.clear();
     isFirstPage = false;
     return result;
@@ -72,6 +76,20 @@ final class PlainEncoder implements ValueEncoder {
     sketches.addHashes(
         new long[] {XxHash64.hashInt(min ? 1 : 0), XxHash64.hashInt(max ? 1 : 0)}, 2);
     return new EncodedValues(Encoding.PLAIN, new BooleanValue(min), new BooleanValue(max), 0);
+  }
+
+  /** Omits the bounds, which would lack the column's length if they were truncated. */
+  private EncodedValues encodeFixedBytes(BytesVector vector, ByteSink sink) {
+    int width = leaf.typeLength();
+    TypeModifier length = TypeModifier.ofFixedLength(width);
+    long[] hashes = buffers.getLongs(vector.getSize());
+    for (int i = 0; i < vector.getSize(); i++) {
+      length.checkFixedLength(vector.getLengths()[i]);
+      sink.write(vector.getData(), vector.getStarts()[i], width);
+      hashes[i] = XxHash64.hashBytes(vector.getData(), vector.getStarts()[i], width);
+    }
+    sketches.addHashes(hashes, vector.getSize());
+    return new EncodedValues(Encoding.PLAIN, ScalarValue.ofNull(), ScalarValue.ofNull(), 0);
   }
 
   private EncodedValues encodeInt128(Int128Vector vector, ByteSink sink) {

@@ -78,7 +78,11 @@ final class SchemaBuilder {
         column.children().forEach(this::addColumn);
       }
       default -> {
-        setPrimitiveType(element, column.type());
+        if (column.modifier() != null && column.modifier().isFixedLength()) {
+          element.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(column.modifier().value());
+        } else {
+          setPrimitiveType(element, column.type());
+        }
         leaves.add(new Leaf(List.copyOf(path), column.type()));
       }
     }

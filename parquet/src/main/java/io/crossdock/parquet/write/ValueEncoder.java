@@ -12,7 +12,8 @@ sealed interface ValueEncoder permits NumberEncoder, BytesEncoder, PlainEncoder 
   /**
    * A page's encoding and statistics.
    *
-   * @param min NULL if the page has only NaN or no values; likewise {@code max}
+   * @param min NULL if the page has only NaN or no values, or bytes of a fixed length; likewise
+   *     {@code max}
    */
   record EncodedValues(Encoding encoding, ScalarValue min, ScalarValue max, int nanCount) {}
 

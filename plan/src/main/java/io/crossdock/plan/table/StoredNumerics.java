@@ -103,7 +103,8 @@ public final class StoredNumerics {
         column.nullable(),
         column.children().stream()
             .map(child -> convertColumn(child, child.name(), numberType))
-            .toList());
+            .toList(),
+        column.modifier());
   }
 
   private static DataType convertType(DataType type, DataType numberType) {

@@ -13,11 +13,31 @@ import java.math.BigDecimal;
  */
 public record TypeModifier(String typeName, int value) {
   private static final String INFERRED_SCALE = "inferred_scale";
+  private static final String FIXED_LENGTH = "fixed";
   private static final String PADDED_LENGTH = "padded_length";
 
   /** Marks a column that is unconstrained in PostgreSQL, so that a write never rounds a value. */
   public static TypeModifier ofInferredScale(int scale) {
     return new TypeModifier(INFERRED_SCALE, scale);
+  }
+
+  /** Marks a BYTEA column of a {@link WriteTarget} that has Iceberg's type {@code fixed}. */
+  public static TypeModifier ofFixedLength(int byteCount) {
+    return new TypeModifier(FIXED_LENGTH, byteCount);
+  }
+
+  public boolean isFixedLength() {
+    return typeName.equals(FIXED_LENGTH);
+  }
+
+  /** Throws 22023 unless a value of {@code byteCount} bytes has the fixed length. */
+  public void checkFixedLength(int byteCount) {
+    if (byteCount != value) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a value of %d bytes does not fit a column of the Iceberg type fixed[%d]"
+              .formatted(byteCount, value));
+    }
   }
 
   public boolean hasInferredScale() {
