@@ -6,17 +6,31 @@ import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.garbage.RetainedVersions;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.streaming.checkpoint.StoppedReaders;
 
 /** Names what keeps the rows that an erasure cannot remove by itself, and the step that does. */
 final class ErasureNotices {
   private ErasureNotices() {}
 
-  /** Blocks. */
+  /** Must precede the erasure, which resets readers. Blocks. */
   static void addNotices(QualifiedName name, StatementScope scope) {
     Relation table =
         Relations.getRelation(scope.transaction(), scope.resolveSchema(name), name.name());
+    if (table.metadataLocation() == null) {
+      return;
+    }
+    for (StreamOutput reader : StoppedReaders.listReaders(scope.transaction(), table)) {
+      String format =
+          StoppedReaders.canReset(scope.transaction(), reader, table)
+              ? "%s reads \"%s\" and is stopped; it keeps its own rows until RESUME JOB, which computes them again"
+              : "%s is stopped and keeps a version of \"%s\" that can have erased rows, until its owner or a superuser resumes or drops it";
+      scope.addNotice(
+          format.formatted(StreamCatalog.getOutputName(scope.transaction(), reader), table.name()));
+    }
     MasterContext context = scope.services().context();
     RetainedVersions.findRefusal(
             context.log().getLocalSnapshot(),

@@ -23,6 +23,7 @@ import io.crossdock.metastore.transaction.TableCommit;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
+import io.crossdock.streaming.checkpoint.StoppedReaders;
 import io.crossdock.streaming.checkpoint.ViewErasure;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -94,10 +95,10 @@ final class Procedures {
               : Instant.EPOCH.plus(
                   parseLong(DataType.TIMESTAMPTZ, arguments.get(1), scope), ChronoUnit.MICROS);
       QualifiedName tableName = SqlParser.parseName(arguments.get(0));
-      expireSnapshots(tableName, cutoff, scope, transaction);
       if (cutoff.equals(Instant.MAX)) {
         ErasureNotices.addNotices(tableName, scope);
       }
+      expireSnapshots(tableName, cutoff, scope, transaction);
     } else {
       throw createUndefinedError(call);
     }
@@ -191,6 +192,9 @@ final class Procedures {
         table.checkKind(Relation.Kind.TABLE);
       }
       ValueErasure.stageErasure(view, table, Comparators.min(cutoff, Instant.now()));
+      if (cutoff.equals(Instant.MAX)) {
+        StoppedReaders.resetReaders(view, table);
+      }
       ReplacedTables.expireEntries(view, table, cutoff);
       for (ReplacedTables.Entry entry : ReplacedTables.listEntries(view, table)) {
         if (scope.loadTable(entry.table()).getHistory().listVersions().stream()

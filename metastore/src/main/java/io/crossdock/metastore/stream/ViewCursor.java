@@ -6,6 +6,8 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.DurablePin;
 import io.crossdock.plan.stream.SourceOffsets;
+import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +27,30 @@ import org.jspecify.annotations.Nullable;
  * @param metadataLocation null if the output has read nothing. The version's files are pinned
  * @param offsets those that the version includes, by source id
  * @param isRecent true if the output has just read the version beside the job's checkpoints
+ * @param isReset true if an erasure has discarded the output's state and versions, so that its next
+ *     commit replaces all its rows
  */
 public record ViewCursor(
-    @Nullable String metadataLocation, Map<String, SourceOffsets> offsets, boolean isRecent) {
+    @Nullable String metadataLocation,
+    Map<String, SourceOffsets> offsets,
+    boolean isRecent,
+    boolean isReset) {
   private static final Keyspace<ViewCursor> KEYSPACE =
       new Keyspace<>("stream_view_cursors", ViewCursor.class);
+
+  public ViewCursor(
+      @Nullable String metadataLocation, Map<String, SourceOffsets> offsets, boolean isRecent) {
+    this(metadataLocation, offsets, isRecent, false);
+  }
+
+  /** Returns the ids of the views and table stages for which {@code output} can have a cursor. */
+  public static List<String> listInputIds(StreamOutput output) {
+    StreamPlan plan = output.spec().plan();
+    return Stream.concat(
+            plan.listViewIds().stream(),
+            plan.listStages(StageHead.TableChanges.class).stream().map(ViewCursor::getTableInputId))
+        .toList();
+  }
 
   public static Optional<ViewCursor> findCursor(MetadataView view, String outputId, String viewId) {
     return view.get(KEYSPACE, buildKey(outputId, viewId));

@@ -2,6 +2,7 @@ package io.crossdock.streaming.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.crossdock.metadata.MetadataLog;
@@ -93,6 +94,9 @@ final class CheckpointLog {
   private boolean hasWorkerPacks;
   private long packCount;
 
+  /** The tables of the running outputs that an erasure has reset. See {@link StoppedReaders}. */
+  private final Set<String> resetTableIds = new HashSet<>();
+
   /** Those of the packed versions that have lost a conflict, which no listing finds. */
   private final List<String> abandonedDirectories = new ArrayList<>();
 
@@ -130,6 +134,17 @@ final class CheckpointLog {
       transaction.put(StreamCatalog.PROGRESS, lease.jobId(), progress);
       Publications publications = new Publications(snapshot, outputs);
       outputs.removeIf(output -> !output.isRunning() || publications.isSuspended(output));
+      Set<String> resetIds = new HashSet<>();
+      resetTableIds.clear();
+      for (StreamOutput output : outputs) {
+        if (StoppedReaders.isReset(snapshot, output)) {
+          resetIds.add(output.getId());
+          resetTableIds.addAll(output.listMaintainedTableIds());
+        }
+      }
+      // A reset view retracts no row, so its readers scan the difference in the next epoch.
+      outputs.removeIf(
+          output -> !Collections.disjoint(output.spec().plan().listViewIds(), resetIds));
       outputs.replaceAll(smallOutputs::resizeOutput);
       hasWorkerPacks = PackPolicy.needsWorkerPacks(snapshot);
       if (hasWorkerPacks || BlobStores.isRemote(packPrefix)) {
@@ -225,7 +240,9 @@ final class CheckpointLog {
     List<StreamOutput> erasingOutputs =
         ViewErasure.listFulfilledOutputs(log.getLocalSnapshot(), deployment);
     Set<String> requestedTableIds = new HashSet<>();
-    for (StreamOutput output : erasingOutputs) {
+    List<StreamOutput> resetOutputs =
+        outputs.stream().filter(output -> resetTableIds.contains(output.tableId())).toList();
+    for (StreamOutput output : Iterables.concat(erasingOutputs, resetOutputs)) {
       for (String tableId : ViewErasure.listTableIds(output)) {
         requestedTableIds.add(tableId);
         updates.putIfAbsent(tableId, new TableUpdate(output.getId(), FileChanges.NONE));
@@ -296,8 +313,13 @@ final class CheckpointLog {
               previous.nextCompactionId() + (compaction == null ? 0 : 1),
               checkpoint.getNextInterval().nowMicros(),
               summary.get()));
-      if (ViewErasure.finishRequests(transaction, erasingOutputs)) {
+      if (ViewErasure.finishRequests(transaction, erasingOutputs) || !resetOutputs.isEmpty()) {
         lease.advanceEpoch(transaction);
+      }
+      // A reader can have stopped since the statement of the erasure.
+      for (String tableId : erasedTableIds) {
+        StreamCatalog.readRelationById(transaction, tableId)
+            .ifPresent(table -> StoppedReaders.resetReaders(transaction, table));
       }
     });
   }
@@ -399,16 +421,22 @@ final class CheckpointLog {
         outputIdsByPreparation.put(
             CompletableFuture.runAsync(
                 () -> {
+                  String location =
+                      resetTableIds.contains(tableId) && erasedTableIds.contains(tableId)
+                          ? writer.prepareTruncation(baseLocation)
+                          : baseLocation;
                   RetractedErrors errors = retractions.get(tableId);
                   FileChanges changes =
                       errors == null
                           ? update.changes()
-                          : errors.applyTo(tables, baseLocation, update.changes());
+                          : errors.applyTo(tables, location, update.changes());
                   Preparation prepared =
-                      prepareTable(writer, baseLocation, changes, compacted, expiresSnapshots);
+                      prepareTable(writer, location, changes, compacted, expiresSnapshots);
                   preparations.put(
                       tableId,
-                      erasedTableIds.contains(tableId) ? addErasure(writer, prepared) : prepared);
+                      erasedTableIds.contains(tableId)
+                          ? addErasure(writer, baseLocation, prepared)
+                          : prepared);
                 },
                 executor),
             update.outputId());
@@ -464,11 +492,10 @@ final class CheckpointLog {
         false);
   }
 
-  private static Preparation addErasure(StreamTables writer, Preparation prepared) {
+  private static Preparation addErasure(
+      StreamTables writer, String baseLocation, Preparation prepared) {
     return new Preparation(
-        prepared.baseLocation(),
-        writer.prepareErasure(prepared.commit()),
-        prepared.includesCompaction());
+        baseLocation, writer.prepareErasure(prepared.commit()), prepared.includesCompaction());
   }
 
   private static void writeOffsets(MetadataTransaction transaction, PendingCheckpoint checkpoint) {

@@ -169,6 +169,11 @@ public final class IcebergStreamTables implements StreamTables {
   }
 
   @Override
+  public String prepareTruncation(String baseLocation) {
+    return store.prepareCommit(baseLocation, TableChange.ofOverwrite(List.of()));
+  }
+
+  @Override
   public PreparedCommit prepareErasure(PreparedCommit commit) {
     TableStore.PreparedVersion expiry =
         store.prepareEdit(

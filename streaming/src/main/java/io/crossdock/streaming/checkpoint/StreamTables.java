@@ -54,6 +54,11 @@ public interface StreamTables {
    */
   void preparePacked(String packLocation, Consumer<StreamTables> preparation);
 
+  /**
+   * Returns the location of a version without rows, whose snapshots still have the removed files.
+   */
+  String prepareTruncation(String baseLocation);
+
   /** Extends {@code commit} by the expiry of all earlier snapshots and their bounds. */
   PreparedCommit prepareErasure(PreparedCommit commit);
 

@@ -92,6 +92,11 @@ final class SimulatedTables implements StreamTables {
   }
 
   @Override
+  public String prepareTruncation(String baseLocation) {
+    throw new UnsupportedOperationException("no simulated output reads a table or view");
+  }
+
+  @Override
   public PreparedCommit prepareErasure(PreparedCommit commit) {
     return commit;
   }
