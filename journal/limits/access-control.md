@@ -27,9 +27,8 @@ Restored. `DROP SECRET` fails while a source uses the secret, and the upgrade gi
 ## Any role can use the warehouse's space and delay erasure
 
 Restored for a role without grants. It can neither [create a temporary table](../bugs/temporary-tables-fill-warehouse.md) nor
-[pin files](../bugs/role-without-grants-stopped-file-deletion.md). A role with a privilege on one relation still delays the deletion of all
-replaced files with a `REPEATABLE READ` transaction. That discloses nothing, because each statement checks the current grants. Revoking the
-role's privileges, or dropping it, releases the files.
+[pin files](../bugs/role-without-grants-stopped-file-deletion.md). A `REPEATABLE READ` transaction of any other role keeps
+[only the tables that it can use](../bugs/unrelated-reader-delayed-every-erasure.md). Dropping the role releases the files.
 
 ## A session can change its role's timeouts
 

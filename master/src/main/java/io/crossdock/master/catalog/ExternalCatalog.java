@@ -258,14 +258,17 @@ public final class ExternalCatalog implements AutoCloseable {
   public TableVersion loadTable(
       Client client, String schemaName, String tableName, boolean isRefresh) {
     // The first check keeps a user without privileges from delaying the deletion of files.
-    var _ = authorizeRead(client, context.log().readSnapshot(), schemaName, tableName);
-    leases.acquireLease();
+    Relation leased = authorizeRead(client, context.log().readSnapshot(), schemaName, tableName);
+    leases.acquireLease(requireNonNull(leased.metadataLocation()));
     String location;
     boolean isWritable;
     Optional<Relations.Rewrite> lastRewrite;
     try (SnapshotPins.Pin _ = context.pins().acquirePin()) {
       MetadataSnapshot snapshot = context.log().readSnapshot();
       Relation table = authorizeRead(client, snapshot, schemaName, tableName);
+      if (!table.id().equals(leased.id())) {
+        return loadTable(client, schemaName, tableName, isRefresh);
+      }
       lastRewrite = snapshot.get(Relations.LAST_REWRITES, table.id());
       location = requireNonNull(table.metadataLocation());
       unpackVersion(table.id(), location);

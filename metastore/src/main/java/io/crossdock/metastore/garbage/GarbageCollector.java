@@ -20,6 +20,7 @@ import io.crossdock.metastore.warehouse.WarehouseLease;
 import io.crossdock.metastore.warehouse.WriteIntent;
 import io.crossdock.rpc.VersionRange;
 import io.crossdock.storage.BlobStore;
+import io.crossdock.storage.FilePack;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -38,7 +39,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,6 +89,9 @@ public final class GarbageCollector implements AutoCloseable {
     long nextRound;
     boolean hasDeletedOnce;
     boolean hasFailed;
+
+    /** The reader of a table can pin further versions with the files, until it ends. */
+    boolean hadPinnedTables;
 
     Deletion(List<Version> pinnedVersions) {
       this.pinnedVersions = pinnedVersions;
@@ -216,15 +222,22 @@ public final class GarbageCollector implements AutoCloseable {
     long pinIndex = log.getLocalSnapshot().getVersion(DurablePin.KEYSPACE.name(), null);
     LongPredicate guard = index -> deletionGuard.test(index == 0 ? 0 : Math.max(index, pinIndex));
     // The files of external readers are unpacked when they load a table.
-    packs.runRound(snapshot, releasedIndex, versions, guard);
+    List<Map<String, Long>> statementIndexes =
+        localPins.stream().map(PinnedFiles::indexesByTable).toList();
+    packs.runRound(
+        snapshot, releasedIndex, versions, new TablePins(statementIndexes.stream()), guard);
+    TablePins tablePins =
+        new TablePins(
+            Stream.concat(
+                statementIndexes.stream(), Stream.of(ReaderLeases.getIndexesByTable(snapshot))));
     SortedMap<String, Garbage> entries = snapshot.list(Garbage.KEYSPACE);
     deletions.keySet().retainAll(entries.keySet());
     earlyAttempts.keySet().retainAll(entries.keySet());
-    long deletableIndex = packs.hasFailedGroup() ? unreadIndex : oldestIndex;
+
     long newestIndex =
         entries.keySet().stream()
             .mapToLong(key -> snapshot.getVersion(Garbage.KEYSPACE.name(), key))
-            .filter(index -> index <= deletableIndex)
+            .filter(index -> index <= unreadIndex)
             .max()
             .orElse(0);
     if (!guard.test(newestIndex)) {
@@ -234,15 +247,25 @@ public final class GarbageCollector implements AutoCloseable {
     Map<String, Optional<Garbage>> updates = new HashMap<>();
     entries.forEach((key, garbage) -> {
       long index = snapshot.getVersion(Garbage.KEYSPACE.name(), key);
-      if (index <= oldestIndex) {
-        Optional<Garbage> remainder =
-            advanceDeletion(
-                key, deletions.computeIfAbsent(key, _ -> new Deletion(versions)), garbage);
+      if (index > unreadIndex) {
+        return;
+      }
+      Predicate<String> isInPinnedTable = location -> tablePins.isPinned(location, index);
+      if (index <= oldestIndex || !mayHavePackedFiles(garbage)) {
+        Deletion deletion = deletions.computeIfAbsent(key, _ -> new Deletion(versions));
+        if (deletion.hadPinnedTables) {
+          deletion.pinnedVersions = versions;
+        }
+        deletion.hadPinnedTables = tablePins.precedesIndex(index);
+        Optional<Garbage> remainder = advanceDeletion(key, deletion, garbage, isInPinnedTable);
         if (!remainder.equals(Optional.of(garbage))) {
           updates.put(key, remainder);
         }
-      } else if (index <= deletableIndex) {
-        deleteBeforeUnpacking(key, garbage, versions);
+      } else if (packs.hasFailedGroup() || garbage.files().stream().noneMatch(FilePack::isMember)) {
+        deleteBeforeUnpacking(
+            key,
+            garbage,
+            new GarbageDeleter(blobStore, versions, isInPinnedTable, deletionListener));
       }
     });
     return updates;
@@ -272,11 +295,17 @@ public final class GarbageCollector implements AutoCloseable {
     }
   }
 
+  private static boolean mayHavePackedFiles(Garbage garbage) {
+    return garbage.storedLocation() != null
+        || !garbage.directories().isEmpty()
+        || garbage.files().stream().anyMatch(FilePack::isMember);
+  }
+
   /**
-   * Frees the space that the unpacking may lack. The entry stays for its regular deletion, because
-   * the unpacking can create more of its files.
+   * Avoids the delay for files outside packs, or frees the space that the unpacking may lack. The
+   * entry stays for its regular deletion, because the unpacking can create more of its files.
    */
-  private void deleteBeforeUnpacking(String key, Garbage garbage, List<Version> versions) {
+  private void deleteBeforeUnpacking(String key, Garbage garbage, GarbageDeleter deleter) {
     if (garbage.storedLocation() != null && !garbage.directories().isEmpty()) {
       // Its blob can be inside the directory, and the regular deletion needs it.
       return;
@@ -287,12 +316,7 @@ public final class GarbageCollector implements AutoCloseable {
             && last.isDone()
             && (last.isCompletedExceptionally() || last.join().isPresent());
     if (last == null || (isIncomplete && round % EARLY_RETRY_ROUNDS == 0)) {
-      earlyAttempts.put(
-          key,
-          startAttempt(
-              new GarbageDeleter(blobStore, versions, deletionListener),
-              garbage,
-              /* isLastPass= */ false));
+      earlyAttempts.put(key, startAttempt(deleter, garbage, /* isLastPass= */ false));
     }
   }
 
@@ -332,13 +356,17 @@ public final class GarbageCollector implements AutoCloseable {
   }
 
   /** Starts an attempt if one is due, and returns what is known to remain of {@code garbage}. */
-  private Optional<Garbage> advanceDeletion(String key, Deletion deletion, Garbage garbage) {
+  private Optional<Garbage> advanceDeletion(
+      String key, Deletion deletion, Garbage garbage, Predicate<String> isInPinnedTable) {
     boolean isLastPass = deletion.hasDeletedOnce || garbage.directories().isEmpty();
-    if (deletion.remainder == null && round >= deletion.nextRound) {
+    if (deletion.remainder == null
+        && round >= deletion.nextRound
+        && !isWhollyPinned(garbage, isInPinnedTable)) {
       deletion.pinnedVersions = deletion.pinnedVersions.stream().filter(Version::isPinned).toList();
       deletion.remainder =
           startAttempt(
-              new GarbageDeleter(blobStore, deletion.pinnedVersions, deletionListener),
+              new GarbageDeleter(
+                  blobStore, deletion.pinnedVersions, isInPinnedTable, deletionListener),
               garbage,
               isLastPass);
     }
@@ -360,6 +388,12 @@ public final class GarbageCollector implements AutoCloseable {
     }
     deletion.nextRound = round + (garbage.storedLocation() == null ? 0 : STORED_ENTRY_RETRY_ROUNDS);
     return remainder;
+  }
+
+  /** A long transaction can leave many such entries, which need no attempt in each round. */
+  private static boolean isWhollyPinned(Garbage garbage, Predicate<String> isInPinnedTable) {
+    return garbage.directories().stream().anyMatch(isInPinnedTable)
+        || (!garbage.files().isEmpty() && garbage.files().stream().allMatch(isInPinnedTable));
   }
 
   private CompletableFuture<Optional<Garbage>> startAttempt(

@@ -11,13 +11,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes the files of a {@link Garbage} entry that none of {@code pinnedVersions} contains. */
+/**
+ * Deletes the files of a {@link Garbage} entry that none of {@code pinnedVersions} contains, and
+ * that {@code isInPinnedTable} rejects.
+ */
 record GarbageDeleter(
-    BlobStore blobStore, List<Version> pinnedVersions, DeletionListener deletionListener) {
+    BlobStore blobStore,
+    List<Version> pinnedVersions,
+    Predicate<String> isInPinnedTable,
+    DeletionListener deletionListener) {
   private static final Logger LOGGER = LoggerFactory.getLogger(GarbageDeleter.class);
 
   /**
@@ -27,8 +34,9 @@ record GarbageDeleter(
     if (garbage.storedLocation() != null) {
       return deleteStoredEntry(garbage, isLastPass) ? Optional.empty() : Optional.of(garbage);
     }
-    if (pinnedVersions.stream()
-        .anyMatch(version -> garbage.directories().stream().anyMatch(version::isInDirectory))) {
+    if (garbage.directories().stream().anyMatch(isInPinnedTable)
+        || pinnedVersions.stream()
+            .anyMatch(version -> garbage.directories().stream().anyMatch(version::isInDirectory))) {
       return Optional.of(garbage);
     }
     Map<Boolean, List<String>> filesByPinned =
@@ -58,7 +66,8 @@ record GarbageDeleter(
   }
 
   private boolean isPinned(String file) {
-    return pinnedVersions.stream().anyMatch(version -> version.mayContainFile(file));
+    return isInPinnedTable.test(file)
+        || pinnedVersions.stream().anyMatch(version -> version.mayContainFile(file));
   }
 
   /** Returns whether nothing remains. */

@@ -79,12 +79,14 @@ final class PackExpiry {
    * Starts to unpack the groups that are due, and removes the finished ones from the log.
    *
    * @param releasedIndex statements read the garbage up to it only through {@code pinnedVersions}
+   *     and {@code tablePins}
    * @param deletionGuard must accept the log index of each garbage entry before that is acted on
    */
   void runRound(
       MetadataSnapshot snapshot,
       long releasedIndex,
       List<PinnedVersions.Version> pinnedVersions,
+      TablePins tablePins,
       LongPredicate deletionGuard) {
     Set<String> directories = snapshot.list(PackGroup.KEYSPACE).keySet();
     progressByDirectory.keySet().retainAll(directories);
@@ -112,8 +114,11 @@ final class PackExpiry {
       snapshot
           .list(Garbage.KEYSPACE)
           .forEach((key, garbage) -> {
-            if (snapshot.getVersion(Garbage.KEYSPACE.name(), key) <= releasedIndex) {
-              released.addAll(garbage.files());
+            long index = snapshot.getVersion(Garbage.KEYSPACE.name(), key);
+            if (index <= releasedIndex) {
+              garbage.files().stream()
+                  .filter(file -> !tablePins.isPinned(file, index))
+                  .forEach(released::add);
             }
           });
       Predicate<String> isNeeded =

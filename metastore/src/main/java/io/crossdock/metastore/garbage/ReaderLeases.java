@@ -2,66 +2,96 @@ package io.crossdock.metastore.garbage;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
+import io.crossdock.rpc.VersionRange;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delays the deletion of files for external readers, which never report the end of a scan. A lease
  * is in the log, so it outlasts its master. Each master measures its age from when it first saw it,
- * which needs no common clock. Readers that start close together share a lease. Thread-safe.
+ * which needs no common clock. Readers of a table that start close together share a lease.
+ * Thread-safe.
  */
 public final class ReaderLeases {
   private static final int LEASES_PER_DURATION = 16;
   private static final Keyspace<Lease> KEYSPACE = new Keyspace<>("reader_leases", Lease.class);
 
-  /** Protects the files that become garbage after its log entry. */
-  record Lease(long durationNanos) {}
+  /**
+   * Protects the files that become garbage after its log entry.
+   *
+   * @param tableKey the {@link TablePins#getKey} of their table; null for all, before cluster
+   *     version 5
+   */
+  record Lease(long durationNanos, @Nullable String tableKey) {}
 
   private final MetadataLog log;
   private final Ticker ticker;
   private final long durationNanos;
   private final long sharingNanos;
   private final Map<String, Long> firstSeenNanos = new ConcurrentHashMap<>();
-  private volatile long sharingEndNanos;
+  private final Map<Lease, Long> sharingEndNanos = new ConcurrentHashMap<>();
 
   public ReaderLeases(MetadataLog log, Duration duration, Ticker ticker) {
     this.log = log;
     this.ticker = ticker;
     durationNanos = duration.toNanos();
     sharingNanos = durationNanos / LEASES_PER_DURATION;
-    sharingEndNanos = ticker.read();
   }
 
-  /** Returns the log index of the oldest lease, or Long.MAX_VALUE. */
+  /** Returns the log index of the oldest lease of all tables, or Long.MAX_VALUE. */
   static long getOldestIndex(MetadataSnapshot snapshot) {
-    return snapshot.list(KEYSPACE).keySet().stream()
+    return Maps.filterValues(snapshot.list(KEYSPACE), lease -> lease.tableKey() == null)
+        .keySet()
+        .stream()
         .mapToLong(key -> snapshot.getVersion(KEYSPACE.name(), key))
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
+  /** Returns the log index of each other table's oldest lease. */
+  static Map<String, Long> getIndexesByTable(MetadataSnapshot snapshot) {
+    Map<String, Long> indexes = new HashMap<>();
+    snapshot
+        .list(KEYSPACE)
+        .forEach((key, lease) -> {
+          if (lease.tableKey() != null) {
+            indexes.merge(lease.tableKey(), snapshot.getVersion(KEYSPACE.name(), key), Math::min);
+          }
+        });
+    return indexes;
+  }
+
   /**
-   * Protects the files of every snapshot that is read after this call, for at least the duration.
+   * Protects, for at least the duration, the files of every snapshot that is read after this call
+   * and belongs to the table of {@code metadataLocation}.
    */
-  public void acquireLease() {
+  public void acquireLease(String metadataLocation) {
     long startNanos = ticker.read();
-    if (startNanos - sharingEndNanos >= 0) {
+    boolean namesTable =
+        ClusterVersion.getVersion(log.getLocalSnapshot()) >= VersionRange.VERSION_5;
+    Lease lease =
+        new Lease(
+            durationNanos + sharingNanos, namesTable ? TablePins.getKey(metadataLocation) : null);
+    if (startNanos - sharingEndNanos.getOrDefault(lease, startNanos) >= 0) {
       String key = UUID.randomUUID().toString();
-      log.update(
-          transaction -> transaction.put(KEYSPACE, key, new Lease(durationNanos + sharingNanos)));
+      log.update(transaction -> transaction.put(KEYSPACE, key, lease));
       firstSeenNanos.put(key, ticker.read());
-      sharingEndNanos = startNanos + sharingNanos;
+      sharingEndNanos.put(lease, startNanos + sharingNanos);
     }
   }
 
   public void releaseExpiredLeases() {
     Map<String, Lease> leases = log.getLocalSnapshot().list(KEYSPACE);
+    sharingEndNanos.values().removeIf(endNanos -> ticker.read() - endNanos >= 0);
     firstSeenNanos.keySet().retainAll(leases.keySet());
     Set<String> expiredKeys =
         Set.copyOf(

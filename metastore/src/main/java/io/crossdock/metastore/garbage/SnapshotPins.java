@@ -1,12 +1,19 @@
 package io.crossdock.metastore.garbage;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.storage.FeatureFlag;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,13 +29,30 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class SnapshotPins {
+  /** After this time, a role's pin protects only the tables that the role can use. */
+  static final Duration ALL_TABLES_TIMEOUT = Duration.ofSeconds(10);
+
+  /** For this time, the snapshot of a role without any privilege stays readable after a grant. */
+  static final Duration FIRST_GRANT_TIMEOUT = Duration.ofSeconds(30);
+
   /**
    * What some statements read.
    *
    * @param oldestIndex they read any table as of this log index or a later one
    * @param metadataLocations they also read these table versions, however old
+   * @param indexesByTable by {@link TablePins#getKey}, the earlier indexes as of which they read
+   *     single tables. Empty before cluster version 5
    */
-  public record PinnedFiles(long oldestIndex, List<String> metadataLocations) {
+  public record PinnedFiles(
+      long oldestIndex, List<String> metadataLocations, Map<String, Long> indexesByTable) {
+    public PinnedFiles {
+      indexesByTable = requireNonNullElse(indexesByTable, Map.of());
+    }
+
+    public PinnedFiles(long oldestIndex, List<String> metadataLocations) {
+      this(oldestIndex, metadataLocations, Map.of());
+    }
+
     /** Stands for the statements of a master whose status is unknown. */
     public static final PinnedFiles ALL = new PinnedFiles(0, List.of());
 
@@ -36,12 +60,13 @@ public final class SnapshotPins {
   }
 
   /**
-   * What remains protected by a pin whose role had no privilege for a time: the table versions that
-   * {@code snapshot} retains, and those at {@code metadataLocations}.
+   * What remains of a table that a pin has not protected for a time: the versions that {@code
+   * snapshot} retains, and those at {@code metadataLocations}.
    */
   public record PartialProtection(MetadataSnapshot snapshot, Set<String> metadataLocations) {}
 
   private final MetadataLog log;
+  private final Ticker ticker;
   private final Set<Pin> pins = new HashSet<>();
 
   /** Protects the files of every snapshot that is obtained after the pin was acquired. */
@@ -53,12 +78,23 @@ public final class SnapshotPins {
     private final @Nullable Role role;
     private final boolean isRepeatableRead;
 
-    /** Set once {@code role} is known to have had a privilege during the life of this pin. */
-    private boolean hadPrivilege;
+    private final long startNanos = ticker.read();
 
-    /** The last snapshot in which {@code role} was found to have no privilege. */
-    private @Nullable MetadataSnapshot unprivilegedSnapshot;
+    /** Whether {@code role} had a privilege in {@code snapshot}; null until that is needed. */
+    private @Nullable Boolean hadPrivilege;
 
+    /** Set once {@code role} is known to have been a superuser during the life of this pin. */
+    private boolean protectsAllTables;
+
+    /**
+     * The tables that {@code role} could use at some time, each with what remained of it then. A
+     * revocation releases nothing, because the privilege can be granted again.
+     */
+    private final Map<String, Optional<PartialProtection>> protectionsByTable = new HashMap<>();
+
+    private @Nullable MetadataSnapshot inspectedSnapshot;
+
+    /** What remains of the other tables; null until this pin has released a file. */
     private @Nullable PartialProtection partialProtection;
 
     private Pin(@Nullable Role role, boolean isRepeatableRead) {
@@ -71,48 +107,77 @@ public final class SnapshotPins {
       return snapshot;
     }
 
-    /** A revocation releases nothing, because the privilege can be granted again. */
-    private synchronized boolean protectsAllTables(MetadataSnapshot latest) {
-      if (!hadPrivilege && !latest.equals(unprivilegedSnapshot)) {
-        hadPrivilege =
-            role == null
-                || new AccessControl(snapshot, role.name()).canUseWarehouse()
-                || new AccessControl(latest, role.name()).canUseWarehouse();
-        unprivilegedSnapshot = hadPrivilege ? null : latest;
+    /** Protects the tables that {@code roleName} can use in {@code metadata} from now on. */
+    private void addUsableTables(String roleName, MetadataSnapshot metadata) {
+      if (protectsAllTables || metadata.equals(inspectedSnapshot)) {
+        return;
       }
-      return hadPrivilege;
+      inspectedSnapshot = metadata;
+      // A leader of an earlier release ignores the pins of single tables.
+      protectsAllTables =
+          metadata.get(Role.KEYSPACE, roleName).filter(Role::isSuperuser).isPresent()
+              || (ClusterVersion.getVersion(metadata) < VersionRange.VERSION_5
+                  && new AccessControl(metadata, roleName).canUseWarehouse());
+      if (!protectsAllTables) {
+        UsableTables.listKeys(metadata, roleName)
+            .forEach(
+                key -> protectionsByTable.putIfAbsent(key, Optional.ofNullable(partialProtection)));
+      }
     }
 
     /**
-     * Returns nothing if this pin has released no file. If its role has a privilege in {@code
-     * statementSnapshot}, it releases no further one.
+     * Returns nothing if this pin has released no file of the table at {@code metadataLocation}. If
+     * its role can use that in {@code statementSnapshot}, it releases no further one.
      */
     public synchronized Optional<PartialProtection> findPartialProtection(
-        MetadataSnapshot statementSnapshot) {
-      protectsAllTables(statementSnapshot);
-      return Optional.ofNullable(partialProtection);
+        MetadataSnapshot statementSnapshot, String metadataLocation) {
+      if (role == null || partialProtection == null) {
+        return Optional.empty();
+      }
+      addUsableTables(role.name(), statementSnapshot);
+      return protectionsByTable.getOrDefault(
+          TablePins.getKey(metadataLocation), Optional.of(partialProtection));
     }
 
     private synchronized PinnedFiles updateProtection(long pinnedIndex, MetadataSnapshot latest) {
-      if (protectsAllTables(latest)) {
+      Duration age = Duration.ofNanos(ticker.read() - startNanos);
+      if (role == null || (age.compareTo(ALL_TABLES_TIMEOUT) < 0 && hadPrivilege(role))) {
+        return new PinnedFiles(pinnedIndex, List.of());
+      }
+      if (inspectedSnapshot == null) {
+        addUsableTables(role.name(), snapshot);
+      }
+      addUsableTables(role.name(), latest);
+      if (protectsAllTables) {
         // The deletions that have already started still depend on the listed versions.
         return new PinnedFiles(
             pinnedIndex,
             partialProtection == null
                 ? List.of()
                 : List.copyOf(partialProtection.metadataLocations()));
-      } else if (!isRepeatableRead) {
-        return PinnedFiles.NONE;
       }
       if (partialProtection == null
-          || partialProtection.snapshot().getIndex() < latest.getIndex()) {
-        Set<String> locations = new HashSet<>(listGrantableVersions(latest));
+          || partialProtection.snapshot().getIndex() <= latest.getIndex()) {
+        Set<String> locations = new HashSet<>();
+        if (isRepeatableRead && age.compareTo(FIRST_GRANT_TIMEOUT) < 0 && !hadPrivilege(role)) {
+          locations.addAll(listGrantableVersions(latest));
+        }
         if (partialProtection != null) {
           locations.retainAll(partialProtection.metadataLocations());
         }
         partialProtection = new PartialProtection(latest, locations);
       }
-      return new PinnedFiles(latest.getIndex(), List.copyOf(partialProtection.metadataLocations()));
+      return new PinnedFiles(
+          latest.getIndex(),
+          List.copyOf(partialProtection.metadataLocations()),
+          Maps.toMap(protectionsByTable.keySet(), _ -> pinnedIndex));
+    }
+
+    private boolean hadPrivilege(Role pinRole) {
+      if (hadPrivilege == null) {
+        hadPrivilege = new AccessControl(snapshot, pinRole.name()).canUseWarehouse();
+      }
+      return hadPrivilege;
     }
 
     /** Returns the versions in this pin's snapshot that a later grant can make readable. */
@@ -157,7 +222,12 @@ public final class SnapshotPins {
   }
 
   public SnapshotPins(MetadataLog log) {
+    this(log, Ticker.systemTicker());
+  }
+
+  SnapshotPins(MetadataLog log, Ticker ticker) {
     this.log = log;
+    this.ticker = ticker;
   }
 
   /** Call this before reading the snapshot to protect. */
@@ -166,10 +236,11 @@ public final class SnapshotPins {
   }
 
   /**
-   * Like {@link #acquirePin()}, for a session of {@code role}. If the role is dropped, or has had
-   * no privilege since this call, the pin protects only the versions of {@link Pin#narrowTo}, so
-   * that it cannot stop all deletion of files. In the second case, {@code isRepeatableRead} adds
-   * the versions of {@link Pin#getSnapshot}, except for those of dropped tables.
+   * Like {@link #acquirePin()}, for a session of {@code role}. So that a role cannot stop the
+   * deletion of other files, the pin soon protects only the tables that it can use, and the
+   * versions of {@link Pin#narrowTo}. For a role without any privilege, that applies at once, and
+   * {@code isRepeatableRead} adds the versions of {@link Pin#getSnapshot} for a time, except for
+   * those of dropped tables.
    */
   public synchronized Pin acquirePin(@Nullable Role role, boolean isRepeatableRead) {
     Pin pin = new Pin(role, isRepeatableRead);
@@ -190,6 +261,7 @@ public final class SnapshotPins {
       }
     }
     long oldestIndex = latest.getIndex();
+    Map<String, Long> indexesByTable = new HashMap<>();
     for (Map.Entry<Pin, Long> entry : indexesByPin.entrySet()) {
       Pin pin = entry.getKey();
       // An older pin can close first, and a version that was once omitted counts as released.
@@ -200,7 +272,8 @@ public final class SnapshotPins {
       PinnedFiles files = pin.updateProtection(entry.getValue(), latest);
       oldestIndex = Math.min(oldestIndex, files.oldestIndex());
       locations.addAll(files.metadataLocations());
+      files.indexesByTable().forEach((key, index) -> indexesByTable.merge(key, index, Math::min));
     }
-    return new PinnedFiles(oldestIndex, List.copyOf(locations));
+    return new PinnedFiles(oldestIndex, List.copyOf(locations), indexesByTable);
   }
 }

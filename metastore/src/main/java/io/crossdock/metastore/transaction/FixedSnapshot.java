@@ -137,7 +137,7 @@ record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements
 
   /**
    * Throws 40001 if the pin has released the version of {@code table} at {@code metadataLocation}.
-   * Only a role that had no privilege at the snapshot has such a pin.
+   * That needs a role that could not use the table at the snapshot.
    */
   void checkVersionReadable(
       Relation table,
@@ -145,14 +145,14 @@ record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements
       MetadataSnapshot statementSnapshot,
       TableStore store) {
     SnapshotPins.PartialProtection protection =
-        pin.findPartialProtection(statementSnapshot).orElse(null);
+        pin.findPartialProtection(statementSnapshot, metadataLocation).orElse(null);
     if (protection != null
         && !protection.metadataLocations().contains(metadataLocation)
         && retainsVersion(snapshot, table, metadataLocation, store)
         && !retainsVersion(protection.snapshot(), table, metadataLocation, store)) {
       throw new QueryException(
           SqlState.SERIALIZATION_FAILURE,
-          "could not serialize access: a version of table \"%s\" expired or was dropped while the role of this transaction had no privilege"
+          "could not serialize access: a version of table \"%s\" expired or was dropped while the role of this transaction had no privilege on it"
               .formatted(table.name()));
     }
   }

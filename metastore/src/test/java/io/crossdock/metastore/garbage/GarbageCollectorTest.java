@@ -35,6 +35,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -122,6 +123,85 @@ class GarbageCollectorTest {
     assertThat(store.findInfo(parent + "/large")).isEmpty();
     assertThat(store.readAll(parent + "/live")).containsExactly(1);
     assertThat(log.readSnapshot().list(PackGroup.KEYSPACE)).isEmpty();
+  }
+
+  @Test
+  void deletesFilesOutsidePacksBeforeTheUnpacking() throws IOException {
+    Path erased = createFile("table/data/erased");
+    Path dropped = createFile("dropped/a");
+    log.update(transaction ->
+        transaction.put(PackGroup.KEYSPACE, directory + "/packs/job-1", new PackGroup(List.of())));
+    log.update(transaction -> {
+      Garbage.addFiles(transaction, List.of(erased.toString()));
+      Garbage.addDirectory(transaction, dropped.getParent().toString());
+    });
+
+    collector.runRound();
+    assertThat(List.of(erased, dropped)).noneMatch(Files::exists);
+  }
+
+  @Test
+  void unpacksTheReplacedFilesOfATableThatAnotherMasterPins() throws IOException {
+    PackingBlobStore store = new PackingBlobStore(blobStore);
+    List<String> files = new ArrayList<>();
+    try (FilePack pack = store.openPack(directory + "/packs/job-1/0")) {
+      for (String table : List.of("pinned", "other")) {
+        files.add(pack.resolveDirectory(directory + "/" + table + "/data") + "/replaced");
+        store.writeAll(files.getLast(), new byte[1]);
+      }
+      pack.commit();
+    }
+    log.update(transaction ->
+        transaction.put(PackGroup.KEYSPACE, directory + "/packs/job-1", new PackGroup(List.of())));
+    SnapshotPins.PinnedFiles pinned =
+        new SnapshotPins.PinnedFiles(
+            Long.MAX_VALUE, List.of(), Map.of("pinned", log.readSnapshot().getIndex()));
+    log.update(transaction -> Garbage.addFiles(transaction, files));
+
+    try (GarbageCollector leader =
+        new GarbageCollector(
+            log,
+            blobStore,
+            "/warehouse",
+            tables,
+            _ -> pinned,
+            MoreExecutors::newDirectExecutorService)) {
+      IntStream.range(0, 2 * PackExpiry.RETAINED_ROUNDS).forEach(_ -> leader.runRound());
+    }
+    assertThat(blobStore.list(directory.toString()))
+        .extracting(BlobInfo::location)
+        .containsExactly(files.getFirst());
+  }
+
+  @Test
+  void releasesTheSnapshotOfARoleWithoutPrivilegesAfterATimeout() {
+    AtomicLong nowNanos = new AtomicLong();
+    SnapshotPins timedPins =
+        new SnapshotPins(
+            log,
+            new Ticker() {
+              @Override
+              public long read() {
+                return nowNanos.get();
+              }
+            });
+    Role role = new Role("id", "reader", false, true, null, List.of());
+    String version = "/table/metadata/version";
+    log.update(transaction -> {
+      transaction.put(Role.KEYSPACE, role.name(), role);
+      transaction.put(
+          Relations.KEYSPACE,
+          "key",
+          new Relation(
+              "table", "public", "t", Relation.Kind.TABLE, "admin", "/table", version, null, null));
+    });
+    try (SnapshotPins.Pin _ = timedPins.acquirePin(role, true)) {
+      log.update(transaction -> Garbage.addFiles(transaction, List.of(version)));
+      assertThat(timedPins.getPinnedFiles().metadataLocations()).containsExactly(version);
+      nowNanos.set(SnapshotPins.FIRST_GRANT_TIMEOUT.toNanos());
+      assertThat(timedPins.getPinnedFiles())
+          .isEqualTo(new SnapshotPins.PinnedFiles(log.readSnapshot().getIndex(), List.of()));
+    }
   }
 
   @Test
@@ -403,7 +483,8 @@ class GarbageCollectorTest {
   @Test
   void keepsTheFilesOfALeaseWhoseMasterHasFailed() throws IOException {
     Path file = createFile("table/a");
-    new ReaderLeases(log, Duration.ofHours(1), Ticker.systemTicker()).acquireLease();
+    new ReaderLeases(log, Duration.ofHours(1), Ticker.systemTicker())
+        .acquireLease(directory + "/table/metadata/version");
     log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
     new ReaderLeases(log, Duration.ZERO, Ticker.systemTicker()).releaseExpiredLeases();
     collector.runRound();
@@ -424,9 +505,9 @@ class GarbageCollectorTest {
               }
             });
     Path file = createFile("table/a");
-    leases.acquireLease();
+    leases.acquireLease(directory + "/table/metadata/version");
     nowNanos.set(99);
-    leases.acquireLease();
+    leases.acquireLease(directory + "/table/metadata/version");
     log.update(transaction -> Garbage.addFiles(transaction, List.of(file.toString())));
     nowNanos.set(99 + 1600);
     leases.releaseExpiredLeases();
