@@ -7,6 +7,7 @@ The filters `~` and `!~`, or `= ANY` and `<> ALL`, were refused, although 5caccb
 
 **Cause.** The solver's variables were the digests of the stored fingerprints, which have bare column names and omit casts. Each function was an unrelated variable.
 
-**Fix.** A variable includes the table and the join keys of a joined column, and each cast that can change a value. A negated operator is the negation of its counterpart. The fingerprints are unchanged.
+**Fix.** A variable includes the table and the whole join condition of a joined column, and each cast that can round. A negated operator is the negation of its counterpart. The fingerprints are unchanged.
+A first version had only the left keys, and kept every cast between kinds of types. An independent test showed that it still confused lookups, and refused `w IS NULL` beside `w > 5` for a `REAL`.
 
-**Test.** `SinkLifecycleTest.overlapCheckDistinguishesJoinedColumnsOfOneName` and `refusesSinksWhoseFiltersCanOverlap`.
+**Test.** `SinkLifecycleTest.overlapCheckDistinguishesJoinedColumnsOfOneName`, `overlapCheckDistinguishesLookups` and `refusesSinksWhoseFiltersCanOverlap`.

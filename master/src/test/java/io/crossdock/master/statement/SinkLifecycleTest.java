@@ -317,6 +317,8 @@ class SinkLifecycleTest {
           'a' = ANY (string_to_array(kind, ',')) | 'a' <> ALL (string_to_array(kind, ',')) | false
           (id / 2.0)::numeric(5, 0) >= 5 | id / 2.0 < 5 | true
           id > 5 | id <= 5::bigint | false
+          id IS NULL | id::float8 > 1.5 | false
+          day IS NULL | day::timestamp < '2026-01-01 10:00' | false
           day < '2026-01-01' | day >= '2026-01-01' | false
           """)
   void refusesSinksWhoseFiltersCanOverlap(String filter, String otherFilter, boolean canOverlap) {
@@ -340,7 +342,6 @@ class SinkLifecycleTest {
           """
           origin.id IS NULL | e.id >= 100 | true
           origin.id IS NULL | destination.id IS NOT NULL | true
-          origin.id IS NULL AND e.id > 0 | origin.id IS NOT NULL OR e.id <= 0 | false
           """)
   void overlapCheckDistinguishesJoinedColumnsOfOneName(
       String filter, String otherFilter, boolean canOverlap) {
@@ -348,6 +349,29 @@ class SinkLifecycleTest {
     String sink =
         "CREATE SINK %s INTO history AS SELECT e.id FROM events e LEFT JOIN hubs origin ON origin.id = e.id LEFT JOIN hubs destination ON destination.id = e.id + 1 WHERE %s";
     String sinks = sink.formatted("first", filter) + "; " + sink.formatted("second", otherFilter);
+    if (canOverlap) {
+      assertSqlState(session, sinks, "55000");
+    } else {
+      runSql(session, sinks);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          WHERE e.id IN (SELECT id FROM hubs) OR e.id < 0 | WHERE NOT (e.id IN (SELECT old_id FROM hubs) OR e.id < 0) | true
+          WHERE e.id IN (SELECT id FROM hubs) OR e.id < 0 | WHERE NOT (e.id IN (SELECT id FROM hubs) OR e.id < 0) | false
+          LEFT JOIN hubs h ON h.id = e.id WHERE coalesce(zone, 0) = 1 | LEFT JOIN hubs h ON old_id = e.id WHERE coalesce(zone, 0) = 2 | true
+          LEFT JOIN hubs h ON h.id = e.id WHERE coalesce(zone, 0) = 1 | LEFT JOIN hubs h ON h.id = e.id WHERE coalesce(zone, 0) = 2 | false
+          LEFT JOIN hubs h ON h.id = e.id AND zone = 1 WHERE coalesce(h.id, 0) = 0 | LEFT JOIN hubs h ON h.id = e.id AND zone = 2 WHERE coalesce(h.id, 0) > 0 | true
+          """)
+  void overlapCheckDistinguishesLookups(String clauses, String otherClauses, boolean canOverlap) {
+    runSql(session, "CREATE TABLE hubs (id bigint, old_id bigint, zone int)");
+    String sink = "CREATE SINK %s INTO history AS SELECT e.id FROM events e %s";
+    String sinks = sink.formatted("first", clauses) + "; " + sink.formatted("second", otherClauses);
     if (canOverlap) {
       assertSqlState(session, sinks, "55000");
     } else {

@@ -1,9 +1,11 @@
 package io.crossdock.metastore.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.hash.Hashing;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
@@ -23,6 +25,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -36,8 +40,8 @@ public final class SinkFilters {
   /** Whether equal digests must mean equal values, which those of a fingerprint do not. */
   private final boolean isExact;
 
-  /** The expressions by which the columns of joined relations are looked up. */
-  private final Map<Column, List<Expression>> lookupKeys = new HashMap<>();
+  /** The digest of the join by which each column of a joined relation is looked up. */
+  private final Map<Column, String> lookupDigests = new HashMap<>();
 
   private final Map<Column, String> qualifiedNames = new HashMap<>();
 
@@ -55,26 +59,54 @@ public final class SinkFilters {
   }
 
   private void qualifyJoinedColumns(StreamPlan plan) {
-    List<PlanNode.Join> joins = new ArrayList<>();
     for (StreamStage stage : plan.stages()) {
-      joins.addAll(stage.transform().findNodes(PlanNode.Join.class));
       stage.transform().findNodes(PlanNode.TableScan.class).forEach(this::qualifyTableColumns);
-      switch (stage.head()) {
-        case StageHead.TableChanges changes -> qualifyTableColumns(changes.scan());
-        case StageHead.Keyed(_, KeyedFunction.Join keyed) -> joins.add(keyed.node());
-        default -> {}
+      if (stage.head() instanceof StageHead.TableChanges changes) {
+        qualifyTableColumns(changes.scan());
       }
     }
-    for (PlanNode.Join join : joins) {
-      List<Expression> keys = join.keys().stream().<Expression>map(key -> key.left()).toList();
-      join.right().findNodes(PlanNode.class).stream()
-          .filter(node -> node.getInputs().isEmpty())
-          .flatMap(leaf -> leaf.getOutputColumns().stream())
-          .filter(column ->
-              qualifiedNames.containsKey(column)
-                  || join.left().getOutputColumns().stream()
-                      .anyMatch(left -> left.name().equals(column.name())))
-          .forEach(column -> lookupKeys.putIfAbsent(column, keys));
+    for (StreamStage stage : plan.stages()) {
+      if (stage.head() instanceof StageHead.Keyed(var inputs, KeyedFunction.Join(var join))) {
+        Set<String> leftNames =
+            join.left().getOutputColumns().stream().map(Column::name).collect(toSet());
+        // The right input can be the events, whose columns keep their names unless these are taken.
+        addLookup(
+            join,
+            inputs.getLast().stageIds().stream().map(id -> plan.getStage(id).transform()).toList(),
+            column -> qualifiedNames.containsKey(column) || leftNames.contains(column.name()));
+      }
+      for (PlanNode.Join join : stage.transform().findNodes(PlanNode.Join.class).reversed()) {
+        addLookup(join, List.of(join.right()), _ -> true);
+      }
+    }
+  }
+
+  private void addLookup(
+      PlanNode.Join join, List<PlanNode> rightInputs, Predicate<Column> isLookedUp) {
+    List<PlanNode> rightNodes =
+        rightInputs.stream().flatMap(input -> input.findNodes(PlanNode.class).stream()).toList();
+    List<Expression> terms = new ArrayList<>(Expressions.splitConjuncts(join.filter()));
+    join.keys()
+        .forEach(key ->
+            terms.add(
+                new Expression.Comparison(ComparisonOperator.EQUAL, key.left(), key.right())));
+    for (PlanNode node : rightNodes) {
+      if (node instanceof PlanNode.Filter filter) {
+        terms.add(filter.predicate());
+      } else if (node instanceof PlanNode.TableScan scan) {
+        terms.addAll(Expressions.splitConjuncts(scan.filter()));
+      }
+    }
+    // The definitions of right columns get their final digests only after this one.
+    Map<Column, String> earlierDigests = Map.copyOf(columnDigests);
+    String digest = computeDigest(new Expression.And(terms));
+    columnDigests.keySet().retainAll(earlierDigests.keySet());
+    rightNodes.stream()
+        .flatMap(node -> node.getOutputColumns().stream())
+        .filter(column -> !definitions.containsKey(column) && isLookedUp.test(column))
+        .forEach(column -> lookupDigests.putIfAbsent(column, digest));
+    if (join.markColumn() != null) {
+      lookupDigests.put(join.markColumn(), digest);
     }
   }
 
@@ -121,7 +153,7 @@ public final class SinkFilters {
     return switch (expression) {
       case Column column -> qualifyDigest(column);
       case Expression.Cast cast ->
-          isExact && canChangeValue(cast.operand().type(), cast.type())
+          isExact && canRound(cast.operand().type(), cast.type())
               ? hashText("cast " + cast.type() + operands)
               : operands.getFirst();
       case Expression.Literal literal -> hashValue(literal.type(), literal.value());
@@ -147,26 +179,22 @@ public final class SinkFilters {
     };
   }
 
-  private static boolean canChangeValue(DataType from, DataType to) {
-    if (from.kind() == TypeKind.TEXT && to.kind() == TypeKind.TEXT) {
-      return from.isBlankPadded() != to.isBlankPadded();
+  private static boolean canRound(DataType from, DataType to) {
+    if (to.kind() == TypeKind.DATE || to.kind() == TypeKind.TIME) {
+      return from.kind() != TypeKind.TEXT;
+    } else if (!from.isNumber() || to.isUnconstrainedNumeric()) {
+      return false;
+    } else if (to.isInteger() || to.kind() == TypeKind.NUMERIC) {
+      return from.isFloatingPoint() || from.isUnconstrainedNumeric() || to.scale() < from.scale();
     }
-    boolean isExactNumber = from.isInteger() || from.kind() == TypeKind.NUMERIC;
-    boolean keepsDigits =
-        to.isUnconstrainedNumeric()
-            || ((to.isInteger() || to.kind() == TypeKind.NUMERIC)
-                && !from.isUnconstrainedNumeric()
-                && to.scale() >= from.scale());
-    return !(isExactNumber && keepsDigits);
+    return to.kind() == TypeKind.REAL && from.kind() == TypeKind.DOUBLE;
   }
 
   private String qualifyDigest(Column column) {
     String digest =
         Objects.requireNonNullElseGet(qualifiedNames.get(column), () -> getColumnDigest(column));
-    List<Expression> keys = lookupKeys.get(column);
-    return keys == null
-        ? digest
-        : hashUnordered(digest + " by", keys.stream().map(this::computeDigest));
+    String lookup = lookupDigests.get(column);
+    return lookup == null ? digest : hashText(digest + " by " + lookup);
   }
 
   private String getColumnDigest(Column column) {

@@ -42,7 +42,7 @@ final class UnusedValues {
 
   /** Adds to {@code usedColumns} those that the result needs from {@code node} and its inputs. */
   private static PlanNode replaceWithNulls(PlanNode node, Set<Column> usedColumns) {
-    switch (node) {
+    return switch (node) {
       case PlanNode.Project project -> {
         List<PlanNode.Assignment> assignments = new ArrayList<>();
         for (PlanNode.Assignment assignment : project.assignments()) {
@@ -55,11 +55,11 @@ final class UnusedValues {
                   ? assignment
                   : new PlanNode.Assignment(column, Expression.Literal.ofNull(column.type())));
         }
-        return new PlanNode.Project(replaceWithNulls(project.input(), usedColumns), assignments);
+        yield new PlanNode.Project(replaceWithNulls(project.input(), usedColumns), assignments);
       }
       case PlanNode.Filter filter -> {
         Expressions.collectColumns(filter.predicate(), usedColumns);
-        return new PlanNode.Filter(
+        yield new PlanNode.Filter(
             replaceWithNulls(filter.input(), usedColumns), filter.predicate());
       }
       default -> {
@@ -67,8 +67,8 @@ final class UnusedValues {
         node.getInputs().stream()
             .flatMap(input -> input.findNodes(PlanNode.class).stream())
             .forEach(input -> usedColumns.addAll(input.getOutputColumns()));
-        return node;
+        yield node;
       }
-    }
+    };
   }
 }
