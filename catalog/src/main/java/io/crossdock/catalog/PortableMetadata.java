@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
@@ -64,6 +65,11 @@ public final class PortableMetadata {
         stagingLocation,
         TableProperties.MANIFEST_MERGE_ENABLED,
         "false");
+  }
+
+  /** Returns whether a client derives the table {@code t.name} from the metadata of {@code t}. */
+  public static boolean isMetadataTableName(String name) {
+    return MetadataTableType.from(name) != null;
   }
 
   /** PyIceberg 0.11 cannot write version 3, and Trino 476 cannot read it. */

@@ -29,6 +29,9 @@ final class ClientTableState {
   /** Iceberg's Java library sends this immediately before it loads a table to replace it. */
   record ViewExistenceChecked() implements Event {}
 
+  /** Precedes a load for a table such as {@code t.snapshots}, which Spark's cache discards. */
+  record MetadataTableRequested() implements Event {}
+
   /** {@code isRefresh} holds if the client updates a table that it has loaded before. */
   record Loaded(Version version, boolean isRefresh) implements Event {}
 
@@ -88,14 +91,14 @@ final class ClientTableState {
   synchronized Outcome handleEvent(Event event) {
     Outcome outcome = Outcome.UNKNOWN;
     switch (event) {
-      case TableExistenceChecked _ -> {}
+      case TableExistenceChecked _, MetadataTableRequested _ -> {}
       case ViewExistenceChecked _ -> {
         isReplacementNext = true;
         mayHaveCache = !(previousEvent instanceof TableExistenceChecked);
       }
       case Loaded(Version version, boolean isRefresh) -> {
         receivedVersion = version;
-        if (!isRefresh) {
+        if (!isRefresh && !(previousEvent instanceof MetadataTableRequested)) {
           scan = null;
           if (isReplacementNext) {
             outcome = startReplacement(version);

@@ -3,6 +3,7 @@ package io.crossdock.master.catalog;
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.ConcurrentCalls;
@@ -50,6 +51,7 @@ import org.jspecify.annotations.Nullable;
  * pg_catalog}, every user may list names. Thread-safe. Methods block and throw QueryException.
  */
 public final class ExternalCatalog implements AutoCloseable {
+  private static final char NAMESPACE_SEPARATOR = 0x1F;
   private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration STAGING_CHECK_INTERVAL = Duration.ofHours(1);
 
@@ -257,6 +259,11 @@ public final class ExternalCatalog implements AutoCloseable {
    */
   public TableVersion loadTable(
       Client client, String schemaName, String tableName, boolean isRefresh) {
+    List<String> levels = Splitter.on(NAMESPACE_SEPARATOR).splitToList(schemaName);
+    if (levels.size() == 2 && PortableMetadata.isMetadataTableName(tableName)) {
+      QualifiedName baseName = new QualifiedName(levels.getFirst(), levels.getLast());
+      var _ = recordEvent(client, baseName, new ClientTableState.MetadataTableRequested());
+    }
     // The first check keeps a user without privileges from delaying the deletion of files.
     Relation leased = authorizeRead(client, context.log().readSnapshot(), schemaName, tableName);
     leases.acquireLease(requireNonNull(leased.metadataLocation()));

@@ -115,6 +115,18 @@ class CachedOverwriteTest {
     assertThat(runSql(session, "TABLE hubs")).containsExactly("9");
   }
 
+  @Test
+  void queryOfAMetadataTableDoesNotRefreshTheCache() throws IOException {
+    IcebergClient client = createOutdatedClient();
+    long cachedId = client.current().currentSnapshot().snapshotId();
+    client.loadMetadataTable();
+    client.loadForReplacement(true);
+    client.reportScan(cachedId, 1);
+
+    assertThatThrownBy(stageReplacement(client)::commitTransaction)
+        .hasMessageContaining("REFRESH TABLE");
+  }
+
   /** Iceberg's library reports no scan of a version without a snapshot. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -2,6 +2,7 @@ package io.crossdock.master.catalog;
 
 import static io.crossdock.master.InProcessCluster.runSql;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
@@ -125,6 +126,14 @@ final class IcebergClient implements TableOperations {
   /** Loads the table for a new statement. */
   void reloadTable() {
     metadata = loadMetadata(false);
+  }
+
+  /** Sends the requests for the table's {@code snapshots}, whose reply Spark's cache discards. */
+  void loadMetadataTable() {
+    assertThatThrownBy(
+            () -> catalogs.next().loadTable(login, "public\u001F" + tableName, "snapshots", false))
+        .isInstanceOf(QueryException.class);
+    var _ = loadMetadata(false);
   }
 
   /** Sends Spark's requests for the start of a replacement. */
