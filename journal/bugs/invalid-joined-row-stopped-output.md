@@ -13,12 +13,25 @@ which a condition fails, and the join repeats the condition, so only a matching 
 and a valid table costs nothing more.
 
 A repeated condition cannot pass an aggregation. `DeferredErrors` has since replaced it: the row carries the error's message in a column, through projections,
-aggregations and joins. The output still stops if the failed value decides which events match, because rejecting all events would be worse. It also stops in another
-role's view, if an aggregate itself fails, and below a limit or a window function that the join key does not partition, where the row affects every event.
-A union passes the error column on, and a window function gives it to the row's whole partition.
+aggregations, unions, grouping sets and joins. A window function gives it to the row's partition. A condition beside the join's keys accepts a failed row, so the events of its key fail.
+An aggregate that fails itself, such as a sum that overflows, runs in `CatchingAccumulator`, and fails its group.
+
+Some rows cannot be attributed to events: the join key itself fails, or the row is below a limit or a window function that other keys share. These options were compared by reasoning:
+
+| Option | Problem |
+| --- | --- |
+| Stop until the row is corrected, as before | One row stops all events |
+| Reject every event, or every unmatched one | Valid events end in the error table |
+| **Compute without the row, and record its message in the error table** | Events that precede the correction see the table without the row |
+
+The last is how a view treats a failing row of a revised table. Below an ordered limit or a window function the row also reaches the join, so its own events are not discarded silently.
+Separate queries find the messages, because an expression has no side effects. Each restart of the job records them again.
+
+The output still stops where the omission would discard or change every event, and stopping loses nothing: in a subquery of one row, and if no valid row remains. It also stops in
+another role's view, whose condition must see all of its rows, and for an invalid argument of a percentile, `ntile` or `nth_value`.
 
 **Test.** `StreamIsolationTest.rejectsOnlyTheEventsThatMatchAnInvalidJoinedRow`.
 `resumesSinkAfterItsJoinedRowIsCorrectedUnlessItHasASuccessor` now fails its sinks with a join key.
-`rejectsOnlyTheEventsThatMatchAFailedValueOrGroup` covers the error column. `survivesInvalidRowBelowAJoinedLimit` is an expected failure.
+`rejectsOnlyTheEventsThatMatchAFailedValueOrGroup` covers the error column. `continuesWithoutAJoinedRowThatAffectsOtherEvents` and `survivesInvalidRowBelowAJoinedLimit` cover the omission.
 
 **Mistake.** The first version removed `is_true_or_error`, which stored plans of `20858241` call. `UpgradedStreamTest` found that, and the function remains.

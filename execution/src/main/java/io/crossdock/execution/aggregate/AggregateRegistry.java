@@ -60,6 +60,15 @@ public final class AggregateRegistry {
   /** See {@link BoundaryAccumulator}. Only the optimizer calls it. */
   public static final String SORT_BOUNDARIES = "sort_boundaries";
 
+  /**
+   * Before the name of a mergeable function, gives NULL for a group whose result has a data error.
+   * Only plans that stay on one worker use it.
+   */
+  public static final String NULL_ON_ERROR_PREFIX = "null_on_error:";
+
+  /** Like {@link #NULL_ON_ERROR_PREFIX}, but gives the message of that error, or NULL. */
+  public static final String ERROR_MESSAGE_PREFIX = "error_message:";
+
   private static final List<DataType> DOUBLE_PAIR = List.of(DataType.DOUBLE, DataType.DOUBLE);
 
   /** A resolved function and the factory of its accumulators. */
@@ -384,6 +393,19 @@ public final class AggregateRegistry {
   }
 
   private static Binding resolveBinding(String name, List<DataType> types) {
+    boolean returnsMessages = name.startsWith(ERROR_MESSAGE_PREFIX);
+    if (returnsMessages || name.startsWith(NULL_ON_ERROR_PREFIX)) {
+      Binding original = resolveBinding(name.substring(name.indexOf(':') + 1), types);
+      DataType resultType = original.signature().resultType();
+      return bind(
+          name,
+          types,
+          returnsMessages ? DataType.TEXT : resultType,
+          original.signature().stateTypes(),
+          options ->
+              new CatchingAccumulator(
+                  original.factory().apply(options), resultType, returnsMessages));
+    }
     if (name.equals(SELECT_PERCENTILES)) {
       return bind(
           name,

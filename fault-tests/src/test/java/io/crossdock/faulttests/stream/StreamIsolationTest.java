@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.bench.cluster.LocalCluster;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
@@ -372,8 +371,86 @@ class StreamIsolationTest {
     }
   }
 
+  /** The row with the code 'x' belongs to the event with offset 2. */
   @Test
-  @ExpectedFailure("invalid input syntax")
+  void continuesWithoutAJoinedRowThatAffectsOtherEvents() throws Exception {
+    fixture.createSource("tiered", 1, "v INTEGER");
+    fixture.sendValues("tiered", 1, 2, 3, 4);
+    fixture.executeSql(
+        "CREATE TABLE tiers AS SELECT * FROM (VALUES (1, '1'), (1, '2'), (2, '4'), (3, '3'), (3, 'x'), (5, 'y')) t(id, code)");
+    record Case(String query, String totals, String... errors) {}
+    String[] omittedRows = {"row|x", "row|y"};
+    String[] omittedRowsAndEvent = {"2|x", "row|x", "row|y"};
+    List<Case> cases =
+        List.of(
+            new Case(
+                "JOIN (SELECT code::int AS v, id AS total FROM tiers) t USING (v)",
+                "4|7",
+                omittedRows),
+            new Case(
+                "JOIN (SELECT code::int AS low, id AS total FROM tiers) t ON v > low",
+                "6|8",
+                omittedRows),
+            new Case(
+                "JOIN (SELECT id AS v, max(code::int) AS total FROM tiers GROUP BY 1) t USING (v) WHERE total > v + 1",
+                "1|4",
+                "2|x"),
+            new Case(
+                "JOIN (SELECT max(code::int) AS v, id AS total FROM tiers GROUP BY id) t USING (v)",
+                "3|6",
+                omittedRows),
+            new Case(
+                "JOIN (SELECT id AS v, code::int AS total FROM tiers ORDER BY 2 DESC LIMIT 3) t USING (v)",
+                "2|6",
+                omittedRowsAndEvent),
+            new Case(
+                "JOIN (SELECT id AS v, code::int AS total FROM tiers ORDER BY 2 LIMIT 3 OFFSET 1) t USING (v)",
+                "2|6",
+                omittedRowsAndEvent),
+            new Case(
+                "JOIN (SELECT id AS v, sum(code::int) OVER () AS total FROM tiers) t USING (v)",
+                "3|30",
+                omittedRowsAndEvent),
+            new Case(
+                "JOIN (SELECT id AS v, count(*) OVER (PARTITION BY id, code::int) AS total FROM tiers) t USING (v)",
+                "3|3",
+                "2|x"),
+            new Case(
+                "JOIN (SELECT id AS v, sum(code::int) AS total FROM tiers GROUP BY ROLLUP (1)) t USING (v)",
+                "2|7",
+                "2|x"),
+            new Case(
+                "JOIN (SELECT id AS v, code::int + n AS total FROM (SELECT * FROM tiers WHERE code::int > 1) f, unnest(ARRAY[id, 0]) u(n)) t USING (v)",
+                "4|15",
+                "2|x"),
+            new Case(
+                "JOIN (SELECT id AS v, 1 AS total FROM tiers a WHERE id NOT IN (SELECT code::int + 1 FROM tiers)) t USING (v)",
+                "2|2",
+                omittedRows),
+            new Case(
+                "JOIN (SELECT id AS v, count(*) + sum(CASE WHEN id = 3 THEN 1e308::float8 ELSE 0 END) AS total FROM tiers GROUP BY 1) t USING (v)",
+                "2|3",
+                "2|NULL"),
+            new Case(
+                "JOIN (SELECT id AS v, sum(CASE WHEN id = 3 THEN 1e308::float8 ELSE 1 END) OVER (PARTITION BY id) AS total FROM tiers) t USING (v)",
+                "3|5",
+                "2|NULL"));
+    for (int i = 0; i < cases.size(); i++) {
+      fixture.executeSql(
+          "CREATE MATERIALIZED VIEW tiered_%d AS SELECT count(*), sum(total)::int FROM tiered %s"
+              .formatted(i, cases.get(i).query()));
+    }
+    for (int i = 0; i < cases.size(); i++) {
+      fixture.waitUntilCommitted("tiered_" + i);
+      fixture.assertRows("TABLE tiered_" + i, cases.get(i).totals());
+      fixture.assertRows(
+          "SELECT DISTINCT coalesce(\"offset\"::text, 'row'), coalesce(substring(reason FROM '\"(.)\"'), 'NULL') FROM tiered_%d_errors ORDER BY 1, 2"
+              .formatted(i),
+          cases.get(i).errors());
+    }
+  }
+
+  @Test
   void survivesInvalidRowBelowAJoinedLimit() throws Exception {
     fixture.createSource("graded", 1, "v INTEGER");
     fixture.sendValues("graded", 1);

@@ -15,15 +15,20 @@ import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.rpc.Failures;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.text.ValueText;
 import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.TaskFailures;
 import io.crossdock.worker.context.WorkerContext;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +45,13 @@ final class JoinTables implements AutoCloseable {
   private final TaskContext context;
   private final Map<PlanNode.Join, JoinTableBuilder> builders = new HashMap<>();
   private final Map<Integer, SplitOperatorFactory.BoundScan> scansById = new HashMap<>();
+  private final boolean recordsOmissions;
+
+  /** By join, the error messages of the rows that its last load has omitted. */
+  private final Map<PlanNode.Join, Set<String>> omissions = new HashMap<>();
+
+  private final List<String> newOmissions = new ArrayList<>();
+  private Map<PlanNode.Join, List<PlanNode>> omissionQueries = Map.of();
   private PlanNode plan;
   private boolean hasDeferredErrors;
   private StepQueue steps = new StepQueue();
@@ -50,7 +62,9 @@ final class JoinTables implements AutoCloseable {
   private @Nullable SharedJoinBuilds nestedBuilds;
   private @Nullable SourceOperator source;
 
-  JoinTables(WorkerContext worker, PlanNode plan, TaskContext context) {
+  /** One instance of a stage {@code recordsOmissions}, because all load the same rows. */
+  JoinTables(WorkerContext worker, PlanNode plan, TaskContext context, boolean recordsOmissions) {
+    this.recordsOmissions = recordsOmissions;
     this.worker = worker;
     this.plan = plan;
     this.context = context;
@@ -74,6 +88,13 @@ final class JoinTables implements AutoCloseable {
 
   boolean hasNewTables() {
     return hasNewTables;
+  }
+
+  /** Returns the error messages of the rows that loads have begun to omit since the last call. */
+  List<String> takeNewOmissions() {
+    List<String> messages = List.copyOf(newOmissions);
+    newOmissions.clear();
+    return messages;
   }
 
   boolean isLoading() {
@@ -106,7 +127,9 @@ final class JoinTables implements AutoCloseable {
       }
       // Only after a failure, because expressions are then evaluated twice.
       hasDeferredErrors = true;
-      plan = DeferredErrors.rewritePlan(plan);
+      DeferredErrors.Result rewritten = DeferredErrors.rewritePlan(plan);
+      plan = rewritten.plan();
+      omissionQueries = rewritten.omissionQueries();
       close();
       steps = new StepQueue();
       addBuildSteps(Set.of());
@@ -139,6 +162,7 @@ final class JoinTables implements AutoCloseable {
         Resources.closeAll(builders.remove(join));
         steps.addAction(() -> startBuild(join));
         steps.addAction(this::closeSource);
+        steps.addAction(() -> addOmissionSteps(join));
       }
     }
   }
@@ -158,12 +182,52 @@ final class JoinTables implements AutoCloseable {
             JoinTableBuilder.OverflowPolicy.WAIT,
             context.getEvaluationContext());
     builders.put(join, builder);
+    SourceOperator loader = builder.createLoader(openSource(join.right()));
+    steps.addStep(Step.ofLoop(() -> loadBatch(loader), loader::getBlockingFuture));
+  }
+
+  private SourceOperator openSource(PlanNode root) {
     nestedBuilds = new SharedJoinBuilds(context::createReservation);
     source =
         SplitOperatorFactory.createSource(
-            join.right(), List.copyOf(scansById.values()), worker, nestedBuilds, context, _ -> {});
-    SourceOperator loader = builder.createLoader(source);
-    steps.addStep(Step.ofLoop(() -> loadBatch(loader), loader::getBlockingFuture));
+            root, List.copyOf(scansById.values()), worker, nestedBuilds, context, _ -> {});
+    return source;
+  }
+
+  /**
+   * Adds the steps that find the rows that the build has omitted. They fail if no row remains,
+   * because the events would then be discarded for an error of the query or of its only parameter.
+   */
+  private void addOmissionSteps(PlanNode.Join join) {
+    boolean isEmpty = getTable(join).getRowCount() == 0;
+    if (!recordsOmissions && !isEmpty) {
+      return;
+    }
+    Set<String> messages = new TreeSet<>();
+    for (PlanNode query : omissionQueries.getOrDefault(join, List.of())) {
+      steps.addAction(() -> {
+        SourceOperator rows = openSource(query);
+        steps.addStep(Step.ofLoop(() -> readMessages(rows, messages), rows::getBlockingFuture));
+      });
+      steps.addAction(this::closeSource);
+    }
+    steps.addAction(() -> {
+      if (isEmpty && !messages.isEmpty()) {
+        throw new QueryException(SqlState.DATA_EXCEPTION, messages.iterator().next());
+      }
+      Set<String> previous = omissions.getOrDefault(join, Set.of());
+      messages.stream().filter(message -> !previous.contains(message)).forEach(newOmissions::add);
+      omissions.put(join, messages);
+    });
+  }
+
+  /** Returns true once {@code rows} is finished. */
+  private static boolean readMessages(SourceOperator rows, Set<String> messages) {
+    RowBatch batch = rows.isFinished() ? null : rows.pollOutput();
+    for (int row = 0; batch != null && row < batch.rowCount(); row++) {
+      messages.add(ValueText.format(batch.getColumn(0), row, ZoneOffset.UTC));
+    }
+    return rows.isFinished();
   }
 
   /** Returns true once the hash table is complete. */

@@ -52,6 +52,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class StagePipeline implements AutoCloseable {
+  private static final String OMITTED_ROW_PAYLOAD = "a row of a looked-up table";
+
   /** Records a row of the input that has failed. */
   interface ErrorHandler {
     void onError(int inputRow, String reason);
@@ -104,7 +106,7 @@ final class StagePipeline implements AutoCloseable {
         appendsRows && stage.weight() == null && !StreamOperators.keepsRowOrder(stage.transform());
     hasOriginColumn = canExpire || restoresOrder;
     plan = hasOriginColumn ? StreamOperators.addOriginColumn(stage.transform()) : stage.transform();
-    joinTables = new JoinTables(job.getWorker(), plan, context);
+    joinTables = new JoinTables(job.getWorker(), plan, context, instanceIndex == 0);
     operators =
         new IsolatingPipeline(
             this::createOperators,
@@ -232,6 +234,9 @@ final class StagePipeline implements AutoCloseable {
    */
   CompletableFuture<StreamReport.AppendedFiles> endInterval(StepQueue steps) {
     IntervalFiles output = requireNonNull(files);
+    for (String message : joinTables.takeNewOmissions()) {
+      output.errors().addRowError(OMITTED_ROW_PAYLOAD, message, 1);
+    }
     receivers.forEach(
         receiver -> receiver.sender().addBarrierSteps(interval.checkpointId(), steps));
     CompletableFuture<List<WrittenFile>> rowFiles = output.rows().addFinishSteps(steps);
