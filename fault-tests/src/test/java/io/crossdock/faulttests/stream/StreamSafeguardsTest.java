@@ -3,6 +3,7 @@ package io.crossdock.faulttests.stream;
 import static io.crossdock.testing.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.net.URI;
@@ -112,7 +113,7 @@ class StreamSafeguardsTest {
         "CREATE TABLE codes AS SELECT '1' AS code",
         "CREATE MATERIALIZED VIEW coded AS SELECT v FROM shared JOIN codes ON v = code::int");
     fixture.waitUntilCommitted("coded");
-    fixture.executeSql("INSERT INTO codes VALUES ('classified')");
+    fixture.executeSql("UPDATE codes SET code = 'classified'");
     assertThat(fixture.waitForFailure("coded")).contains("classified");
     fixture.assertRows("SELECT error FROM system.checkpoints WHERE error LIKE '%classified%'");
   }
@@ -437,6 +438,28 @@ class StreamSafeguardsTest {
     fixture.waitUntilCommitted("small_view");
     fixture.assertRows(
         "SELECT retried_task_count <= task_count FROM system.jobs WHERE name = 'small_view'", "t");
+  }
+
+  /** The rows of the join have 800 MB, and a worker has 768 MB. */
+  @Test
+  @ExpectedFailure("the joined tables need more than")
+  void spillsJoinedTableThatExceedsMemory() throws Exception {
+    fixture.createSource("tagged", 1, "v INTEGER");
+    sendValues("tagged", 0, 1);
+    fixture.executeSql(
+        "CREATE MATERIALIZED VIEW tags AS SELECT md5(tag || v) AS digest FROM tagged JOIN (SELECT i AS v, repeat(md5(i::text), 125) AS tag FROM generate_series(1, 200000) t (i)) texts USING (v)");
+    String errorQuery = "SELECT error FROM system.streams WHERE name = 'tags' AND state = 'failed'";
+    try {
+      TestCluster.waitUntil(
+          "the view has failed or has its row",
+          () ->
+              !fixture.queryRows(errorQuery).isEmpty()
+                  || !fixture.queryRows("TABLE tags").isEmpty());
+      fixture.assertRows(errorQuery);
+      fixture.assertRows("SELECT digest = md5(repeat(md5('1'), 125) || 1) FROM tags", "t");
+    } finally {
+      fixture.executeSql("DROP SOURCE tagged CASCADE");
+    }
   }
 
   private static void createUntimedSource(String topic, String columns, String startupMode)

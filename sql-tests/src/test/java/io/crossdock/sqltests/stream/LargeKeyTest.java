@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossdock.execution.testing.TestRows;
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.IOException;
@@ -171,6 +172,28 @@ class LargeKeyTest {
             "step " + step);
       }
       assertThat(view.readErrors()).isNotEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("partition, group or session needs exceed")
+  void recomputesAKeyThatExceedsMemory(@TempDir Path directory) throws IOException {
+    Random random = new Random(1);
+    SimulatedOutput.StepTime time = new SimulatedOutput.StepTime(SimulatedJob.START_MICROS, 0);
+    List<List<Object>> events =
+        LongStream.range(0, 3000)
+            .mapToObj(i -> TestRows.createRow(time.nowMicros(), 1L, i + "x".repeat(20_000), i, 0.0))
+            .toList();
+    String sql = "SELECT v, length(lag(s) OVER (PARTITION BY k ORDER BY v)) FROM x";
+    try (SimulatedJob job = new SimulatedJob(directory, random)) {
+      SimulatedOutput view = job.createOutput("lags", sql, SimulatedJob.VIEW);
+      try {
+        job.commitStep(Map.of("x", events.subList(1, 3000)), time);
+        job.commitStep(Map.of("x", events.subList(0, 1)), time);
+      } catch (QueryException e) {
+        throw new AssertionError(e.getMessage(), e);
+      }
+      IncrementalViewTest.assertSameRows(view.readRows(), job.runQuery(sql), "last step");
     }
   }
 
