@@ -10,4 +10,7 @@
 
 A scan of a source with a primary key still extended its own range at a compaction gap. `KeyedScanSharing` now makes all scans of such a source reads of one stage, which costs an exchange of its changes, before any filter.
 
+**Still open.** Each iteration of a recursive query is a job of its own, whose scan extends again. Only constant rows outlive such a job, and their limit of a million values would refuse the recursion over a large source.
+`CompactedTopicTest.iterationsOfARecursiveQueryReadTheSameRecords` is expected to fail.
+
 **Test.** `StreamOffsetsTest.scansOfOneStatementReadTheSameOffsets` and `CompactedTopicTest.scansOfOneQueryShareTheirRecords`.

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
+import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -81,6 +83,19 @@ class CompactedTopicTest {
                 session,
                 "WITH w AS (TABLE items) SELECT (SELECT sum(v) FROM w), (SELECT count(*) FROM w), (SELECT v FROM items WHERE id = 1)"))
         .containsExactly("31|2|10");
+  }
+
+  /** Each request for the partition's end finds one more row. */
+  @Test
+  @ExpectedFailure("the row counts of the iterations")
+  void iterationsOfARecursiveQueryReadTheSameRecords() {
+    appendRow(1, 11);
+    broker.compactRecords(0);
+    AtomicInteger lastId = new AtomicInteger(2);
+    broker.runAfterEachOffsetRequest(() -> appendRow(lastId.incrementAndGet(), 0));
+    String query =
+        "WITH RECURSIVE r (i, n) AS (SELECT 0, count(*) FROM items UNION ALL SELECT i + 1, (SELECT count(*) FROM items) FROM r WHERE i < 1) SELECT DISTINCT n FROM r";
+    assertThat(runSql(session, query)).as("the row counts of the iterations").hasSize(1);
   }
 
   /** The scheduler then discards what the consumers of a lost scan have computed. */
