@@ -20,7 +20,8 @@ Changes without record keys can tie too. A source of cluster version 5 orders th
 
 A tombstone has no envelope, and takes the time of its partition's last deletion if that has its key. If [compaction or a restart hides that](tombstone-without-its-deletion-restored-row.md), its time is an estimate.
 
-**A mirror with `CreateTime`.** One that sets new timestamps lost the row too. A deletion under a record key with a field outside the primary key is now no later than its envelope's time. Rows keep their timestamps, and so their fast path.
+**A mirror with `CreateTime`.** One that sets new timestamps lost the row too. A change under a record key with a field outside the primary key is now no later than its envelope's time, in a source of cluster version 5. It misses the fast path.
+The first version moved only deletions, so a row outlasted its deletion in a new partition if the mirror lagged, as an independent model-run test showed.
 After compaction has removed that deletion, the tombstone has only the mirror's time: backdating it would restore deleted rows in the topics of exact producers.
 
 **Test.** `ChangeSourceTest.rowOutlastsTheDeletionUnderItsEarlierRecordKey`, `changesThatAreAppendedLaterKeepTheirOrder` and `rowOutlastsTheDeletionThatAMirrorCopiesLater`.

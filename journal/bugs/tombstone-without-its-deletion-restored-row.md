@@ -7,7 +7,7 @@
 **Cause.** Such a tombstone counted as a minute older than its record, for [rows that move to another record key](debezium-row-vanished-when-its-record-key-changed.md), and replaced the stored deletion by its offset.
 
 **Fix.** Only a record key with a field outside the primary key can move, so no other is backdated. The tombstone also has its own rank in the hidden timestamp, and a view keeps its stored deletion instead.
-Starting each reader one record earlier was rejected, because Kafka can have deleted that record. Each deletion and tombstone now decodes its key twice.
+Starting each reader one record earlier was rejected, because Kafka can have deleted that record. Each Debezium record now decodes its key twice.
 
 **Limit.** With `LogAppendTime` and such a key, a row that is deleted in a new partition within a minute of its last change returns for a reader that finds only the tombstone. Its records equal those of a row that has moved, except for the old record key, which no change stores.
 

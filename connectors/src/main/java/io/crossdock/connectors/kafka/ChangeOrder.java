@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes {@link SourceDefinition#TIMESTAMP} and {@link SourceDefinition#POSITION}, which order
  * the changes of different partitions, for the records of a chunk. With LogAppendTime, a record's
- * timestamp depends on its broker, so a Debezium change has the time of its envelope. So has the
- * deletion under a <em>mutable</em> record key, which has a field outside the primary key: the row
- * can continue under another record key, in a partition that a mirror has copied earlier. Not
+ * timestamp depends on its broker, so a Debezium change has the time of its envelope. So has one
+ * under a <em>mutable</em> record key, which has a field outside the primary key: the row can
+ * continue under another record key, in a partition that a mirror has copied earlier. Not
  * thread-safe. See journal/bugs/debezium-row-vanished-when-its-record-key-changed.md.
  */
 final class ChangeOrder {
@@ -64,14 +64,15 @@ final class ChangeOrder {
     }
   }
 
-  /** Returns true if {@link #readChange} has an effect on an insertion or update. */
-  boolean needsEnvelope(RecordChunk chunk, int recordIndex) {
+  /** Returns true if {@link #readChange} has an effect on the record. */
+  boolean needsEnvelope(RecordChunk chunk, int recordIndex, boolean hasMutableKey) {
+    // A view of an earlier source has stored record timestamps, which would follow these times.
     return chunk.hasLogAppendTime(recordIndex)
-        || (hasOriginColumns && chunk.getKey(recordIndex) == null);
+        || (hasOriginColumns && (hasMutableKey || chunk.getKey(recordIndex) == null));
   }
 
-  void readChange(RecordChunk chunk, int recordIndex, Map<?, ?> envelope) {
-    if (!needsEnvelope(chunk, recordIndex)) {
+  void readChange(RecordChunk chunk, int recordIndex, Map<?, ?> envelope, boolean hasMutableKey) {
+    if (!needsEnvelope(chunk, recordIndex, hasMutableKey)) {
       return;
     }
     Map<?, ?> origin = getOrigin(envelope);
@@ -82,15 +83,14 @@ final class ChangeOrder {
     long envelopeMillis = readTimeMillis(envelope);
     if (chunk.hasLogAppendTime(recordIndex) && (envelopeMillis != NO_TIME || sequenceNumber > 0)) {
       timesMillis[recordIndex] = envelopeMillis;
+    } else if (hasMutableKey && envelopeMillis != NO_TIME) {
+      timesMillis[recordIndex] = Math.min(timesMillis[recordIndex], envelopeMillis);
     }
   }
 
   /** Follows {@link #readChange} for a deletion. */
   void readDeletion(RecordChunk chunk, int recordIndex, Map<?, ?> envelope, boolean hasMutableKey) {
-    long envelopeMillis = readTimeMillis(envelope);
-    if (hasMutableKey && envelopeMillis != NO_TIME) {
-      timesMillis[recordIndex] = Math.min(timesMillis[recordIndex], envelopeMillis);
-    } else if (hasMutableKey) {
+    if (hasMutableKey && readTimeMillis(envelope) == NO_TIME) {
       backdateDeletion(chunk, recordIndex);
     }
     if (hasMutableKey || chunk.hasLogAppendTime(recordIndex)) {

@@ -169,6 +169,7 @@ final class RecordMessages {
 
   private void readValue(RecordChunk chunk, int recordIndex) {
     Object value = null;
+    boolean hasMutableKey = envelope == Envelope.DEBEZIUM && hasMutableKey(chunk, recordIndex);
     if (!chunk.getPayloads().isNull(recordIndex)) {
       byte[] message = chunk.getPayloads().getBytes(recordIndex);
       SchemaRegistry registry = chunk.getRegistry();
@@ -183,7 +184,7 @@ final class RecordMessages {
       PlainChanges.Change change =
           registry == null
                   && envelope == Envelope.DEBEZIUM
-                  && !changeOrder.needsEnvelope(chunk, recordIndex)
+                  && !changeOrder.needsEnvelope(chunk, recordIndex, hasMutableKey)
               ? plainChanges.findChange(message)
               : null;
       if (change != null) {
@@ -202,14 +203,14 @@ final class RecordMessages {
     if (value == null) {
       tombstones.set(recordIndex);
       if (envelope == Envelope.DEBEZIUM) {
-        changeOrder.readTombstone(chunk, recordIndex, hasMutableKey(chunk, recordIndex));
+        changeOrder.readTombstone(chunk, recordIndex, hasMutableKey);
       }
     } else if (envelope != Envelope.DEBEZIUM) {
       newRows.setValue(recordIndex, value, selectDialect(chunk, valueJson));
     } else if (value instanceof Map<?, ?> change && change.get("op") instanceof String operation) {
-      changeOrder.readChange(chunk, recordIndex, change);
+      changeOrder.readChange(chunk, recordIndex, change, hasMutableKey);
       if (operation.equals("d")) {
-        changeOrder.readDeletion(chunk, recordIndex, change, hasMutableKey(chunk, recordIndex));
+        changeOrder.readDeletion(chunk, recordIndex, change, hasMutableKey);
       }
       readChange(recordIndex, operation, change, selectDialect(chunk, valueJson));
     } else {

@@ -269,6 +269,11 @@ class ChangeSourceTest {
     source.sendChange(0, millis + 20, key.formatted(0), change.formatted("d", "before", 0, millis));
     source.sendChange(key.formatted(0), null);
     source.assertRows("*", "1|1");
+
+    // The topic has gained a partition, and the mirror lags by more than the row has existed.
+    source.sendChange(
+        0, millis + 30, key.formatted(1), change.formatted("d", "before", 1, millis + 1));
+    source.assertRows("*");
   }
 
   /** Appends a change in a later millisecond than the previous one. The hub is the partition. */
