@@ -115,4 +115,4 @@ Shuffling every bucket at the first miss would be simpler, but would make the lo
 These changes were reverted before `5caccb41`, and are active again with [five further fixes](bugs/recovery-of-bucketed-copies-fed-itself.md). No run on separate machines has followed.
 
 Four fault scenarios without worker faults logged 119 missing buckets beside 1,172 builds. Their tables change constantly, so builds probably
-replace parts that running queries have planned to read. We did not trace single parts, and the changes do not prevent such misses.
+replace parts that running queries have planned to read. Replaced parts now stay for the jobs that are running.

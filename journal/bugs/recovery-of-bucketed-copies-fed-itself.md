@@ -16,6 +16,9 @@ beyond the lost outputs. Fault scenarios without a worker fault logged 119 missi
 | A missing part restarted the running scans of all other parts and of new files | Only its own tasks restart |
 | A scan task that had been skipped counted as recomputed when it first ran | It does not. This explains the count of `worker-loss` |
 
+A bucket was also missed without any fault. A build replaced its part, and the worker deleted it 30 s later, although a slower job had planned to read it. In `WORKER_PARTITIONS`,
+one such miss came 32 s after a merging build. A replaced entry now stays while a job that was on the worker by then still runs, for up to an hour, unless its space is needed.
+
 A pending task with a failure is now also offered to the workers at every tick. It could wait without a limit if the only worker that it accepted was then avoided.
 
 **Result.** Three clients repeated a join of two copies for 60 s on 9 workers of one core. Two workers were stopped for 95% of the time, and a random one for 0.7 s of each second.
@@ -28,4 +31,4 @@ Each version ran once, at a load average of 170 on 32 cores. All answers were ri
 
 **Cost.** The two slow workers held both copies of some buckets, and now ran those tasks. A scan of this small table was faster. Hundreds of workers were not tested again.
 
-**Test.** `CopyInputsTest` and `CopyPolicyTest`.
+**Test.** `CopyInputsTest`, `EntryStoreTest` and `CopyPolicyTest`.

@@ -21,6 +21,7 @@ import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.SqlState;
 import io.crossdock.worker.context.WorkerContext;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,6 +43,7 @@ final class TaskManager {
   private static final int MAX_MEMORY_SHORTAGE_CHECKS = 2;
 
   private static final class Job {
+    final long arrivalNanos = System.nanoTime();
     CpuShare cpuShare = CpuShare.DEFAULT;
     final Map<Integer, DeployedStage> stages = new HashMap<>();
     final Map<AttemptId, TaskAttempt> liveAttempts = new HashMap<>();
@@ -90,6 +92,13 @@ final class TaskManager {
     }
     job.master = master;
     return job;
+  }
+
+  /** Returns zero if there is no job. */
+  synchronized Duration getOldestJobAge() {
+    long nowNanos = System.nanoTime();
+    return Duration.ofNanos(
+        jobs.values().stream().mapToLong(job -> nowNanos - job.arrivalNanos).max().orElse(0));
   }
 
   private @Nullable Job findCurrentJob(String jobId, long epoch) {

@@ -388,7 +388,7 @@ public final class WorkerServer implements AutoCloseable {
                 .toList(),
             System.currentTimeMillis());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
-    derivedData.reportEntries(listMasters());
+    derivedData.reportEntries(listMasters(), tasks.getOldestJobAge());
     heartbeatCount.incrementAndGet();
   }
 

@@ -14,6 +14,7 @@ import io.crossdock.storage.IoScheduler;
 import io.crossdock.worker.context.Connectors;
 import io.crossdock.worker.context.WorkerContext;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -100,7 +101,7 @@ public final class DerivedDataService implements AutoCloseable {
   }
 
   /** Sends each master the changes that it does not know, and starts a cleanup. Never blocks. */
-  public synchronized void reportEntries(List<Connection> masters) {
+  public synchronized void reportEntries(List<Connection> masters, Duration oldestJobAge) {
     statesByMaster.keySet().retainAll(masters);
     long version = store.getVersion();
     for (Connection master : masters) {
@@ -112,7 +113,7 @@ public final class DerivedDataService implements AutoCloseable {
       }
     }
     if (cleanup.isDone() && !store.isEmpty()) {
-      cleanup = ioScheduler.run(IoClass.BATCH, store::deleteObsoleteEntries);
+      cleanup = ioScheduler.run(IoClass.BATCH, () -> store.deleteObsoleteEntries(oldestJobAge));
     }
   }
 

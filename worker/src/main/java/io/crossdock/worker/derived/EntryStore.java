@@ -1,6 +1,7 @@
 package io.crossdock.worker.derived;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
 import io.crossdock.storage.Counter;
 import io.crossdock.storage.LocalFiles;
 import java.io.IOException;
@@ -35,6 +36,12 @@ public final class EntryStore {
 
   /** Jobs that were planned with a replaced entry can read it for this long after its last use. */
   private static final Duration REPLACED_TIMEOUT = Duration.ofSeconds(30);
+
+  /** The longest extension of that timeout for a job that is still running. */
+  private static final Duration MAX_JOB_AGE = Duration.ofHours(1);
+
+  /** There is no such extension above this count, because each entry can be a memory mapping. */
+  private static final int MAX_EXTENDED_ENTRY_COUNT = 30_000;
 
   private static final Duration VALUE_HALF_LIFE = Duration.ofMinutes(10);
 
@@ -178,10 +185,19 @@ public final class EntryStore {
     return Math.min(limitBytes, (long) (share * (freeBytes + usedBytes))) - usedBytes;
   }
 
-  /** Deletes idle entries, and what exceeds the budget. */
-  void deleteObsoleteEntries() {
-    deleteSlots(slot ->
-        slot.getIdleNanos() > (slot.isReplaced ? REPLACED_TIMEOUT : IDLE_TIMEOUT).toNanos());
+  /**
+   * Deletes idle entries, and what exceeds the budget.
+   *
+   * @param oldestJobAge the time since this worker's oldest job arrived, which may yet read any
+   *     entry that was replaced since
+   */
+  void deleteObsoleteEntries(Duration oldestJobAge) {
+    Duration replacedTimeout =
+        slotsById.size() > MAX_EXTENDED_ENTRY_COUNT
+            ? REPLACED_TIMEOUT
+            : REPLACED_TIMEOUT.plus(Comparators.min(oldestJobAge, MAX_JOB_AGE));
+    deleteSlots(
+        slot -> slot.getIdleNanos() > (slot.isReplaced ? replacedTimeout : IDLE_TIMEOUT).toNanos());
     evictBytes(-getAvailableBytes(RETAINED_SPACE_SHARE), Double.POSITIVE_INFINITY);
   }
 
