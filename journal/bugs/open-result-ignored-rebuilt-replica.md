@@ -8,7 +8,6 @@ worker had the segment.
 **Cause.** `QueryResult` kept the holders that it was given first, and did not ask again once it had returned rows.
 
 **Fix.** It requests the segment again. If the coordinator names the same segment, it skips the returned blocks and
-continues. A recomputed segment still fails the result, because its row order can differ; that error now arrives after the
-recomputation.
+continues. A recomputed segment can order its rows differently, which [a later fix](open-result-failed-without-a-replica.md) handles.
 
 **Test.** `ResultRecoveryTest`.

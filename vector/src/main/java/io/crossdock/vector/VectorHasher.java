@@ -111,6 +111,39 @@ public final class VectorHasher {
     return hash;
   }
 
+  /** Like {@link #hashRow}, but distinguishes equal values such as 1.0 and 1.00. Never stored. */
+  public static long hashRowRepresentation(List<? extends ColumnVector> columns, int row) {
+    long hash = 0;
+    for (ColumnVector column : columns) {
+      hash =
+          combineHash(hash, computeRepresentationWord(column.getBase(), column.getBaseIndex(row)));
+    }
+    return hash;
+  }
+
+  private static long computeRepresentationWord(FlatVector vector, int row) {
+    if (vector.isNull(row)) {
+      return NULL_WORD;
+    }
+    return switch (vector) {
+      case LongVector _, IntVector _, BooleanVector _ -> computeWord(vector, row);
+      case BytesVector bytes ->
+          computeBytesWord(bytes.getData(), bytes.starts[row], bytes.lengths[row]);
+      case DoubleVector doubles -> Double.doubleToLongBits(doubles.getDouble(row));
+      case Int128Vector wide -> combineHash(hashLong(wide.getHighs()[row]), wide.getLows()[row]);
+      case ArrayVector arrays -> {
+        long word = hashLong(arrays.lengths[row]);
+        for (int i = 0; i < arrays.lengths[row]; i++) {
+          word =
+              combineHash(
+                  word, computeRepresentationWord(arrays.getElements(), arrays.starts[row] + i));
+        }
+        yield word;
+      }
+      case RowVector rows -> hashRowRepresentation(rows.getFields(), row);
+    };
+  }
+
   private void gatherWords(DictionaryVector vector, int rowCount, DictionaryWords cache) {
     FlatVector dictionary = vector.getBase();
     if (cache.dictionary != dictionary) {

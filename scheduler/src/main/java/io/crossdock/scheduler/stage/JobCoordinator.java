@@ -27,11 +27,9 @@ import io.crossdock.vector.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +107,9 @@ final class JobCoordinator {
             run.inputs.add(input);
             input.consumers.add(run);
           });
+      run.hasIndeterminateLineage =
+          stage.isIndeterminate()
+              || run.inputs.stream().anyMatch(input -> input.hasIndeterminateLineage);
       stages.add(run);
     }
     stages.forEach(stage -> stage.rowLimit = RowLimit.findLimit(stage));
@@ -140,13 +141,6 @@ final class JobCoordinator {
     durability
         .savedLayouts()
         .forEach((stageId, layout) -> stages.get(stageId).createTasks(layout, false));
-    Set<StageRun> indeterminate = new HashSet<>();
-    for (StageRun stage : stages) {
-      if (stage.stage.isIndeterminate()
-          || stage.inputs.stream().anyMatch(indeterminate::contains)) {
-        indeterminate.add(stage);
-      }
-    }
     Map<SegmentId, List<NodeAddress>> holders = new HashMap<>();
     durability
         .inventories()
@@ -166,7 +160,7 @@ final class JobCoordinator {
         List<NodeAddress> copies =
             holders.getOrDefault(report.attempt().getOutputSegmentId(), List.of());
         // The buckets that an output of a stage with a copy has are not saved.
-        if (!indeterminate.contains(stage)
+        if (!stage.hasIndeterminateLineage
             && stage.stage.copy() == null
             && task.committed == null
             && (!isStored || !copies.isEmpty())) {

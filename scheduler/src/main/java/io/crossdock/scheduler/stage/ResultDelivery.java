@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
-import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.vector.QueryException;
 import java.util.Optional;
@@ -36,7 +35,7 @@ final class ResultDelivery {
 
   ResultDelivery(StageRun root) {
     this.root = root;
-    isWrite = !root.stage.root().findNodes(PlanNode.TableWrite.class).isEmpty();
+    isWrite = root.isWrite();
   }
 
   boolean isWrite() {

@@ -228,10 +228,20 @@ final class StageDeployment {
 
   Replication chooseReplication() {
     // A rerun can reorder rows, so a partly delivered result needs its replica too.
-    if (run.stage.isIndeterminate() || run.isRoot()) {
+    if (run.stage.isIndeterminate() || run.isRoot() || isLastCopyOfIndeterminateRows()) {
       return Replication.AWAITED;
     }
     return FeatureFlag.SHUFFLE_REPLICATION.isEnabled() ? Replication.BACKGROUND : Replication.NONE;
+  }
+
+  /**
+   * When disks are short, a job deletes all outputs but those that its last stage reads, and
+   * workers evict background replicas. A rerun from an indeterminate stage would then fail an open
+   * result.
+   */
+  private boolean isLastCopyOfIndeterminateRows() {
+    return run.hasIndeterminateLineage
+        && run.consumers.stream().anyMatch(consumer -> consumer.isRoot() && !consumer.isWrite());
   }
 
   private boolean isBroadcast() {

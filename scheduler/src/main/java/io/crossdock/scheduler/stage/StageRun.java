@@ -65,6 +65,9 @@ final class StageRun {
   /** After a failure, the stage's tasks start only with complete inputs. */
   boolean hasFailedAttempt;
 
+  /** Whether this stage, or one that it reads directly or indirectly, is indeterminate. */
+  boolean hasIndeterminateLineage;
+
   /** Set once the consumers are known. */
   @Nullable RowLimit rowLimit;
 
@@ -133,6 +136,10 @@ final class StageRun {
 
   boolean isRoot() {
     return stage.id() == job.plan().plan().getRootStage().id();
+  }
+
+  boolean isWrite() {
+    return !stage.root().findNodes(PlanNode.TableWrite.class).isEmpty();
   }
 
   boolean isComplete() {

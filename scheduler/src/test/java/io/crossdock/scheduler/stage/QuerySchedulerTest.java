@@ -5,6 +5,7 @@ import static io.crossdock.scheduler.stage.ScriptedCluster.createScan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.crossdock.exchange.Replication;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
@@ -78,6 +79,22 @@ final class QuerySchedulerTest {
       attemptCount += cluster.takeTasks().size();
     }
     assertThat(attemptCount).isEqualTo(expectedAttemptCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, AWAITED", "false, BACKGROUND"})
+  void inputOfAResultAwaitsItsReplicaIfARerunCouldChangeIt(
+      boolean isIndeterminate, Replication expectedReplication) {
+    Stage scan = new Stage(0, createScan(0), List.of(), 1, isIndeterminate);
+    cluster.submitQuery("query", FILES, scan, createGather(1), createGather(2), createGather(3));
+    for (List<StartedTask> tasks = cluster.takeTasks();
+        !tasks.isEmpty();
+        tasks = cluster.takeTasks()) {
+      tasks.forEach(task -> cluster.finishTask(task, 1));
+    }
+    assertThat(cluster.replicationsByStageId)
+        .containsEntry(1, Replication.BACKGROUND)
+        .containsEntry(2, expectedReplication);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.exchange.Replication;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
@@ -25,6 +26,7 @@ import io.crossdock.vector.WorkloadClass;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -54,6 +56,8 @@ final class ScriptedCluster {
   /** The messages that the thread sent which delivered a report. */
   long eventLoopMessageCount;
 
+  final Map<Integer, Replication> replicationsByStageId = new HashMap<>();
+
   private final List<StartedTask> startedTasks = new ArrayList<>();
 
   ScriptedCluster(int workerCount, int coreCount) {
@@ -64,6 +68,10 @@ final class ScriptedCluster {
             public void send(Lane lane, Object message, ByteBuffer... payload) {
               countMessage(message);
               lockedMessageCount += Thread.holdsLock(scheduler) ? 1 : 0;
+              if (message instanceof EncodedMessage encoded
+                  && encoded.message() instanceof MasterMessage.StartStage start) {
+                replicationsByStageId.put(start.stage().id(), start.replication());
+              }
               if (message instanceof MasterMessage.StartTasks start) {
                 start.tasks().forEach(task -> startedTasks.add(new StartedTask(identity, task)));
               }

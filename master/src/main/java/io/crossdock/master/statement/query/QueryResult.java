@@ -1,7 +1,10 @@
 package io.crossdock.master.statement.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.exchange.ReadOptions;
 import io.crossdock.exchange.SegmentClient;
+import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentLostException;
 import io.crossdock.exchange.SegmentReader;
 import io.crossdock.exchange.SegmentRef;
@@ -9,6 +12,7 @@ import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.plan.DistributedPlan;
+import io.crossdock.protocol.AttemptId;
 import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.RunningJob;
@@ -37,12 +41,20 @@ public final class QueryResult implements StatementResult {
   private final SegmentClient segments;
   private final Cancellation cancellation;
   private final ResultMemory memory = new ResultMemory();
+  private final ReturnedRows returnedRows = new ReturnedRows();
   private @Nullable SegmentReader reader;
+  private @Nullable SegmentId segmentId;
   private @Nullable SegmentLostException segmentFailure;
   private long readerBatchCount;
 
-  /** The batches of the current segment that were returned, also from its earlier readers. */
-  private long returnedBatchCount;
+  /** The batches of the current segment that were processed, also from its earlier readers. */
+  private long processedBatchCount;
+
+  /** Whether the client has rows of the current segment, or of one that it replaces. */
+  private boolean hasReturnedRows;
+
+  /** A recomputed segment is first read only to check that it has all returned rows. */
+  private boolean isVerifying;
 
   private boolean hasReadSegment;
   private boolean isFinished;
@@ -133,6 +145,7 @@ public final class QueryResult implements StatementResult {
       return null;
     } catch (RuntimeException e) {
       closeReader();
+      returnedRows.reset(false);
       tracked.finish(QueryException.from(e));
       throw e;
     }
@@ -143,31 +156,51 @@ public final class QueryResult implements StatementResult {
     try {
       while (!current.isFinished()) {
         RowBatch batch = current.pollBatch();
-        if (batch != null && ++readerBatchCount > returnedBatchCount) {
+        if (batch != null && ++readerBatchCount > processedBatchCount) {
+          processedBatchCount++;
+          RowBatch newRows = returnedRows.removeRows(batch);
+          if (isVerifying || newRows.rowCount() == 0) {
+            cancellation.throwIfCancelled();
+            continue;
+          }
           memory.setUsedBytes(
               current.estimateHeapBytes()
                   + batch.columns().stream()
                       .mapToLong(ColumnVector::getRetainedBytes)
                       .map(HeapSizes::getArrayBytes)
                       .sum());
-          returnedBatchCount++;
-          return batch;
+          hasReturnedRows = true;
+          returnedRows.addRows(newRows);
+          return newRows;
         }
         CompletableFuture<?> blocked = current.getBlockingFuture();
         if (blocked != null) {
           cancellation.waitFor(blocked);
         }
       }
-      hasReadSegment = true;
-      returnedBatchCount = 0;
     } catch (SegmentLostException e) {
       if (++lostSegmentCount > MAX_LOST_SEGMENTS) {
         throw e;
       }
       segmentFailure = e;
       job.reportOutputLost(e.getSegmentId());
+      return null;
     }
+    finishSegment();
     return null;
+  }
+
+  private void finishSegment() {
+    processedBatchCount = 0;
+    if (!isVerifying) {
+      hasReadSegment = true;
+      hasReturnedRows = false;
+    } else if (returnedRows.hasRemovedAllRows()) {
+      isVerifying = false;
+      returnedRows.startRemoval();
+    } else {
+      throw requireNonNull(segmentFailure);
+    }
   }
 
   private void openNextSegment() {
@@ -175,12 +208,22 @@ public final class QueryResult implements StatementResult {
     Optional<SegmentRef> next = waitForNextSegment();
     hasReadSegment = false;
     readerBatchCount = 0;
-    // Only a copy can continue a partly returned segment: a rerun can order its rows differently.
-    if (returnedBatchCount > 0
-        && segmentFailure != null
-        && !next.map(SegmentRef::id).equals(Optional.of(segmentFailure.getSegmentId()))) {
-      throw segmentFailure;
+    SegmentId nextId = next.map(SegmentRef::id).orElse(null);
+    if (!hasReturnedRows) {
+      processedBatchCount = 0;
+      // With a replica, the loss of one worker requires no rerun.
+      returnedRows.reset(next.filter(ref -> ref.holders().size() == 1).isPresent());
+    } else if (!requireNonNull(segmentId).equals(nextId)) {
+      if (nextId == null
+          || getTaskIndex(nextId) != getTaskIndex(segmentId)
+          || !returnedRows.isComplete()) {
+        throw requireNonNull(segmentFailure);
+      }
+      processedBatchCount = 0;
+      isVerifying = true;
+      returnedRows.startRemoval();
     }
+    segmentId = nextId;
     if (next.isPresent()) {
       reader =
           segments.openReader(List.of(next.get()), types, ReadOptions.forAllInOrder(IoClass.QUERY));
@@ -188,6 +231,10 @@ public final class QueryResult implements StatementResult {
       isFinished = true;
       tracked.finish(null);
     }
+  }
+
+  private static int getTaskIndex(SegmentId segment) {
+    return AttemptId.findProducer(segment).orElseThrow().taskIndex();
   }
 
   private Optional<SegmentRef> waitForNextSegment() {
@@ -220,6 +267,7 @@ public final class QueryResult implements StatementResult {
   @Override
   public void close() {
     closeReader();
+    returnedRows.reset(false);
     tracked.finish(
         new QueryException(SqlState.QUERY_CANCELED, "the result was closed before its end"));
   }
