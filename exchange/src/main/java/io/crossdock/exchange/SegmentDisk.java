@@ -17,8 +17,6 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +56,7 @@ final class SegmentDisk {
   private final BlobStore localFiles = BlobStores.create(null);
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
-  private final Map<String, Long> bytesByJob = new ConcurrentHashMap<>();
+  private final JobDiskUsage jobUsage = new JobDiskUsage(System::nanoTime);
   private final AtomicLong unsyncedQueryBytes = new AtomicLong();
   private final AtomicLong unsyncedOtherBytes = new AtomicLong();
 
@@ -183,7 +181,7 @@ final class SegmentDisk {
    * succeed; 0 if that is unnecessary or would not suffice.
    */
   long getEvictionBytes(String jobId, long length, IoClass ioClass) {
-    long headroomBytes = ioClass == IoClass.QUERY ? bytesByJob.getOrDefault(jobId, 0L) + length : 0;
+    long headroomBytes = ioClass == IoClass.QUERY ? jobUsage.getBytes(jobId) + length : 0;
     long missingBytes = usedBytes.get() + length + headroomBytes - getClassLimitBytes(ioClass);
     return ioClass == IoClass.REPLICATION || missingBytes > getUsedBytes(IoClass.REPLICATION)
         ? 0
@@ -214,19 +212,21 @@ final class SegmentDisk {
     long classLimitBytes = getClassLimitBytes(ioClass);
     if (usedBytes.addAndGet(length) > classLimitBytes) {
       throw createDiskFullError(
+          jobId,
           ioClass,
-          bytesByJob.getOrDefault(jobId, 0L) + length,
+          jobUsage.getBytes(jobId) + length,
           "the exchange store in %s is full: it holds %d bytes, and its disk limit and the free space allow %d bytes for class %s"
               .formatted(
                   directory, usedBytes.addAndGet(-length), Math.max(0, classLimitBytes), ioClass));
     }
     usedBytesByClass.addAndGet(ioClass.ordinal(), length);
     if (isJobOutput(ioClass)) {
-      long jobBytes = bytesByJob.merge(jobId, length, Long::sum);
+      long jobBytes = jobUsage.addBytes(jobId, length);
       // A query leaves as much space as it holds, so that one with a huge output fails no other.
       if (ioClass == IoClass.QUERY && jobBytes > classLimitBytes - usedBytes.get()) {
         releaseSpace(jobId, length, ioClass);
         throw createDiskFullError(
+            jobId,
             ioClass,
             jobBytes,
             "the query needs %d bytes in %s, more than half of the space available to it; a job with workload_class 'batch' has no such limit"
@@ -239,9 +239,9 @@ final class SegmentDisk {
     return ioClass == IoClass.QUERY || ioClass == IoClass.BATCH;
   }
 
-  /** Only the largest job must fail. The others can wait for its space, without a deadlock. */
-  private QueryException createDiskFullError(IoClass ioClass, long jobBytes, String message) {
-    return isJobOutput(ioClass) && bytesByJob.values().stream().anyMatch(bytes -> bytes > jobBytes)
+  private QueryException createDiskFullError(
+      String jobId, IoClass ioClass, long jobBytes, String message) {
+    return isJobOutput(ioClass) && jobUsage.recordFailure(jobId, jobBytes)
         ? new DiskContentionException(message)
         : new QueryException(SqlState.DISK_FULL, message);
   }
@@ -250,8 +250,7 @@ final class SegmentDisk {
     usedBytes.addAndGet(-length);
     usedBytesByClass.addAndGet(ioClass.ordinal(), -length);
     if (isJobOutput(ioClass)) {
-      bytesByJob.computeIfPresent(
-          jobId, (_, jobBytes) -> jobBytes == length ? null : jobBytes - length);
+      jobUsage.addBytes(jobId, -length);
     }
   }
 }

@@ -27,6 +27,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class DiskAdmissionTest {
@@ -57,8 +59,11 @@ class DiskAdmissionTest {
     }
   }
 
-  @Test
-  void writeWaitsForTheSpaceOfAJobWithoutAnEstimate() throws Exception {
+  /** The write is the largest job beside the smaller filler. */
+  @ParameterizedTest
+  @ValueSource(ints = {75, 35})
+  void writeWaitsForTheSpaceOfAJobWithoutAnEstimate(int fillerPercent) throws Exception {
+    int rowCount = fillerPercent > 50 ? 1_100_000 : 2_000_000;
     try (InProcessCluster cluster = startCluster(1);
         Session session = cluster.openSession("master-1");
         Session observer = cluster.openSession("master-1")) {
@@ -73,13 +78,13 @@ class DiskAdmissionTest {
               SegmentOptions.forSpill(IoClass.BATCH))) {
         LongVector values = new LongVector(DataType.BIGINT);
         new Random(1).longs(RowBatch.MAX_ROW_COUNT).forEach(values::appendLong);
-        while (store.getDiskUsedBytes() < DISK_LIMIT_BYTES * 3 / 4) {
+        while (store.getDiskUsedBytes() < DISK_LIMIT_BYTES * fillerPercent / 100) {
           filler.appendBatch(0, RowBatch.of(RowBatch.MAX_ROW_COUNT, values));
           Optional.ofNullable(filler.getBlockingFuture()).ifPresent(CompletableFuture::join);
         }
         write =
             CompletableFuture.supplyAsync(
-                () -> runSql(session, "CREATE TABLE totals AS " + JOIN.formatted(1_100_000)),
+                () -> runSql(session, "CREATE TABLE totals AS " + JOIN.formatted(rowCount)),
                 Thread::startVirtualThread);
         Polling.waitUntil(() ->
             write.isDone()
@@ -87,7 +92,8 @@ class DiskAdmissionTest {
                     .isEmpty());
       }
       assertThat(write.get()).containsExactly("SELECT 1");
-      assertThat(runSql(observer, "SELECT * FROM totals")).containsExactly("1100000");
+      assertThat(runSql(observer, "SELECT * FROM totals"))
+          .containsExactly(String.valueOf(rowCount));
     }
   }
 
@@ -96,6 +102,7 @@ class DiskAdmissionTest {
     try (InProcessCluster cluster = startCluster(1);
         Session session = cluster.openSession("master-1")) {
       assertSqlState(session, JOIN.formatted(5_000_000), "53100");
+      assertSqlState(session, "CREATE TABLE totals AS " + JOIN.formatted(5_000_000), "53100");
       assertThat(runSql(session, JOIN.formatted(1_100_000))).containsExactly("1100000");
     }
   }

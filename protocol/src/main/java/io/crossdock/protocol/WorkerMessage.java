@@ -105,7 +105,7 @@ public sealed interface WorkerMessage {
      * Disk, memory, storage or shutdown of this worker: retry a few times, preferably elsewhere.
      */
     WORKER_ERROR,
-    /** A larger job has filled the disk: retry until that job has released its space. */
+    /** Other jobs have filled the disk: retry until they have released their space. */
     DISK_CONTENTION
   }
 

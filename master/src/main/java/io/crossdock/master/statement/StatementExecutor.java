@@ -65,6 +65,7 @@ import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.sql.api.AnalysisCache;
 import io.crossdock.sql.api.SqlParser;
+import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -550,7 +551,18 @@ public final class StatementExecutor {
                 cancellation);
     transaction.addJob(tracked);
     RunningJob job = tracked.start(jobPlan);
-    WriteResult result = cancellation.waitFor(job.getCompletion());
+    boolean isRestarted = false;
+    WriteResult result;
+    try {
+      result = cancellation.waitFor(job.getCompletion());
+    } catch (QueryException e) {
+      if (e.getSqlState() != SqlState.DISK_FULL || !FeatureFlag.DEMAND_ADMISSION.isEnabled()) {
+        throw e;
+      }
+      job = tracked.restartAlone(job);
+      isRestarted = true;
+      result = cancellation.waitFor(job.getCompletion());
+    }
     job.release();
     transaction.getStatementPin().widen();
     transaction.refreshView();
@@ -565,7 +577,7 @@ public final class StatementExecutor {
               transaction,
               services.context().tableStore(),
               result,
-              job.getCounters().retriedTaskCount() > 0));
+              isRestarted || job.getCounters().retriedTaskCount() > 0));
     } catch (QueryException e) {
       tracked.finish(e);
       throw e;

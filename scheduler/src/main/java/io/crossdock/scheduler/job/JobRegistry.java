@@ -170,8 +170,9 @@ public final class JobRegistry {
     }
 
     /**
-     * Starts a query again after it has failed for lack of disk space, which an estimate or the
-     * concurrent admission by another master can cause. Blocks until no other large job runs.
+     * Starts a query or write again after it has failed for lack of disk space, which an estimate
+     * or the concurrent admission by another master can cause. Blocks until no other large job
+     * runs.
      */
     public RunningJob restartAlone(RunningJob failed) {
       failed.release();
