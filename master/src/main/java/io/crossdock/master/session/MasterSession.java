@@ -82,6 +82,7 @@ final class MasterSession implements Session {
         new StatementExecutor(services, changes, copyChannel, analysisCache);
     final List<Savepoint> savepoints = new ArrayList<>();
     final Cursors cursors = new Cursors();
+    final long startIndex = services.context().log().getLocalSnapshot().getIndex();
     final SessionSettings settingsAfterRollback = settings;
     SessionSettings settingsAfterCommit = settings;
 
@@ -108,6 +109,7 @@ final class MasterSession implements Session {
   private boolean isFailed;
   private boolean isPipelined;
   private long createdSavepointCount;
+  private long startedStatementCount;
 
   /**
    * Why the failed transaction block could not write acknowledged rows. A driver can have ignored
@@ -211,6 +213,7 @@ final class MasterSession implements Session {
 
   private StatementResult executeStatement(
       ParsedStatement parsed, List<Expression.Literal> parameters) {
+    startedStatementCount++;
     if (directoryEntry != null) {
       directoryEntry.startStatement(getPublicText(parsed));
     }
@@ -508,15 +511,24 @@ final class MasterSession implements Session {
       // A wait reads no file, and must not hold back the deletion of files for hours.
       result.pin.close();
     }
-    result.delegate =
-        CancellationCheck.runCancellable(
-            result.cancellation::throwIfCancelled,
-            () ->
-                open.executor.execute(
-                    parsed,
-                    parameters,
-                    createScope(parsed.statement(), true),
-                    result.cancellation));
+    Supplier<StatementResult> execution =
+        () ->
+            CancellationCheck.runCancellable(
+                result.cancellation::throwIfCancelled,
+                () ->
+                    open.executor.execute(
+                        parsed,
+                        parameters,
+                        createScope(parsed.statement(), true),
+                        result.cancellation));
+    try {
+      result.delegate = execution.get();
+    } catch (QueryException e) {
+      throw result.findSnapshotLoss(e).orElse(e);
+    }
+    if (parsed.statement() instanceof Statement.Query && !settings.isRepeatableRead()) {
+      result.restart = execution;
+    }
     if (result.getColumns() == null) {
       result.close();
     }
@@ -871,9 +883,14 @@ final class MasterSession implements Session {
 
   /** Holds a statement's snapshot pin and cancellation until its result has been read or closed. */
   private final class OpenResult implements StatementResult {
-    final SnapshotPins.Pin pin = getTransaction().changes.acquireStatementPin();
+    final OpenTransaction owner = getTransaction();
+    final long statementIndex = startedStatementCount;
+    SnapshotPins.Pin pin = owner.changes.acquireStatementPin();
     final Cancellation cancellation = startCancellation();
     StatementResult delegate = MaterializedResult.ofCommand("");
+
+    /** Starts the query on a new snapshot. Only the first read of a result may use it. */
+    @Nullable Supplier<StatementResult> restart;
 
     /** The client can continue after a savepoint, and must not read a truncated result. */
     private @Nullable QueryException failure;
@@ -895,7 +912,7 @@ final class MasterSession implements Session {
         throw failure;
       }
       try {
-        RowBatch batch = MasterSession.this.<@Nullable RowBatch>runOrFail(delegate::readBatch);
+        RowBatch batch = MasterSession.this.<@Nullable RowBatch>runOrFail(this::readOrRestart);
         if (batch == null) {
           close();
         }
@@ -904,6 +921,39 @@ final class MasterSession implements Session {
         abort(e);
         throw e;
       }
+    }
+
+    private @Nullable RowBatch readOrRestart() {
+      Supplier<StatementResult> execution = restart;
+      restart = null;
+      try {
+        return delegate.readBatch();
+      } catch (QueryException e) {
+        QueryException loss = findSnapshotLoss(e).orElseThrow(() -> e);
+        // A cursor or portal must not see what has happened since a later statement began.
+        if (execution == null
+            || statementIndex != startedStatementCount
+            || !owner.equals(transaction)) {
+          throw loss;
+        }
+        List<ResultColumn> columns = delegate.getColumns();
+        delegate.close();
+        pin.close();
+        owner.changes.getReads().discardStatementReads();
+        pin = owner.changes.acquireStatementPin();
+        delegate = execution.get();
+        if (!Objects.equals(delegate.getColumns(), columns)) {
+          throw loss;
+        }
+        return readOrRestart();
+      }
+    }
+
+    Optional<QueryException> findSnapshotLoss(QueryException failure) {
+      return SnapshotLoss.findLoss(
+          failure,
+          settings.isRepeatableRead() ? owner.startIndex : pin.getSnapshot().getIndex(),
+          services.context());
     }
 
     @Override
