@@ -24,4 +24,7 @@ under the node secret, in a store of its own, from cluster version 5. The state 
 **Still open.** The fingerprints are in memory, and are written again at each restore, so a bucket keeps at most 256: about 12 MB for a view. Earlier changes, those that were erased before version 5, and all after a change of the node secret
 have only the rule for default partitioners. `DeletedKeyErasureTest.acceptsOlderChangesOfNewKeysWithoutFingerprints` is expected to fail.
 
+Without the secret, no fix is possible: whatever told an erased key from a new one would also confirm a guessed key. The limit of 256 could be lifted by looking fingerprints up in their store, which is not implemented.
+An erasure would have to write them in steps, and a rescale copy those of each bucket that a new key group divides.
+
 **Test.** `KeyPartitioningTest`, `DeletedKeyErasureTest` and `ErasureTest.acceptsBackdatedRecordsOfNewKeysAfterAnErasure`.
