@@ -7,5 +7,7 @@
 **Cause.** The drop removed the column from the last projection. Its conversion is in an earlier one, or in the output of an aggregation.
 
 **Fix.** `UnusedValues` replaces with NULL each value after the sink's state that no written column needs.
+An independent test showed that this missed the pending rows of `allowed_lateness`, which are converted before their state. NULL would not cancel a stored row there, so such a value becomes NULL only if it fails.
+A pending row that was already in the error table at the drop can stay there.
 
-**Test.** `SinkLifecycleTest.droppedColumnRejectsNoEvent`.
+**Test.** `SinkLifecycleTest.droppedColumnRejectsNoEvent` and `droppedColumnRejectsNoPendingRow`.

@@ -9,4 +9,7 @@
 **Fix.** Nothing is due or expires until a worker has reported its clock. The last reports advance with the monotonic clock while no worker is connected.
 A cluster that starts without workers queues its due runs only once one joins.
 
+**Open.** If a worker with the same wrong clock registers before the others, as on the master's host, it confirms the time. The master does not know how many workers will follow,
+and cannot tell this start from one after a real downtime. A fixed wait for more workers would delay the due runs after every start, and still miss slower workers.
+
 **Test.** `ScheduleClockTest.startsUnconfirmedAndKeepsTheTimeOfWorkersThatHaveLeft`.

@@ -486,6 +486,31 @@ class SinkLifecycleTest {
     appendAndAssertHistory(1, "100000", "1");
   }
 
+  @Test
+  void droppedColumnRejectsNoPendingRow() {
+    runSql(
+        session,
+        """
+        CREATE SOURCE other_events (id int, note text, ts timestamp, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND)
+        WITH (%s, checkpoint_interval = '100 milliseconds');
+        CREATE TABLE notes (id int, note varchar(2), ts timestamp)\
+        """
+            .formatted(broker.formatSourceOptions()));
+    runSql(
+        session,
+        "CREATE SINK ingest INTO notes WITH (allowed_lateness = '1 second') AS SELECT id, max(note), window_start FROM TABLE(TUMBLE(TABLE other_events, DESCRIPTOR(ts), INTERVAL '1' DAY)) GROUP BY id, window_start");
+    String event = "{\"id\": %d, \"note\": \"%s\", \"ts\": \"2026-01-0%d\"}";
+    broker.appendEvent(event.formatted(1, "a", 1));
+    waitUntil(() ->
+        runSql(session, "SELECT committed_offset FROM system.source_offsets").equals(List.of("1")));
+    runSql(session, "ALTER TABLE notes DROP note");
+    broker.appendEvent(event.formatted(1, "b", 1));
+    broker.appendEvent(event.formatted(2, "too long", 1));
+    broker.appendEvent(event.formatted(3, "c", 3));
+    waitUntil(() -> !runSql(session, "TABLE notes").isEmpty());
+    assertThat(runSql(session, "SELECT id FROM notes")).containsExactlyInAnyOrder("1", "2");
+  }
+
   /** The event at offset 0 overflows the table's column. */
   private void createSinkWithErrorRow() {
     runSql(session, CREATE_SINK);

@@ -106,11 +106,10 @@ public final class SinkColumnChange {
     scope
         .transaction()
         .put(DroppedSinkColumns.KEYSPACE, sink.getId(), new DroppedSinkColumns(entries));
-    return mapFinalStages(
-        sink.spec().plan(),
-        stage ->
-            UnusedValues.replaceWithNulls(
-                stage.withTransform(omitColumn(stage.transform(), columnIndex))));
+    return UnusedValues.suppressErrors(
+        mapFinalStages(
+            sink.spec().plan(),
+            stage -> stage.withTransform(omitColumn(stage.transform(), columnIndex))));
   }
 
   private static PlanNode.Project omitColumn(PlanNode rows, int index) {
@@ -144,11 +143,9 @@ public final class SinkColumnChange {
   private StreamPlan omitDroppedColumns(StreamPlan plan) {
     return droppedColumns.isEmpty()
         ? plan
-        : mapFinalStages(
-            plan,
-            stage ->
-                UnusedValues.replaceWithNulls(
-                    stage.withTransform(omitDroppedColumns(stage.transform()))));
+        : UnusedValues.suppressErrors(
+            mapFinalStages(
+                plan, stage -> stage.withTransform(omitDroppedColumns(stage.transform()))));
   }
 
   private PlanNode omitDroppedColumns(PlanNode rows) {

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.stream;
 
+import io.crossdock.execution.function.FunctionRegistry;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
@@ -7,29 +8,76 @@ import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.stream.AggregationPlan;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.StageHead;
+import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
- * Stops computing the values that a final stage no longer writes, so that their errors reject no
- * event. It changes only the projections after the stage's state, and no column of any operator.
+ * Keeps the values that a sink no longer writes from rejecting events. It changes only projections,
+ * and no column of any operator.
  */
 final class UnusedValues {
   private UnusedValues() {}
 
-  static StreamStage replaceWithNulls(StreamStage stage) {
-    Set<Column> usedColumns = new HashSet<>(stage.transform().getOutputColumns());
-    PlanNode transform = replaceWithNulls(stage.transform(), usedColumns);
+  static StreamPlan suppressErrors(StreamPlan plan) {
+    Map<Integer, StreamStage> changedStages = new HashMap<>();
+    for (StreamStage stage : plan.listFinalStages()) {
+      Set<Column> usedColumns = new HashSet<>(stage.transform().getOutputColumns());
+      changedStages.put(
+          stage.id(),
+          replaceValues(stage, usedColumns, value -> Expression.Literal.ofNull(value.type())));
+      if (stage.head() instanceof StageHead.Keyed(var inputs, KeyedFunction.TimeFilter filter)) {
+        usedColumns.add(filter.time());
+        for (int inputId : inputs.getFirst().stageIds()) {
+          changedStages.put(
+              inputId, adaptPendingRows(plan.getStage(inputId), filter.columns(), usedColumns));
+        }
+      }
+    }
+    return new StreamPlan(
+        plan.stages().stream().map(stage -> changedStages.getOrDefault(stage.id(), stage)).toList(),
+        plan.context());
+  }
+
+  /** A retraction must equal its pending row, so only a value that would fail becomes NULL. */
+  private static StreamStage adaptPendingRows(
+      StreamStage input, List<Column> pendingColumns, Set<Column> usedPendingColumns) {
+    List<Column> outputs = input.transform().getOutputColumns();
+    Set<Column> usedColumns = new HashSet<>();
+    for (int index = 0; index < outputs.size(); index++) {
+      if (index >= pendingColumns.size()
+          || usedPendingColumns.contains(pendingColumns.get(index))) {
+        usedColumns.add(outputs.get(index));
+      }
+    }
+    return replaceValues(
+        input,
+        usedColumns,
+        value ->
+            value instanceof Expression.Call call && call.name().equals(FunctionRegistry.TRY_CAST)
+                ? value
+                : new Expression.Call(
+                    FunctionRegistry.TRY_CAST,
+                    List.of(value, Expression.Literal.ofNull(value.type())),
+                    value.type()));
+  }
+
+  private static StreamStage replaceValues(
+      StreamStage stage, Set<Column> usedColumns, UnaryOperator<Expression> replacer) {
+    PlanNode transform = replaceValues(stage.transform(), usedColumns, replacer);
     StageHead head = stage.head();
     if (head
         instanceof
         StageHead.Keyed(
             var inputs,
             KeyedFunction.Aggregation(AggregationPlan plan, boolean subtracts))) {
-      PlanNode output = replaceWithNulls(plan.output(), usedColumns);
+      PlanNode output = replaceValues(plan.output(), usedColumns, replacer);
       head =
           new StageHead.Keyed(
               inputs,
@@ -41,7 +89,8 @@ final class UnusedValues {
   }
 
   /** Adds to {@code usedColumns} those that the result needs from {@code node} and its inputs. */
-  private static PlanNode replaceWithNulls(PlanNode node, Set<Column> usedColumns) {
+  private static PlanNode replaceValues(
+      PlanNode node, Set<Column> usedColumns, UnaryOperator<Expression> replacer) {
     return switch (node) {
       case PlanNode.Project project -> {
         List<PlanNode.Assignment> assignments = new ArrayList<>();
@@ -53,14 +102,15 @@ final class UnusedValues {
           assignments.add(
               usedColumns.contains(column) || assignment.expression() instanceof Column
                   ? assignment
-                  : new PlanNode.Assignment(column, Expression.Literal.ofNull(column.type())));
+                  : new PlanNode.Assignment(column, replacer.apply(assignment.expression())));
         }
-        yield new PlanNode.Project(replaceWithNulls(project.input(), usedColumns), assignments);
+        yield new PlanNode.Project(
+            replaceValues(project.input(), usedColumns, replacer), assignments);
       }
       case PlanNode.Filter filter -> {
         Expressions.collectColumns(filter.predicate(), usedColumns);
         yield new PlanNode.Filter(
-            replaceWithNulls(filter.input(), usedColumns), filter.predicate());
+            replaceValues(filter.input(), usedColumns, replacer), filter.predicate());
       }
       default -> {
         // Any other operator can read all columns of its inputs.
