@@ -10,6 +10,7 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -377,6 +378,15 @@ class SinkLifecycleTest {
     } else {
       runSql(session, sinks);
     }
+  }
+
+  @Test
+  @ExpectedFailure("would get the events of sink")
+  void acceptsExclusiveFiltersOnALookedUpTable() {
+    runSql(session, "CREATE TABLE hubs (id bigint, country text)");
+    String sink =
+        "CREATE SINK %1$s INTO history AS SELECT id FROM events JOIN hubs USING (id) WHERE country = '%1$s'";
+    runSql(session, sink.formatted("de") + "; " + sink.formatted("fr"));
   }
 
   @Test

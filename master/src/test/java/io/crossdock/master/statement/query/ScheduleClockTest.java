@@ -48,7 +48,7 @@ class ScheduleClockTest {
   }
 
   @Test
-  @ExpectedFailure("the workers that register first decide alone")
+  @ExpectedFailure("to be before or equal to")
   void firstWorkerDoesNotConfirmAFastMasterBeforeTheOthers() {
     step = Duration.ofDays(4);
     workerClocks = List.of(START_TIME.plus(step).toEpochMilli());
