@@ -2,6 +2,7 @@ package io.crossdock.faulttests.stream;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.nio.file.Files;
@@ -274,6 +275,22 @@ class ChangeSourceTest {
     source.sendChange(
         0, millis + 30, key.formatted(1), change.formatted("d", "before", 1, millis + 1));
     source.assertRows("*");
+  }
+
+  /** Compaction has removed the deletion, whose envelope has the time of the change. */
+  @Test
+  @ExpectedFailure("compacted_copies, with the errors")
+  void rowOutlastsTheTombstoneThatAMirrorCopiesLater() throws Exception {
+    MirroredSource source =
+        new MirroredSource(fixture, "compacted_copies", "id INTEGER PRIMARY KEY", DEBEZIUM);
+    long millis = System.currentTimeMillis() - 1000;
+    source.sendChange(
+        1,
+        millis,
+        "{'id': 1, 'hub': 1}",
+        "{'op': 'c', 'after': {'id': 1}, 'ts_ms': %d}".formatted(millis));
+    source.sendChange("{'id': 1, 'hub': 0}", null);
+    source.assertRows("*", "1");
   }
 
   /** Appends a change in a later millisecond than the previous one. The hub is the partition. */
