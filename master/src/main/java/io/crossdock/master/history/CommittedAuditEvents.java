@@ -4,6 +4,7 @@ import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.MasterRegistration;
+import io.crossdock.vector.QueryException;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -59,7 +60,7 @@ final class CommittedAuditEvents {
     Set<AuditEvent> writtenEvents =
         events.stream().allMatch(entry -> entry.getKey().startsWith(keyPrefix))
             ? Set.of()
-            : Set.copyOf(eventLog.readRows());
+            : readWrittenEvents();
     for (Map.Entry<String, AuditEvent> entry : events) {
       if (!writtenEvents.contains(entry.getValue())) {
         eventLog.appendRow(entry.getValue());
@@ -67,6 +68,15 @@ final class CommittedAuditEvents {
       appendedKeys.add(entry.getKey());
     }
     eventLog.flushRows();
+  }
+
+  /** An unreadable file must not stop the audit log, so its events can be written twice. */
+  private Set<AuditEvent> readWrittenEvents() throws IOException {
+    try {
+      return Set.copyOf(eventLog.readRows());
+    } catch (QueryException _) {
+      return Set.of();
+    }
   }
 
   /** Like {@link #writeEvents}, and then removes the events from the log. */

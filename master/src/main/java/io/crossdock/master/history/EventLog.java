@@ -11,6 +11,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,6 +31,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.DeserializationFeature;
@@ -154,8 +156,7 @@ public final class EventLog<R extends Record> {
       if (FILE_NAME.matcher(location).find()
           && isSelected.test(name -> location.endsWith(buildFileSuffix(name)))
           && !isOpenFile(location)) {
-        List<R> rows =
-            readText(location).lines().map(line -> JSON.readValue(line, rowType)).toList();
+        List<R> rows = readUndamagedFile(location);
         List<R> redacted = rows.stream().map(redaction).toList();
         if (!redacted.equals(rows)) {
           ByteArrayOutputStream content = new ByteArrayOutputStream();
@@ -164,6 +165,19 @@ public final class EventLog<R extends Record> {
           blobStore.deleteOldVersions(location);
         }
       }
+    }
+  }
+
+  /** Returns no rows for a damaged file, which must not stop the work on the others. */
+  private List<R> readUndamagedFile(String location) {
+    try {
+      return readText(location).lines().map(line -> JSON.readValue(line, rowType)).toList();
+    } catch (QueryException e) {
+      if (!(e.getCause() instanceof ZipException || e.getCause() instanceof EOFException)) {
+        throw e;
+      }
+      LOGGER.warn("Skipping a damaged file of the history: {}", e.getMessage());
+      return List.of();
     }
   }
 

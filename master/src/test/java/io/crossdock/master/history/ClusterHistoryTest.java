@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -187,6 +188,28 @@ class ClusterHistoryTest {
             .containsExactly("2000");
       }
     }
+  }
+
+  @Test
+  void damagedFileDoesNotStopTheRedactionOfLaterFiles() throws IOException {
+    AtomicBoolean isErased = new AtomicBoolean();
+    EventLog<Note> log =
+        new EventLog<>(
+            Note.class,
+            BlobStores.create(null),
+            directory.toString(),
+            Duration.ofDays(2),
+            InstantSource.system(),
+            "master-1",
+            note -> isErased.get() ? new Note(note.id(), "erased") : note);
+    Path damagedFile = Files.writeString(directory.resolve("1000000000000-a.jsonl.gz"), "damaged");
+    log.addRow(new Note(1, "value"));
+    log.flushRows();
+    isErased.set(true);
+    log.redactFiles(_ -> true);
+    isErased.set(false);
+    Files.delete(damagedFile);
+    assertThat(log.readRows()).containsExactly(new Note(1, "erased"));
   }
 
   @Test
