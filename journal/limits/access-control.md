@@ -50,6 +50,7 @@ role that can log in, which was [a security bug](../bugs/role-without-grants-sto
 
 Restored for [`system.worker_counters`](../bugs/worker-counters-showed-hidden-work.md). Kept for durations, which every client can measure itself, and for the CPU, memory and disk totals of `system.nodes`,
 which `/metrics` and the web UI show to every role. The manual states both.
+`PrivilegeTest.totalsOfNodesExcludeTheWorkOnHiddenRows` is an expected failure.
 
 ## A staged statement commits after a revocation
 

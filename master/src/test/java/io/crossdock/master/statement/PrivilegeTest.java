@@ -9,6 +9,7 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
 import io.crossdock.sql.Statement;
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.QueryException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -461,6 +462,22 @@ class PrivilegeTest {
     assertThat(metadataFile).exists();
     runSql(admin, "DROP TABLE erased");
     waitUntil(() -> !Files.exists(metadataFile));
+  }
+
+  @Test
+  @ExpectedFailure("the CPU time that includes hidden rows")
+  void totalsOfNodesExcludeTheWorkOnHiddenRows() {
+    String busyNodes = "SELECT name FROM system.nodes WHERE interactive_cpu_ms > 0";
+    runSql(admin, "CREATE TABLE counted AS SELECT generate_series(1, 100000) AS id");
+    runSql(admin, "CREATE VIEW counted_part AS SELECT id FROM counted WHERE md5(id::text) = ''");
+    try {
+      runSql(admin, "GRANT SELECT ON counted_part TO " + userName);
+      assertThat(runSql(user, "TABLE counted_part")).isEmpty();
+      waitUntil(() -> !runSql(admin, busyNodes).isEmpty());
+      assertThat(runSql(user, busyNodes)).as("the CPU time that includes hidden rows").isEmpty();
+    } finally {
+      runSql(admin, "DROP TABLE counted CASCADE");
+    }
   }
 
   @Test
