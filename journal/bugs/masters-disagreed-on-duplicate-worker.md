@@ -15,6 +15,7 @@ Refusing whichever process registers second was rejected: masters see registrati
 
 A supervisor's restart at first made the displaced process the later one, so the two alternated for ever, and each change lost running tasks. The displaced process now
 leaves the file `displaced` in its data directory, and its next start keeps its incarnation. It exits again while the other runs, and joins once that is gone.
+A local cluster deletes that file when it starts a worker, because it waits for a new incarnation.
 
 **Limits.** Two processes that reach no common master both run until they do. Each master then has one worker of that name, at its own address.
 A supervisor that gives each start an empty data directory still makes the two alternate.

@@ -63,6 +63,9 @@ class ClusterCommandsTest {
             .allMatch(node -> node.state().equals("stopped") && node.pid() == null);
         assertThatThrownBy(() -> cluster.getCommands().startCluster(List.of("--masters=1")))
             .hasMessageContaining("--masters is fixed");
+        // The file of a worker that another process with its name has stopped.
+        Files.createFile(
+            Path.of(cluster.getCommands().getNode("worker-2").dataDirectory(), "displaced"));
         cluster.getCommands().startCluster(List.of("--workers=3"));
 
         assertThat(cluster.getCommands().readEnvironment()).isEqualTo(cluster.getEnvironment());

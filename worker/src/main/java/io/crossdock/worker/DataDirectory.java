@@ -12,7 +12,7 @@ import java.nio.file.StandardOpenOption;
 /**
  * A worker's directory, locked so that a second process cannot delete the segments of the first.
  */
-final class DataDirectory implements AutoCloseable {
+public final class DataDirectory implements AutoCloseable {
   private static final String DISPLACEMENT_FILE_NAME = "displaced";
 
   private final Path path;
@@ -70,8 +70,8 @@ final class DataDirectory implements AutoCloseable {
     Files.write(path.resolve(DISPLACEMENT_FILE_NAME), new byte[0]);
   }
 
-  /** Gives the next process a new incarnation, unless this one is displaced too. */
-  void clearDisplacement() throws IOException {
+  /** Gives the next process in the directory {@code path} a new incarnation. */
+  public static void clearDisplacement(Path path) throws IOException {
     Files.deleteIfExists(path.resolve(DISPLACEMENT_FILE_NAME));
   }
 

@@ -206,7 +206,7 @@ public final class WorkerServer implements AutoCloseable {
     NettyTransport transport = null;
     WorkerServer server;
     try {
-      dataDirectory.clearDisplacement();
+      DataDirectory.clearDisplacement(config.dataDirectory());
       transport =
           NettyTransport.bind(
               new TransportConfig(

@@ -2,6 +2,7 @@ package io.crossdock.cli.cluster;
 
 import com.google.common.collect.Range;
 import io.crossdock.cli.cluster.ClusterDirectory.Secret;
+import io.crossdock.worker.DataDirectory;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -119,6 +120,8 @@ final class EngineNodes {
   }
 
   void startWorker(Node node) throws IOException, InterruptedException {
+    // A displaced worker would otherwise keep an incarnation below minIncarnation.
+    DataDirectory.clearDisplacement(directory.getDataDirectory(node));
     Map<String, Object> config = buildCommonConfig(node);
     config.put("host", spec.getHost(node));
     config.put("port", spec.getPort(Endpoint.WORKER_RPC, node));
