@@ -8,9 +8,10 @@
 
 **Fix.** The largest job waits too, while jobs that do not wait themselves hold at least a tenth as much. It may not fit alone and keeps the disk full, so it waits for at most 5 minutes.
 If it still fails, a session's write releases its space and starts once more alone, as a query does.
+A durable run or an open result cannot start again, so it deletes its shuffle output and pauses for 30 s. The waiting jobs then take that space, and it waits for them as the smaller one.
 
-**Cost.** A write that does not fit alone now runs twice before it fails.
+**Cost.** A job that does not fit alone now runs twice before it fails.
 
-**Limits.** If two jobs block each other and the larger is a durable run or a query that has returned rows, that one still fails. A run's next attempt needs the job's retries.
+**Limits.** A query that has returned rows cannot compute an indeterminate shuffle again. It still fails if it is the larger of two jobs that block each other.
 
-**Test.** `DiskAdmissionTest.writeWaitsForTheSpaceOfAJobWithoutAnEstimate` and `JobDiskUsageTest`.
+**Test.** `DiskAdmissionTest.writeWaitsForTheSpaceOfAJobWithoutAnEstimate`, `JobDiskUsageTest` and `QuerySchedulerTest.durableJobReleasesItsDiskSpaceOnceBeforeItFails`.

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.session.Session;
+import io.crossdock.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,20 @@ class ResultRecoveryTest {
       long[] numbers =
           readRows(result).stream().mapToLong(row -> Long.parseLong(row.split("[|]")[0])).toArray();
       assertThat(numbers).isEqualTo(LongStream.rangeClosed(firstRowCount + 1L, 999_999).toArray());
+    }
+  }
+
+  @Test
+  @ExpectedFailure("has no readable copy")
+  void openResultOfRandomValuesSurvivesWithoutAReplica(@TempDir Path directory) throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1);
+        Session session = cluster.openSession("master-1")) {
+      runSql(
+          session,
+          "BEGIN; DECLARE open_rows CURSOR FOR SELECT md5(random()::text) FROM generate_series(1, 300000); FETCH 1 FROM open_rows");
+      cluster.stopWorker("worker-1");
+      cluster.startWorker("worker-2");
+      assertThat(runSql(session, "FETCH ALL FROM open_rows").size()).isEqualTo(299_999);
     }
   }
 

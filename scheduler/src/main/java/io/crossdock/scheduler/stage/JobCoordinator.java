@@ -52,6 +52,9 @@ final class JobCoordinator {
 
   private static final int MAX_BACKOFF_DOUBLINGS = 8;
 
+  /** 30 s, within which each job that waits for disk space tries again. */
+  private static final int DISK_RELEASE_PAUSE_TICKS = 300;
+
   /** Longer than the timeouts of reads and writes, whose errors name the cause. */
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
@@ -85,6 +88,7 @@ final class JobCoordinator {
   private volatile boolean hasCheapEvents;
   private long tickCount;
   private boolean mayHaveOrphanedReplicas;
+  private boolean hasReleasedDiskSpace;
   private boolean retainsOutputs = FeatureFlag.OUTPUT_RETENTION.isEnabled();
 
   /** {@code eventSink} runs an action as an event of this job; any thread may call it. */
@@ -323,10 +327,39 @@ final class JobCoordinator {
     stage.hasFailedAttempt = true;
     stage.failAttempt(task, requireNonNull(task.findAttemptOn(sender)));
     dispatcher.requestDispatch();
-    if (isFinal) {
+    if (isFinal && report.sqlState() == SqlState.DISK_FULL && canReleaseDiskSpace()) {
+      releaseDiskSpace();
+    } else if (isFinal) {
       statistics.setFailedStage(stage);
       endJob(new QueryException(report.sqlState(), report.message()), true);
     }
+  }
+
+  /** A session restarts any other job itself. */
+  private boolean canReleaseDiskSpace() {
+    return !hasReleasedDiskSpace
+        && (spec.durability() != null
+            || (result.hasDeliveredRows()
+                && stages.getLast().inputs.stream()
+                    .noneMatch(input -> input.hasIndeterminateLineage)));
+  }
+
+  /**
+   * Lets the jobs that wait for this one's disk space finish, and then computes its stages again.
+   */
+  private void releaseDiskSpace() {
+    hasReleasedDiskSpace = true;
+    for (StageRun stage : stages) {
+      stage.stopOnWorkers();
+      if (!stage.isRoot()) {
+        stage.deleteOutputs();
+      }
+      for (Task task : stage.tasks) {
+        task.workerErrorCount = 0;
+        task.diskContentionCount = 0;
+      }
+    }
+    dispatcher.pauseDispatch(DISK_RELEASE_PAUSE_TICKS);
   }
 
   /**

@@ -11,15 +11,18 @@ import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.protocol.ClassUsage;
+import io.crossdock.protocol.PartitionSizes;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.stage.ScriptedCluster.StartedTask;
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +101,80 @@ final class QuerySchedulerTest {
   }
 
   @Test
+  void durableJobReleasesItsDiskSpaceOnceBeforeItFails() {
+    JobSpec.Durability durability =
+        new JobSpec.Durability(
+            1, (_, _) -> CompletableFuture.completedFuture(true), Map.of(), Map.of());
+    RunningJob job = cluster.submitJob("run", FILES, durability, SCAN, createGather(1));
+    List<Integer> scanTicks = new ArrayList<>();
+    for (int tick = 0; tick < 1000 && !job.getCompletion().isDone(); tick++) {
+      for (StartedTask task : cluster.takeTasks()) {
+        if (task.getStageId() == 0) {
+          scanTicks.add(tick);
+          cluster.finishTask(task, 1);
+        } else {
+          reportFullDisk(task, WorkerMessage.FailureKind.WORKER_ERROR);
+        }
+      }
+      cluster.scheduler.handleTick();
+      cluster.workers.forEach(worker -> cluster.sendReport(worker, new WorkerMessage.ProbeReply()));
+    }
+    assertThat(scanTicks).hasSize(8).filteredOn(tick -> tick >= 300).hasSize(4);
+    assertThat(job.getCompletion().exceptionNow()).hasMessage("the disk is full");
+  }
+
+  @Test
+  void openResultReleasesItsDiskSpaceBeforeItFails() {
+    assertOpenResultSurvivesAFullDisk(false);
+  }
+
+  @Test
+  @ExpectedFailure("the disk is full")
+  void openResultOfAnIndeterminateStageSurvivesAFullDisk() {
+    assertOpenResultSurvivesAFullDisk(true);
+  }
+
+  private void assertOpenResultSurvivesAFullDisk(boolean isIndeterminate) {
+    RunningJob job =
+        cluster.submitQuery(
+            "query",
+            FILES,
+            new Stage(0, createScan(0), List.of(), 64, isIndeterminate),
+            new Stage(1, new PlanNode.ExchangeRead(0, List.of(), false), List.of(), 1, false));
+    CompletableFuture<?> firstOutput = job.requestNextOutput(false);
+    long[] sizes = LongStream.generate(() -> 1 << 24).limit(64).toArray();
+    for (List<StartedTask> tasks = cluster.takeTasks();
+        !tasks.isEmpty();
+        tasks = cluster.takeTasks()) {
+      for (StartedTask task : tasks) {
+        int taskIndex = task.assignment().attempt().taskIndex();
+        if (task.getStageId() == 0) {
+          cluster.finishTask(task, PartitionSizes.summarizeSizes(sizes, sizes));
+        } else if (taskIndex != 1) {
+          cluster.finishTask(task, 1);
+        } else {
+          reportFullDisk(task, WorkerMessage.FailureKind.WORKER_ERROR);
+        }
+      }
+    }
+    assertThat(firstOutput).isCompleted();
+    assertThat(job.getCounters().retriedTaskCount()).isEqualTo(4);
+    assertThat(job.getCompletion().getNow(null)).isNull();
+  }
+
+  private void reportFullDisk(StartedTask task, WorkerMessage.FailureKind kind) {
+    cluster.sendReport(
+        task.worker(),
+        new WorkerMessage.TaskFailed(
+            task.assignment().attempt(),
+            kind,
+            SqlState.DISK_FULL,
+            "the disk is full",
+            null,
+            new TaskMetrics(0, 0, 0, 0, 0, 0, 0)));
+  }
+
+  @Test
   void writeWaitsWithBackoffForTheDiskSpaceOfALargerJob() {
     PlanNode write =
         new PlanNode.TableWrite(SCAN.root(), WriteTarget.of("directory", List.of()), List.of());
@@ -111,15 +188,7 @@ final class QuerySchedulerTest {
     for (int tick = 0; tick < 3000 || tasks.isEmpty(); tick++) {
       for (StartedTask task : tasks) {
         attemptCount++;
-        cluster.sendReport(
-            task.worker(),
-            new WorkerMessage.TaskFailed(
-                task.assignment().attempt(),
-                WorkerMessage.FailureKind.DISK_CONTENTION,
-                SqlState.DISK_FULL,
-                "the disk is full",
-                null,
-                new TaskMetrics(0, 0, 0, 0, 0, 0, 0)));
+        reportFullDisk(task, WorkerMessage.FailureKind.DISK_CONTENTION);
       }
       cluster.scheduler.handleTick();
       cluster.workers.forEach(worker -> cluster.sendReport(worker, new WorkerMessage.ProbeReply()));

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A scheduler whose workers only record its messages. The test decides when each attempt ends. */
 final class ScriptedCluster {
@@ -99,11 +100,19 @@ final class ScriptedCluster {
   }
 
   RunningJob submitQuery(String jobId, Map<Integer, List<Split>> splits, Stage... stages) {
+    return submitJob(jobId, splits, null, stages);
+  }
+
+  RunningJob submitJob(
+      String jobId,
+      Map<Integer, List<Split>> splits,
+      JobSpec.@Nullable Durability durability,
+      Stage... stages) {
     DistributedPlan plan =
         new DistributedPlan(List.of(stages), new EvaluationContext(0, 0, "UTC", "user"));
     return scheduler.submitJob(
         new JobSpec(
-            jobId, WorkloadClass.INTERACTIVE, new JobPlan(plan, splits, Map.of(), 1), null));
+            jobId, WorkloadClass.INTERACTIVE, new JobPlan(plan, splits, Map.of(), 1), durability));
   }
 
   /** Applies the queued events, and returns the attempts that have started since the last call. */
