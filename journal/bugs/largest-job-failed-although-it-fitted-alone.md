@@ -3,6 +3,7 @@
 **Who found it.** A model-run [dense benchmark](../dense-run.md#not-done), in which jobs exceeded their estimates.
 
 **How it showed.** A `CREATE TABLE AS` failed within a moment beside a smaller job that held a third of the disk, and succeeded alone.
+Of two underestimated durable joins that each fitted alone in 100 MB, one failed after 5 s. With the fix, they succeeded after 32 and 52 s.
 
 **Cause.** To prevent a deadlock, only the smaller jobs waited for space. The largest failed even if the others were about to end.
 

@@ -29,6 +29,8 @@ Each version ran once, at a load average of 170 on 32 cores. All answers were ri
 | `7144cd23` | 65 | 2,795 | 538 | 28 | 43 | 24; 25 | 0.9 |
 | Fixed | 22 | 946 | 41 | 3 | 0 | 0; 0 | 4.6 |
 
+In one full test run of `a195f1c7`, the six fault scenarios logged 6 missing buckets beside 2,103 builds. Those 6 were not traced.
+
 **Cost.** The two slow workers held both copies of some buckets, and now ran those tasks. A scan of this small table was faster. Hundreds of workers were not tested again.
 
 **Test.** `CopyInputsTest`, `EntryStoreTest` and `CopyPolicyTest`.

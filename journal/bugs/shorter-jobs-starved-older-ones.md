@@ -35,7 +35,7 @@ shared one quarter of the class's time, one after another. Behind a runaway quer
 another 40% of the queries' time, or 25% of the batch jobs'. A larger share for the oldest was rejected, because a runaway query would take it.
 
 **Result.** `RemoteCheck` ran for 60 s on one worker, once with each version, at load averages of 174 and 220 on 32 cores. The slowest self-join took 25.0 and 20.6 s, and the
-slowest other query 19.8 and 11.3 s. The rule applies only after 5 s, so longer waits should gain more.
+slowest other query 19.8 and 11.3 s. In one full test run of `a195f1c7`, the slowest self-join of `WORKER_PARTITIONS` took 49 s, against the earlier 72 s.
 
 **Cost.** None until a job has waited for 5 s. Then the shortest queries keep 35% of the class's time instead of 75%.
 
