@@ -18,4 +18,4 @@ These are now exempt. An overwrite by a filter fails if a partition has lost all
 A report has no file names, and its filter no literals. So a query that read only the deleted partition passes if that has exactly the number and size of the removed files. Its requests equal
 those of an overwrite that read its own partition, which must commit. The table then has the rows that it would have if the `DELETE` had run second.
 
-**Test.** `ExternalCommitTest.overwriteDiscardsNoChangeThatItsClientHasNotLoaded` and `overwriteWithoutPartitionsOrResultFailsAfterAChangeOfWhatItRead`. `overwriteDoesNotMoveTheRowsOfADeletedPartition` and `rowChangeCommitsBesideTheDeletionOfAnotherFile` cover the later fix. `compactionOfAPartitionCommitsInSteps` covers a client's compaction, which the first fix refused.
+**Test.** `ExternalCommitTest.overwriteDiscardsNoChangeThatItsClientHasNotLoaded` and `overwriteWithoutPartitionsOrResultFailsAfterAChangeOfWhatItRead`. `overwriteDoesNotMoveTheRowsOfADeletedPartition` and `rowChangeCommitsBesideTheDeletionOfAnotherFile` cover the later fix, and `overwriteDoesNotMoveADeletedPartitionOfTheSizeOfTheOverwrittenOne` is an expected failure. `compactionOfAPartitionCommitsInSteps` covers a client's compaction, which the first fix refused.

@@ -11,6 +11,7 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.storage.BlobStores;
+import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -248,6 +249,27 @@ class ExternalCommitTest {
 
     client.getTable().newOverwrite().overwriteByRowFilter(filter).addFile(file).commit();
     assertThat(runSql(session, "TABLE kept")).containsExactly("1");
+  }
+
+  /** Its requests equal those of the previous test, which must commit. */
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void overwriteDoesNotMoveADeletedPartitionOfTheSizeOfTheOverwrittenOne() throws IOException {
+    runSql(
+        session,
+        "CREATE TABLE equal WITH (partitioning = 'hub') AS SELECT i::int AS hub FROM generate_series(1, 2) t(i)");
+    IcebergClient client = loadTable("equal");
+    Table table = client.getTable();
+    long sizeBytes = findFile(table, Expressions.equal("hub", 2)).fileSizeInBytes();
+    client.reportScan(
+        new ExternalCatalog.ScanReport(table.currentSnapshot().snapshotId(), 1, sizeBytes, false));
+    DataFile file = client.writeFile("SELECT 1 AS hub", 1);
+    runSql(session, "DELETE FROM equal WHERE hub = 2");
+
+    assertThatThrownBy(
+            table.newOverwrite().overwriteByRowFilter(Expressions.lessThan("hub", 3)).addFile(file)
+                ::commit)
+        .isInstanceOf(CommitFailedException.class);
   }
 
   @ParameterizedTest
