@@ -30,5 +30,6 @@ That fix also lost rows in three cases:
 - A restart loses the events. The staging directory of the replacement now records that the cache was outdated, and such a commit is refused if no master knows its session.
 
 An independent model-run test of that fix found another load that the cache discards: that for a metadata table such as `t.snapshots`. The client first asks for a table of that name in the namespace `t`, which now marks the load.
+The cached table can also be refreshed without a commit, as by a `MERGE` that fails Spark's validation, so the versions of the last eight refreshes count as cached too.
 
 **Test.** `ExternalCommitTest.replacementFailsAfterAConcurrentChange`, and the tests of replacements in `CachedOverwriteTest`. Spark, through a proxy that alternated between three masters, lost the row in the first two cases before the fix and not after it.

@@ -1,6 +1,9 @@
 package io.crossdock.master.catalog;
 
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * journal/bugs/client-replacement-discards-concurrent-insert.md for the sequences of requests.
  */
 final class ClientTableState {
+  private static final int MAX_RECEIVED_VERSION_COUNT = 8;
+
   /**
    * @param snapshotId null if the table never had a row
    * @param lastRewriteId that of the last committed row change; null if there is none
@@ -70,8 +75,11 @@ final class ClientTableState {
   /** The version that the session's queries read. */
   private @Nullable Version queriedVersion;
 
-  /** The version of the last reply, which can be for another instance of the table. */
-  private @Nullable Version receivedVersion;
+  /**
+   * The latest versions of the replies since the last ordinary load, the newest first. Each can be
+   * for the instance that queries read, or for another one.
+   */
+  private final SequencedSet<Version> receivedVersions = new LinkedHashSet<>();
 
   private @Nullable Event previousEvent;
   private boolean mayHaveCache;
@@ -97,14 +105,18 @@ final class ClientTableState {
         mayHaveCache = !(previousEvent instanceof TableExistenceChecked);
       }
       case Loaded(Version version, boolean isRefresh) -> {
-        receivedVersion = version;
         if (!isRefresh && !(previousEvent instanceof MetadataTableRequested)) {
           scan = null;
           if (isReplacementNext) {
             outcome = startReplacement(version);
           } else {
             queriedVersion = version;
+            receivedVersions.clear();
           }
+        }
+        receivedVersions.addFirst(version);
+        if (receivedVersions.size() > MAX_RECEIVED_VERSION_COUNT) {
+          receivedVersions.removeLast();
         }
       }
       case Scanned(ExternalCatalog.ScanReport report) -> recordScan(report);
@@ -132,8 +144,8 @@ final class ClientTableState {
 
   private void recordScan(ExternalCatalog.ScanReport report) {
     Version version =
-        Stream.of(queriedVersion, receivedVersion)
-            .filter(known -> known != null && Objects.equals(known.snapshotId, report.snapshotId()))
+        Stream.concat(Stream.ofNullable(queriedVersion), receivedVersions.stream())
+            .filter(known -> Objects.equals(known.snapshotId, report.snapshotId()))
             .findFirst()
             .orElse(null);
     if (version == null) {
@@ -162,7 +174,7 @@ final class ClientTableState {
     }
     committedId = snapshotId;
     // A commit refreshes the instance that queries read, even if it fails.
-    queriedVersion = receivedVersion;
+    queriedVersion = Iterables.getFirst(receivedVersions, null);
     return scan;
   }
 }

@@ -127,6 +127,19 @@ class CachedOverwriteTest {
         .hasMessageContaining("REFRESH TABLE");
   }
 
+  /** A MERGE that fails Spark's own validation refreshes the cached table, and sends no commit. */
+  @Test
+  void replacementFailsIfTheCacheIsOutdatedAgainAfterARefresh() throws IOException {
+    IcebergClient client = createOutdatedClient();
+    long cachedId = client.refresh().currentSnapshot().snapshotId();
+    runSql(session, "INSERT INTO hubs VALUES (3)");
+    client.loadForReplacement(true);
+    client.reportScan(cachedId, 2);
+
+    assertThatThrownBy(stageReplacement(client)::commitTransaction)
+        .hasMessageContaining("REFRESH TABLE");
+  }
+
   /** Iceberg's library reports no scan of a version without a snapshot. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
