@@ -318,6 +318,10 @@ class SinkLifecycleTest {
           'a' = ANY (string_to_array(kind, ',')) | 'a' <> ALL (string_to_array(kind, ',')) | false
           (id / 2.0)::numeric(5, 0) >= 5 | id / 2.0 < 5 | true
           id > 5 | id <= 5::bigint | false
+          id IS NULL | id > weight | false
+          id < weight | (id < weight) IS NOT TRUE | false
+          id IS NULL | (id < weight) IS NOT TRUE | true
+          weight::real = 1 | weight::real IN (2, 3) | false
           id IS NULL | id::float8 > 1.5 | false
           day IS NULL | day::timestamp < '2026-01-01 10:00' | false
           day < '2026-01-01' | day >= '2026-01-01' | false

@@ -13,7 +13,6 @@ import io.crossdock.plan.stream.KeyedInput;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.plan.stream.StreamStage;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -115,14 +114,7 @@ final class SinkConditions {
     } else if (operator == ComparisonOperator.NOT_DISTINCT) {
       return createVariable(comparison);
     }
-    // The variable is the sign of the difference.
-    String left = createVariable(comparison.left()).name();
-    String right = createVariable(comparison.right()).name();
-    boolean isSwapped = left.compareTo(right) > 0;
-    return new Expression.Comparison(
-        isSwapped ? operator.swapOperands() : operator,
-        new Column(0, isSwapped ? right + "-" + left : left + "-" + right, DataType.BIGINT),
-        Expression.Literal.ofLong(DataType.BIGINT, 0));
+    return comparison.mapChildren(this::createVariable);
   }
 
   /** The strings with a prefix are a range, because UTF-8 has no byte 0xFF. */

@@ -187,7 +187,7 @@ public final class SinkFilters {
     } else if (to.isInteger() || to.kind() == TypeKind.NUMERIC) {
       return from.isFloatingPoint() || from.isUnconstrainedNumeric() || to.scale() < from.scale();
     }
-    return to.kind() == TypeKind.REAL && from.kind() == TypeKind.DOUBLE;
+    return to.kind() == TypeKind.REAL && from.kind() != TypeKind.REAL;
   }
 
   private String qualifyDigest(Column column) {

@@ -72,6 +72,8 @@ record ValueRanges(Map<String, ImmutableRangeSet<Point>> rangesByVariable) {
               Column column,
               Expression.Literal literal) ->
           compareWith(column, operator, literal, result);
+      case Expression.Comparison(ComparisonOperator operator, Column left, Column right) ->
+          compareColumns(left, operator, right, result);
       case Expression.InList(Column column, List<ScalarValue> values) ->
           restrictValue(
               column,
@@ -114,6 +116,22 @@ record ValueRanges(Map<String, ImmutableRangeSet<Point>> rangesByVariable) {
     return solutions;
   }
 
+  /** The variable is the sign of the difference. */
+  private static List<ValueRanges> compareColumns(
+      Column left, ComparisonOperator operator, Column right, boolean result) {
+    if (left.name().compareTo(right.name()) > 0) {
+      return compareColumns(right, operator.swapOperands(), left, result);
+    }
+    Column sign = new Column(0, left.name() + "-" + right.name(), DataType.BIGINT);
+    return compareWith(sign, operator, Expression.Literal.ofLong(DataType.BIGINT, 0), result)
+        .stream()
+        .map(ranges ->
+            ranges
+                .intersectWith(restrictNull(left, false))
+                .intersectWith(restrictNull(right, false)))
+        .toList();
+  }
+
   private static List<ValueRanges> compareWith(
       Column column, ComparisonOperator operator, Expression.Literal literal, boolean result) {
     if (literal.value().isNull()) {
@@ -152,7 +170,10 @@ record ValueRanges(Map<String, ImmutableRangeSet<Point>> rangesByVariable) {
       }
     }
     ImmutableRangeSet<Point> matches = ImmutableRangeSet.unionOf(ranges);
-    String domain = type.isInteger() ? "integer" : type.kind().name();
+    String domain =
+        type.isInteger()
+            ? "integer"
+            : type.isFloatingPoint() ? TypeKind.DOUBLE.name() : type.kind().name();
     return List.of(
         new ValueRanges(
                 Map.of(column.name() + " " + domain, result ? matches : matches.complement()))
