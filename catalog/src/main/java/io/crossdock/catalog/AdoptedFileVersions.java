@@ -8,6 +8,7 @@ import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.memory.HeapSizes;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -34,7 +35,8 @@ final class AdoptedFileVersions {
   private static final int CONTENT_VERSION_ID = 1_000_000_000;
 
   static final int FOOTER_CHECKSUM_ID = CONTENT_VERSION_ID + 1;
-  private static final int MAX_CACHED_FILE_COUNT = 100_000;
+  private static final int MAX_CACHED_FILE_COUNT =
+      HeapSizes.limitEntryCount(100_000, /* entryBytes= */ 310);
 
   /** Set by a registration that has compared every file with its partition. */
   static final String PARTITIONS_VERIFIED_PROPERTY = "crossdock.partitions-verified";

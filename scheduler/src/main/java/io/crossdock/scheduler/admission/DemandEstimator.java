@@ -10,6 +10,7 @@ import io.crossdock.scheduler.membership.JobDemand;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.vector.WorkloadClass;
+import io.crossdock.vector.memory.HeapSizes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +21,8 @@ import java.util.Map;
  * master has read it recently. Thread-safe.
  */
 public final class DemandEstimator {
-  private static final int MAX_FILE_COUNT = 1 << 19;
+  private static final int MAX_FILE_COUNT =
+      HeapSizes.limitEntryCount(1 << 19, /* entryBytes= */ 128);
   private static final Duration CACHE_RESIDENCE = Duration.ofHours(1);
   private static final int MEMORY_BYTES_PER_VALUE = 8;
   private static final int STORED_BYTES_PER_VALUE = 2;

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.math.IntMath;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.protocol.derived.EntrySpec;
+import io.crossdock.vector.memory.HeapSizes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +28,8 @@ final class BuildPolicy {
 
   private static final Duration HISTORY_TIMEOUT = Duration.ofHours(25);
   private static final Duration RESEND_INTERVAL = Duration.ofSeconds(5);
-  private static final int MAX_HISTORY_SIZE = 50_000;
+  private static final int MAX_HISTORY_SIZE =
+      HeapSizes.limitEntryCount(50_000, /* entryBytes= */ 600);
   private static final int MAX_RUN_COUNT = 2048;
 
   /** Bounds the messages that one statement sends while it is planned. */

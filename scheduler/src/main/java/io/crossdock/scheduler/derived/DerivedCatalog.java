@@ -23,9 +23,11 @@ import java.util.function.Supplier;
 
 /** What one master knows of the workers' derived data and of the demand for it. Thread-safe. */
 public final class DerivedCatalog implements AutoCloseable {
-  /** A file takes about 300 bytes, so a heap of 4 GB holds a snapshot of a million files. */
+  private static final int BYTES_PER_FILE = 360;
+
+  /** An eighth of the heap, so that 3 GB hold a snapshot of a million files. */
   private static final long MAX_CACHED_FILE_COUNT =
-      Math.max(1 << 19, Runtime.getRuntime().maxMemory() / 4000);
+      Runtime.getRuntime().maxMemory() / 8 / BYTES_PER_FILE;
 
   final EntryInventory inventory = new EntryInventory();
   final BuildPolicy policy = new BuildPolicy(Ticker.systemTicker());
@@ -34,13 +36,7 @@ public final class DerivedCatalog implements AutoCloseable {
   final QueryScheduler scheduler;
   private final Supplier<List<Connection>> peers;
   private final CopyBuilder copyBuilder;
-  private final Cache<ScanSource, SnapshotFiles> snapshots =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAX_CACHED_FILE_COUNT)
-          .<ScanSource, SnapshotFiles>weigher((_, files) -> files.rowCountsByFile.size() + 1)
-          .expireAfterAccess(Duration.ofMinutes(5))
-          .build();
+  private final Cache<ScanSource, SnapshotFiles> snapshots = createSnapshotCache();
 
   /** {@code peers} supplies the connections to the other masters. */
   public DerivedCatalog(
@@ -62,6 +58,15 @@ public final class DerivedCatalog implements AutoCloseable {
         (report, origin) ->
             scheduler.getCopyInventory().applyReport(origin.getConnection(), report));
     transport.registerHandler(CopyDemand.class, (demand, _) -> copyBuilder.addDemand(demand));
+  }
+
+  static <K> Cache<K, SnapshotFiles> createSnapshotCache() {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumWeight(MAX_CACHED_FILE_COUNT)
+        .<K, SnapshotFiles>weigher((_, files) -> files.rowCountsByFile.size() + 1)
+        .expireAfterAccess(Duration.ofMinutes(5))
+        .build();
   }
 
   /** Lists the files again if one of {@code scannedSplits} has a new content version. Blocks. */

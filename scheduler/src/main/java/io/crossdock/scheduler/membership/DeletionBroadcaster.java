@@ -7,6 +7,7 @@ import io.crossdock.protocol.DeletionProgress;
 import io.crossdock.protocol.EvictFiles;
 import io.crossdock.rpc.Lane;
 import io.crossdock.rpc.VersionRange;
+import io.crossdock.vector.memory.HeapSizes;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,7 +22,7 @@ import java.util.Objects;
  * new process has no derived data or state, and checks its disk cache. Thread-safe.
  */
 public final class DeletionBroadcaster implements Membership.Listener, DeletionListener {
-  static final int MAX_LOCATION_COUNT = 1 << 17;
+  static final int MAX_LOCATION_COUNT = HeapSizes.limitEntryCount(1 << 17, /* entryBytes= */ 256);
   private static final int LOCATIONS_PER_MESSAGE = 4096;
 
   /** Exceeds the time between a worker's last received message and the detection of its loss. */

@@ -3,7 +3,7 @@ package io.crossdock.vector.memory;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 
-/** The heap space of arrays. G1 allocates whole regions for one that exceeds half of a region. */
+/** The heap space of arrays and of caches that count their entries. */
 public final class HeapSizes {
   private static final int ARRAY_HEADER_BYTES = 16;
 
@@ -16,7 +16,15 @@ public final class HeapSizes {
 
   private HeapSizes() {}
 
-  /** Returns the space of an array whose elements have {@code contentBytes} in total. */
+  /** Returns how many entries fit in 1/32 of the heap, but at most {@code maxCount}. */
+  public static int limitEntryCount(int maxCount, int entryBytes) {
+    return (int) Math.min(maxCount, Runtime.getRuntime().maxMemory() / 32 / entryBytes);
+  }
+
+  /**
+   * Returns the space of an array whose elements have {@code contentBytes} in total. G1 allocates
+   * whole regions for one that exceeds half of a region.
+   */
   public static long getArrayBytes(long contentBytes) {
     long objectBytes = ARRAY_HEADER_BYTES + contentBytes;
     if (REGION_BYTES == 0) {
