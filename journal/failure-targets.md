@@ -27,7 +27,7 @@ its rows. They count as reruns, but the bucket is not counted as a lost output. 
 ## Stalls
 
 - **A failed row of a joined table.** See [the bug's entry](bugs/invalid-joined-row-stopped-output.md).
-- **A full warehouse.** Six files of 32 KB reserve space for claims, and a master deletes one after each failed write. A claim in the name of an empty file would need no space, but
+- **A full warehouse.** Six files of 128 KB reserve space for claims, and a master deletes one after each failed write. A claim in the name of an empty file would need no space, but
   has paths that exceed a name's 255 bytes. See [the trials on full file systems](bugs/master-is-not-ready-on-a-full-warehouse.md).
 - **A large view's own rescale** remains. The key groups that share a file would have to share its deletion vector, or the old ones must run on while the new ones catch up.
 - **A silent Garage node** remains: the delay is inside the other Garage nodes.

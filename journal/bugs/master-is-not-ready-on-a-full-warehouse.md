@@ -12,6 +12,6 @@ After a reboot or a restore it needs a new claim, for which it deletes files of 
 
 A later trial restarted a master from a copied directory on a full tmpfs. Without free blocks, it became ready, and `DROP TABLE` freed space. Without free inodes, even
 an ordinary restart hung: the master rewrote the empty marker file, and wrote its takeover file without the reserve. It now skips an existing marker, and uses the
-reserve for all three writes.
+reserve for all three writes. A full XFS of 310 MB refused even an empty file until 192 KB were free, twice the whole reserve, so that is now six files of 128 KB.
 
 **Test.** `WarehouseOwnershipTest.restartsOnAFullWarehouseAndStillRefusesAnOlderLog` and `startsOnAWarehouseThatRefusesEmptyFilesToo`.

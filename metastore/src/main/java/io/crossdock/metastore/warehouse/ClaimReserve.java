@@ -20,8 +20,8 @@ record ClaimReserve(BlobStore blobStore, String claimDirectory) {
   private static final List<String> FILE_NAMES =
       IntStream.rangeClosed(1, 6).mapToObj(index -> "/" + index + ".reserve").toList();
 
-  /** One disk block for each of 8 masters. */
-  private static final int FILE_BYTES = 32 << 10;
+  /** XFS needs about 200 KB to create even an empty file, and more with deeper B-trees. */
+  private static final int FILE_BYTES = 128 << 10;
 
   interface BlobWrite {
     void writeBlob() throws IOException;

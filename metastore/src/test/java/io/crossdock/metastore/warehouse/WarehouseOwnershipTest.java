@@ -69,8 +69,8 @@ class WarehouseOwnershipTest {
 
   @Test
   void restoredMasterUsesTheReserveOfAFullWarehouse() throws IOException {
-    // Another writer takes the space of the first file of the reserve.
-    fillWarehouse(40_000);
+    // XFS needs 200 KB to create a file, and another writer takes the first freed space.
+    fillWarehouse(350_000);
     WarehouseOwnership copy = createCopy();
     assertDelayed(copy);
     nowNanos = TakeoverDelay.DELAY.toNanos();
