@@ -399,7 +399,12 @@ public final class WarehouseOwnership implements AutoCloseable {
     if (claimedGeneration > getGeneration(log.getLocalSnapshot()).value()) {
       checkGeneration(claimedGeneration);
     }
-    expireIntents(files, claims.values(), checkStart.nanos());
+    try {
+      expireIntents(files, claims.values(), checkStart.nanos());
+    } catch (IOException e) {
+      // The lease must outlast this, because only deletions free a full warehouse.
+      LOGGER.warn("The removal of takeover files failed and will be repeated: {}", e.getMessage());
+    }
     if (!lease.isValid()) {
       checkIntents(files);
     }

@@ -522,6 +522,26 @@ class WarehouseOwnershipTest {
   }
 
   @Test
+  void keepsItsLeaseIfAnIntentCannotBeRemoved() throws IOException {
+    BlobStore delegate = BlobStores.create(null);
+    blobStore =
+        Reflection.newProxy(
+            BlobStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("deleteAll")) {
+                throw new IOException("cannot delete " + arguments[0]);
+              }
+              return method.invoke(delegate, arguments);
+            });
+    WarehouseOwnership original = claimWarehouse(log, HOST, "original");
+    Files.createFile(directory.resolve("warehouse/_owner/crashed.takeover"));
+
+    renewRepeatedly(original);
+
+    assertThat(original.getLease().isValid()).isTrue();
+  }
+
+  @Test
   void stopsACopyThatResumesAfterTheRemovalOfItsIntent() throws IOException {
     WarehouseOwnership original = claimWarehouse(log, HOST, "original");
     interceptWrite(".claim", () -> renewRepeatedly(original));
