@@ -9,5 +9,6 @@ because a generation is logged before it is stored. The lookups were serial, and
 that time, since Garage also refused writes during the last minute.
 
 **Fix.** The master looks up 64 tables at a time, and stops once the claims have caught up with its log. It no longer rewrites an existing marker file.
+With 100 tables, concurrent commits and a proxy that delays each request to Garage by 1 s, one restart took 114 s before and 16 s after the fix.
 
 **Test.** `WarehouseOwnershipTest.looksUpTablesConcurrentlyUntilARunningMasterHasStoredItsRenewal`.
