@@ -18,9 +18,6 @@ The cost is further reads, at worst one page for each row. These are single runs
 | A cache of one working set, if memory is free | 1.7 s | 4.8 s | Over 40 s |
 | A cache of two working sets, always reserved (chosen) | Not run | 6.0 s | 4.1 s |
 
-The cache also [grows into free memory](window-page-cache-thrashed.md). Random offsets over more values than it can hold are as slow as without it. The rows of one peer group, and those between the current row and a bounded end of its frame, must
-still fit in memory.
+The cache also [grows into free memory](window-page-cache-thrashed.md). Random offsets over more values than it can hold are as slow as without it. Large frames and peer groups have [their own fix](large-window-frames-did-not-spill.md).
 
 **Test.** `WindowOperatorTest.spillsPartitionsWhoseCallsReadDistantRows` and `WorkerLimitsTest.windowWhoseOffsetSpansThePartitionSpills`.
-`WorkerLimitsTest.spillsWindowWhoseBoundedFrameExceedsMemory` is an expected failure; the peer group has no test. The query fails only after a wait of
-60 s for memory. Rows of 16 MB avoid that wait, but exhaust the heap instead.

@@ -48,8 +48,12 @@ final class BlockLayout {
     return index >= 0 ? index : -index - 2;
   }
 
+  long getStartPosition(int block) {
+    return block == getBlockCount() ? rowCount : startPositions.getLong(block);
+  }
+
   long findBlockStart(long position) {
-    return position == rowCount ? rowCount : startPositions.getLong(findBlock(position));
+    return getStartPosition(findBlock(position));
   }
 
   /** Returns the size of the blocks before the one that contains {@code position}. */

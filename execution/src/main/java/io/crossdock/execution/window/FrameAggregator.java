@@ -16,6 +16,7 @@ import io.crossdock.vector.RowBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,12 @@ final class FrameAggregator implements WindowEvaluator {
   private final RowBuffer states;
   private final FlatVector result;
   private final DictionaryVector sharedResult;
-  private final @Nullable BlockSummaries summaries;
+  private final WindowCall call;
+
+  /** If false, only {@link BoundaryBlocks} need the summaries. */
+  private final boolean summarizesOutside;
+
+  private @Nullable BlockSummaries summaries;
   private final @Nullable SlidingFrame slidingFrame;
   private boolean isSliding;
   // Entry k holds the state of each aligned block of FAN_OUT^(k + 1) rows.
@@ -61,6 +67,9 @@ final class FrameAggregator implements WindowEvaluator {
 
   // The state of the rows that are in every frame but not in memory.
   private @Nullable List<FlatVector> outsideState;
+
+  // The state of the rows of each gap.
+  private List<List<FlatVector>> gapStates = List.of();
 
   FrameAggregator(
       WindowCall call,
@@ -85,10 +94,9 @@ final class FrameAggregator implements WindowEvaluator {
     states = new RowBuffer(signature.stateTypes());
     result = FlatVector.create(call.output().type());
     sharedResult = new DictionaryVector(call.output().type());
-    summaries =
-        signature.isMergeable() && (frames.isStartUnbounded() || frames.isEndUnbounded())
-            ? new BlockSummaries(call, signature)
-            : null;
+    this.call = call;
+    summarizesOutside =
+        signature.isMergeable() && (frames.isStartUnbounded() || frames.isEndUnbounded());
   }
 
   /** A group holds one value, or all values of its frame if the function is not mergeable. */
@@ -124,6 +132,7 @@ final class FrameAggregator implements WindowEvaluator {
       sharedRanges = new int[0];
       maxPendingCount = Math.min(CAPACITY, width.getRowsPerBatch());
       outsideState = summarizeOutside();
+      gapStates = partitions.getGaps().stream().map(gap -> getSummaries().mergeGap(gap)).toList();
       isSliding = slidingFrame != null && slidingFrame.startRows(partitions.getBatch());
     }
     int groupCount = findDistinctFrames(rows, count);
@@ -181,47 +190,97 @@ final class FrameAggregator implements WindowEvaluator {
 
     accumulator.ensureGroupCount(groupCount);
     if (outsideState != null) {
+      mergeState(outsideState, ALL_GROUPS, groupCount);
+    }
+    for (int gap = 0; gap < gapStates.size(); gap++) {
+      int row = partitions.getGaps().get(gap).row();
+      int[] groups =
+          IntStream.range(0, groupCount * FrameFinder.FRAME_LENGTH / 2)
+              .filter(range -> ranges[2 * range] < row && row < ranges[2 * range + 1])
+              .map(range -> 2 * range / FrameFinder.FRAME_LENGTH)
+              .toArray();
+      mergeState(gapStates.get(gap), groups, groups.length);
+    }
+  }
+
+  private void mergeState(List<FlatVector> state, int[] groups, int groupCount) {
+    if (groupCount > 0) {
       accumulator.mergeStates(
-          ALL_GROUPS,
-          outsideState.stream().map(state -> new ConstantVector(state, groupCount)).toList(),
+          groups,
+          state.stream().map(column -> new ConstantVector(column, groupCount)).toList(),
           groupCount);
     }
   }
 
   @Override
   public int findInputStart(int row) {
-    return frames.findBoundaries(row, summaries != null).min().orElseThrow();
+    return frames.findBoundaries(row, summarizesOutside).min().orElseThrow();
   }
 
   @Override
   public int findInputEnd(int row) {
-    return frames.findBoundaries(row, summaries != null).max().orElseThrow();
+    return frames.findBoundaries(row, summarizesOutside).max().orElseThrow();
+  }
+
+  @Override
+  public boolean needsWholeFrame() {
+    return !signature.isMergeable();
+  }
+
+  @Override
+  public void visitBoundaries(int row, IntConsumer visitor) {
+    frames.visitBoundaries(row, visitor);
   }
 
   @Override
   public void summarizeRows(RowBatch batch, long firstRow, BlockLayout layout) {
-    if (summaries != null) {
-      int[] rows =
-          IntStream.range(0, batch.rowCount()).filter(row -> passesFilter(batch, row)).toArray();
-      summaries.addRows(
-          layout,
-          firstRow,
-          batch.rowCount(),
-          rows,
-          arguments.stream().map(argument -> argument.evaluate(batch, rows, rows.length)).toList());
+    if (summarizesOutside) {
+      addSummaries(batch, firstRow, layout);
     }
+  }
+
+  @Override
+  public void summarizeBlock(RowBatch block, long firstRow, BlockLayout layout) {
+    if (!summarizesOutside) {
+      addSummaries(block, firstRow, layout);
+    }
+  }
+
+  @Override
+  public long getSummaryBytes() {
+    return summaries == null ? 0 : summaries.getRetainedBytes();
+  }
+
+  private BlockSummaries getSummaries() {
+    summaries = summaries == null ? new BlockSummaries(call, signature) : summaries;
+    return summaries;
+  }
+
+  private void addSummaries(RowBatch batch, long firstRow, BlockLayout layout) {
+    int[] rows =
+        IntStream.range(0, batch.rowCount()).filter(row -> passesFilter(batch, row)).toArray();
+    getSummaries()
+        .addRows(
+            layout,
+            firstRow,
+            batch.rowCount(),
+            rows,
+            arguments.stream()
+                .map(argument -> argument.evaluate(batch, rows, rows.length))
+                .toList());
   }
 
   private @Nullable List<FlatVector> summarizeOutside() {
     Partitions.Part part = partitions.getPart();
-    if (part == null || summaries == null) {
+    if (part == null || !summarizesOutside) {
       return null;
     }
-    return summaries.mergeOutside(
-        frames.isStartUnbounded() ? part.precedingRowCount() : 0,
-        frames.isEndUnbounded()
-            ? part.precedingRowCount() + partitions.getBatch().rowCount()
-            : part.totalRowCount());
+    return getSummaries()
+        .mergeOutside(
+            frames.isStartUnbounded() ? part.precedingRowCount() : 0,
+            frames.isEndUnbounded()
+                ? partitions.getPosition(partitions.getBatch().rowCount())
+                : part.totalRowCount());
   }
 
   private boolean passesFilter(RowBatch batch, int row) {

@@ -13,6 +13,7 @@ import io.crossdock.vector.Intervals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** Computes the frame of a row: up to three ranges, because {@code EXCLUDE} can split it. */
@@ -77,14 +78,31 @@ final class FrameFinder {
    * sides.
    */
   IntStream findBoundaries(int row, boolean omitsUnbounded) {
-    boolean usesPeers =
-        exclusion == WindowCall.Exclusion.GROUP || exclusion == WindowCall.Exclusion.TIES;
+    boolean usesPeers = excludesPeers();
     return Streams.concat(
         omitsUnbounded && isStartUnbounded ? IntStream.of(row) : startFinder.findExtremeBounds(row),
         omitsUnbounded && isEndUnbounded ? IntStream.of(row) : endFinder.findExtremeBounds(row),
         IntStream.of(
             usesPeers ? partitions.getPeerStart(row) : row,
             usesPeers ? partitions.getPeerEnd(row) : row + 1));
+  }
+
+  /** See {@link WindowEvaluator#visitBoundaries}. */
+  void visitBoundaries(int row, IntConsumer visitor) {
+    if (!isStartUnbounded) {
+      visitor.accept(startFinder.findBound(row));
+    }
+    if (!isEndUnbounded) {
+      visitor.accept(endFinder.findBound(row));
+    }
+    if (excludesPeers()) {
+      visitor.accept(partitions.getPeerStart(row));
+      visitor.accept(partitions.getPeerEnd(row));
+    }
+  }
+
+  private boolean excludesPeers() {
+    return exclusion == WindowCall.Exclusion.GROUP || exclusion == WindowCall.Exclusion.TIES;
   }
 
   /** Writes the ascending ranges of {@code row} to {@code ranges} at {@code offset}. */
@@ -94,7 +112,7 @@ final class FrameFinder {
     int excludedStart = end;
     int excludedEnd = end;
     if (exclusion != WindowCall.Exclusion.NO_OTHERS) {
-      boolean excludesPeers = exclusion != WindowCall.Exclusion.CURRENT_ROW;
+      boolean excludesPeers = excludesPeers();
       excludedStart = Math.clamp(excludesPeers ? partitions.getPeerStart(row) : row, start, end);
       excludedEnd = Math.clamp(excludesPeers ? partitions.getPeerEnd(row) : row + 1, start, end);
     }
@@ -136,11 +154,7 @@ final class FrameFinder {
         long distance = (isPreceding ? -magnitude : magnitude) + endShift;
         yield mode == WindowCall.FrameMode.GROUPS
             ? row -> partitions.getGroupStart(row, distance)
-            : row ->
-                Math.clamp(
-                    row + distance,
-                    partitions.getPartitionStart(row),
-                    partitions.getPartitionEnd(row));
+            : row -> partitions.findRowAtDistance(row, distance);
       }
     };
   }

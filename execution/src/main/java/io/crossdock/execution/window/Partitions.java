@@ -7,6 +7,8 @@ import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ValueOrder;
+import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +26,19 @@ final class Partitions {
       long precedingRowCount,
       long precedingGroupCount,
       long firstPeerPosition,
-      long totalRowCount) {}
+      long totalRowCount,
+      List<Gap> gaps) {}
+
+  /**
+   * The positions of a spilled partition that are missing before the batch's {@code row}.
+   *
+   * @param precedingGroupCount the number of peer groups before that of {@code row}
+   */
+  record Gap(int row, long startPosition, long endPosition, long precedingGroupCount) {}
 
   private final int[] sortColumns;
   private @Nullable Part part;
+  private List<Gap> gaps = List.of();
   private long version;
   private RowBatch batch = RowBatch.of(0);
   private int[] groupOfRow = new int[0];
@@ -80,6 +91,7 @@ final class Partitions {
   void reset(RowBatch rows, boolean[] changes) {
     version++;
     part = null;
+    gaps = List.of();
     batch = rows;
     int rowCount = rows.rowCount();
     if (groupOfRow.length < rowCount) {
@@ -113,6 +125,7 @@ final class Partitions {
   void resetToPart(RowBatch rows, Part newPart) {
     reset(rows, new boolean[rows.rowCount()]);
     part = newPart;
+    gaps = newPart.gaps();
   }
 
   /** Returns a number that changes when the rows are replaced. */
@@ -130,7 +143,64 @@ final class Partitions {
    * row}.
    */
   long countPrecedingRows(int row, int position) {
-    return position - getPartitionStart(row) + (part == null ? 0 : part.precedingRowCount());
+    return part == null ? position - getPartitionStart(row) : getPosition(position);
+  }
+
+  List<Gap> getGaps() {
+    return gaps;
+  }
+
+  /** Returns the last gap before {@code row}, or null. */
+  @Nullable Gap findPrecedingGap(int row) {
+    for (int i = gaps.size() - 1; i >= 0; i--) {
+      if (gaps.get(i).row() <= row) {
+        return gaps.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the position of {@code row} in the spilled partition. It can be the row count. */
+  long getPosition(int row) {
+    Gap gap = findPrecedingGap(row);
+    return gap == null
+        ? row + (part == null ? 0 : part.precedingRowCount())
+        : gap.endPosition() + row - gap.row();
+  }
+
+  /** Returns the first row at or after {@code position}, or the row count. */
+  int findRow(long position) {
+    return findFirstRow(this::getPosition, position);
+  }
+
+  /** Returns false if rows of the spilled partition are missing directly before {@code row}. */
+  boolean isExactBoundary(int row) {
+    if (row == 0 || row == batch.rowCount()) {
+      return getPosition(row) == (row == 0 ? 0 : getPartitionSize(0));
+    }
+    Gap gap = findPrecedingGap(row);
+    return gap == null || gap.row() != row;
+  }
+
+  /** Returns the row that is {@code distance} after {@code row}, limited to its partition. */
+  int findRowAtDistance(int row, long distance) {
+    return gaps.isEmpty()
+        ? Math.clamp(row + distance, getPartitionStart(row), getPartitionEnd(row))
+        : findRow(getPosition(row) + distance);
+  }
+
+  private int findFirstRow(IntToLongFunction ascendingValues, long minValue) {
+    int low = 0;
+    int high = batch.rowCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (ascendingValues.applyAsLong(middle) < minValue) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /** Returns the number of rows of the partition before the first peer of {@code row}. */
@@ -167,6 +237,10 @@ final class Partitions {
 
   /** Returns the number of peer groups before the row's in its partition. */
   long countPrecedingGroups(int row) {
+    Gap gap = findPrecedingGap(row);
+    if (gap != null) {
+      return gap.precedingGroupCount() + groupOfRow[row] - groupOfRow[gap.row()];
+    }
     return (part == null ? 0 : part.precedingGroupCount())
         + groupOfRow[row]
         - firstGroupOfPartition[partitionOfGroup[groupOfRow[row]]];
@@ -174,6 +248,9 @@ final class Partitions {
 
   /** Returns the start of the group {@code distance} after the row's, limited to its partition. */
   int getGroupStart(int row, long distance) {
+    if (!gaps.isEmpty()) {
+      return findFirstRow(this::countPrecedingGroups, countPrecedingGroups(row) + distance);
+    }
     int partition = partitionOfGroup[groupOfRow[row]];
     return firstRowOfGroup[
         Math.clamp(

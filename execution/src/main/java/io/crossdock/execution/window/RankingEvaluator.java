@@ -12,6 +12,7 @@ import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 
 /** The functions that depend only on a row's position in its partition. */
@@ -63,6 +64,15 @@ final class RankingEvaluator implements WindowEvaluator {
   @Override
   public int findInputEnd(int row) {
     return name.equals("cume_dist") ? partitions.getPeerEnd(row) : row + 1;
+  }
+
+  @Override
+  public void visitBoundaries(int row, IntConsumer visitor) {
+    visitor.accept(
+        name.equals("rank") || name.equals("percent_rank")
+            ? partitions.getPeerStart(row)
+            : findInputStart(row));
+    visitor.accept(findInputEnd(row));
   }
 
   private void appendRanks(int[] rows, int count, IntToLongFunction zeroBasedRank) {

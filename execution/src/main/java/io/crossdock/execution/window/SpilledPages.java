@@ -4,8 +4,10 @@ import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.operator.SpillFile;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,9 @@ final class SpilledPages implements AutoCloseable {
   private final List<DataType> types;
   private final OperatorContext context;
   private final List<SpillFile> files = new ArrayList<>();
+  private final LongVector startPositions = new LongVector(DataType.BIGINT);
   private int pageCount;
+  private long rowCount;
 
   SpilledPages(List<DataType> types, OperatorContext context) {
     this.types = types;
@@ -36,6 +40,18 @@ final class SpilledPages implements AutoCloseable {
       files.add(context.createSpillFile(types, PAGES_PER_FILE));
     }
     files.getLast().append(pageCount++ % PAGES_PER_FILE, rows);
+    startPositions.appendLong(rowCount);
+    rowCount += rows.rowCount();
+  }
+
+  /** Returns the page that contains the row at {@code position}. */
+  int findPage(long position) {
+    int index = Arrays.binarySearch(startPositions.getValues(), 0, pageCount, position);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  long getStartPosition(int page) {
+    return startPositions.getLong(page);
   }
 
   /** Returns a future while too many bytes wait for the disk, and otherwise null. */

@@ -18,11 +18,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Evaluates one partition that does not fit in memory. The first pass spills its rows, counts them
  * and lets each aggregate summarize them by block. The second pass slides over the rows and keeps
- * only those that the calls still need. A value function reads any other row from its page.
+ * only those that the calls still need. A value function reads any other row from its page. If
+ * those rows do not fit either, {@link BoundaryBlocks} replace them.
  */
 final class SpilledPartition implements SourceOperator {
   /** The blocks around the current row, and the read-ahead. Every call can need them. */
   private static final int MIN_RETAINED_BLOCK_COUNT = 16;
+
+  /** Larger summaries, such as the maximums of wide values, wait for their memory. */
+  private static final int MAX_FORCED_SUMMARY_BYTES = 2 * RowBatch.MAX_BYTES;
 
   /** The rows in memory are evaluated and dropped in whole blocks, like the summaries. */
   private final BlockLayout layout = new BlockLayout();
@@ -31,9 +35,12 @@ final class SpilledPartition implements SourceOperator {
   private final SpilledPages pages;
   private final List<SpilledValues> spilledValues;
   private final OperatorMemory memory;
-  private final RowQueue rows;
+  private final List<DataType> types;
+  private RowQueue rows;
+  private @Nullable BoundaryBlocks boundaryBlocks;
   private @Nullable SourceOperator reader;
   private long totalRowCount;
+  private long returnedRowCount;
   private long droppedRowCount;
   private long droppedGroupCount;
   private long firstPeerPosition;
@@ -45,6 +52,7 @@ final class SpilledPartition implements SourceOperator {
 
   SpilledPartition(WindowCalls calls, List<DataType> types, OperatorContext context) {
     this.calls = calls;
+    this.types = types;
     pages = new SpilledPages(types, context);
     int cacheCount =
         (int)
@@ -89,14 +97,19 @@ final class SpilledPartition implements SourceOperator {
   @Override
   public @Nullable RowBatch pollOutput() {
     if (nextRow == readyCount && memory.getBlockingFuture() == null) {
-      readRows(requireNonNull(reader));
+      if (boundaryBlocks == null) {
+        readRows(requireNonNull(reader));
+      } else {
+        readBoundaryBlocks(boundaryBlocks);
+      }
     }
     if (nextRow == readyCount || !loadValues()) {
       return null;
     }
     RowBatch output = calls.evaluateRows(nextRow, readyCount);
     nextRow += output.rowCount();
-    if (nextRow == readyCount && !isFinished()) {
+    returnedRowCount += output.rowCount();
+    if (nextRow == readyCount && !isFinished() && boundaryBlocks == null) {
       dropUnneededRows();
     }
     return output;
@@ -113,7 +126,7 @@ final class SpilledPartition implements SourceOperator {
 
   @Override
   public boolean isFinished() {
-    return isSealed() && droppedRowCount + nextRow == totalRowCount;
+    return isSealed() && returnedRowCount == totalRowCount;
   }
 
   @Override
@@ -129,14 +142,35 @@ final class SpilledPartition implements SourceOperator {
           .orElse(null);
     }
     CompletableFuture<?> memoryFuture = memory.getBlockingFuture();
-    return memoryFuture != null ? memoryFuture : reader.getBlockingFuture();
+    if (memoryFuture != null) {
+      return memoryFuture;
+    }
+    return boundaryBlocks == null ? reader.getBlockingFuture() : boundaryBlocks.getBlockingFuture();
   }
 
   @Override
   public void close() {
     calls.listValueEvaluators().forEach(ValueEvaluator::endSpilledPartition);
     spilledValues.forEach(SpilledValues::close);
-    Resources.closeAll(reader, pages, memory);
+    Resources.closeAll(boundaryBlocks == null ? reader : boundaryBlocks, pages, memory);
+  }
+
+  private void readBoundaryBlocks(BoundaryBlocks blocks) {
+    if (blocks.loadRows(returnedRowCount)) {
+      nextRow = calls.partitions.findRow(returnedRowCount);
+      readyCount = blocks.findReadyEnd(nextRow);
+    }
+    long summaryBytes = calls.evaluators.stream().mapToLong(WindowEvaluator::getSummaryBytes).sum();
+    long blockBytes = blocks.getRetainedBytes() + countValueBytes();
+    if (summaryBytes <= Math.max(blockBytes, MAX_FORCED_SUMMARY_BYTES)) {
+      memory.forceReserve(blockBytes + summaryBytes);
+    } else if (nextRow == readyCount) {
+      memory.requireBytes(blockBytes + summaryBytes);
+    }
+  }
+
+  private long countValueBytes() {
+    return spilledValues.stream().mapToLong(SpilledValues::getRetainedBytes).sum();
   }
 
   private void readRows(SourceOperator source) {
@@ -147,14 +181,17 @@ final class SpilledPartition implements SourceOperator {
     int retainedBlockCount =
         layout.findBlock(droppedRowCount + rows.getRowCount()) - layout.findBlock(droppedRowCount);
     rows.appendBatch(batch);
-    long requiredBytes =
-        rows.getRequiredBytes()
-            + spilledValues.stream().mapToLong(SpilledValues::getRetainedBytes).sum();
+    long requiredBytes = rows.getRequiredBytes() + countValueBytes();
     if (retainedBlockCount <= MIN_RETAINED_BLOCK_COUNT) {
       // A wait could deadlock on the memory of this task's sort.
       memory.forceReserve(requiredBytes);
-    } else {
+    } else if (calls.evaluators.stream().anyMatch(WindowEvaluator::needsWholeFrame)) {
       memory.requireBytes(requiredBytes);
+    } else if (!memory.tryReserve(requiredBytes)) {
+      source.close();
+      rows = new RowQueue(types);
+      boundaryBlocks = new BoundaryBlocks(calls, pages, layout, types, totalRowCount);
+      return;
     }
 
     boolean isComplete = droppedRowCount + rows.getRowCount() == totalRowCount;
@@ -164,7 +201,8 @@ final class SpilledPartition implements SourceOperator {
     }
     calls.partitions.resetToPart(
         rows.getRows(count),
-        new Partitions.Part(droppedRowCount, droppedGroupCount, firstPeerPosition, totalRowCount));
+        new Partitions.Part(
+            droppedRowCount, droppedGroupCount, firstPeerPosition, totalRowCount, List.of()));
     readyCount = isComplete ? count : countReadyRows(count);
     // Waiting for twice the bytes keeps the repeated work on retained rows linear in total.
     nextEvaluationBytes = 2 * countWholeBlockBytes();

@@ -11,6 +11,7 @@ import io.crossdock.vector.SqlState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,6 +163,13 @@ final class ValueEvaluator implements WindowEvaluator {
     return usesFrame ? frames.findBoundaries(row, true).max().orElseThrow() : row + 1;
   }
 
+  @Override
+  public void visitBoundaries(int row, IntConsumer visitor) {
+    if (usesFrame) {
+      frames.visitBoundaries(row, visitor);
+    }
+  }
+
   /** Fills {@code sourceIndexes}. */
   private void findSources(int[] rows, int count) {
     indexEligibleRows();
@@ -230,14 +238,26 @@ final class ValueEvaluator implements WindowEvaluator {
         : spilledValues.getValueCount();
   }
 
+  /** While the rows in memory have gaps, all values are read from their pages. */
   private boolean isOnlyOnDisk(long index) {
     return spilledValues != null
         && index >= 0
-        && (index < droppedCount || index >= countEligible(partitions.getBatch().rowCount()));
+        && (!partitions.getGaps().isEmpty()
+            || index < droppedCount
+            || index >= countEligible(partitions.getBatch().rowCount()));
   }
 
   private long countEligible(int endRow) {
-    return droppedCount + (call.ignoresNulls() ? eligibleCounts[endRow] : endRow);
+    Partitions.Gap gap = partitions.findPrecedingGap(endRow);
+    return gap == null
+        ? droppedCount + countEligibleInBatch(endRow)
+        : Objects.requireNonNull(spilledValues).countValuesBefore(gap.endPosition())
+            + countEligibleInBatch(endRow)
+            - countEligibleInBatch(gap.row());
+  }
+
+  private int countEligibleInBatch(int endRow) {
+    return call.ignoresNulls() ? eligibleCounts[endRow] : endRow;
   }
 
   private int getEligibleRow(long index) {

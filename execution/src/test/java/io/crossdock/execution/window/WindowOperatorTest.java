@@ -2,6 +2,7 @@ package io.crossdock.execution.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.execution.aggregate.AggregateRegistry;
 import io.crossdock.execution.testing.PlanRunner;
 import io.crossdock.execution.testing.TestContext;
 import io.crossdock.execution.testing.TestRows;
@@ -16,6 +17,7 @@ import io.crossdock.plan.WindowCall.Exclusion;
 import io.crossdock.plan.WindowCall.Frame;
 import io.crossdock.plan.WindowCall.FrameMode;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Intervals;
 import io.crossdock.vector.ScalarValue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -298,6 +301,90 @@ class WindowOperatorTest {
           return new PlanNode.Window(
               input, List.of(), List.of(SortKey.ofAscending(columns.getFirst())), calls);
         });
+  }
+
+  /**
+   * A row is (time, id, text, value). A frame, and the peer group in the middle, exceed the pool.
+   * The times are 10 minutes apart, so that a bound of months moves backwards at a month's end.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "ROWS, 1, 3, 15000, NO_OTHERS",
+    "ROWS, 2, 3, 30000, TIES",
+    "ROWS, 3, 4, 30000, GROUP",
+    "RANGE, 0, 2, 0, NO_OTHERS",
+    "RANGE, 1, 3, 3, CURRENT_ROW",
+    "RANGE, 2, 4, 0, TIES",
+    "GROUPS, 1, 1, 9000, NO_OTHERS",
+    "GROUPS, 0, 3, 9000, GROUP"
+  })
+  void spillsFramesAndPeerGroupsThatExceedMemory(
+      FrameMode mode, int startKindIndex, int endKindIndex, int distance, Exclusion exclusion) {
+    Random random = new Random(5L * startKindIndex + endKindIndex);
+    List<List<Object>> rows = new ArrayList<>();
+    for (long id = 0; id < 50_000; id++) {
+      long step = id < 12_000 ? id : id < 38_000 ? 12_000 : id / 2;
+      rows.add(
+          TestRows.createRow(
+              step * 600_000_000L,
+              id,
+              random.nextInt(9) == 0 ? null : random.nextInt() + "x".repeat(200),
+              random.nextLong(1, 30_000)));
+    }
+    Frame frame =
+        new Frame(
+            mode,
+            createDistantBound(mode, startKindIndex, distance),
+            createDistantBound(mode, endKindIndex, startKindIndex == endKindIndex ? 1 : distance),
+            exclusion);
+    assertSameRowsWithSpill(
+        4 << 20,
+        runner -> {
+          PlanNode input =
+              runner.createTable(
+                  List.of(DataType.TIMESTAMP, DataType.BIGINT, DataType.TEXT, DataType.BIGINT),
+                  rows);
+          List<Column> columns = input.getOutputColumns();
+          List<Expression> text = List.of(columns.get(2));
+          List<Expression> value = List.of(columns.get(3));
+          List<WindowCall> calls = new ArrayList<>();
+          BiConsumer<String, List<Expression>> addCall =
+              (name, arguments) -> {
+                List<DataType> types = arguments.stream().map(Expression::type).toList();
+                DataType type =
+                    WindowFunctions.hasFunction(name)
+                        ? WindowFunctions.resolveTypes(name, types).resultType()
+                        : AggregateRegistry.resolve(name, types).resultType();
+                boolean ignoresNulls = name.matches("last_value|nth_value|lag");
+                calls.add(
+                    new WindowCall(
+                        runner.createColumn(type), name, arguments, null, ignoresNulls, frame));
+              };
+          List.of("count", "max", "first_value", "last_value", "lag")
+              .forEach(name -> addCall.accept(name, text));
+          List.of("sum", "min", "bit_xor").forEach(name -> addCall.accept(name, value));
+          if (exclusion == Exclusion.TIES) {
+            // It needs the first row, so that no row is returned before the pool is full.
+            addCall.accept("ntile", value);
+          }
+          List.of("row_number", "rank", "dense_rank", "percent_rank", "cume_dist")
+              .forEach(name -> addCall.accept(name, List.of()));
+          addCall.accept(
+              "nth_value",
+              List.of(columns.get(2), Expression.Literal.ofLong(DataType.BIGINT, 14_000)));
+          return new PlanNode.Window(
+              input, List.of(), List.of(SortKey.ofAscending(columns.getFirst())), calls);
+        });
+  }
+
+  /** The {@code distance} of a RANGE is in months. */
+  private static Bound createDistantBound(FrameMode mode, int kindIndex, int distance) {
+    Expression offset =
+        mode == FrameMode.RANGE
+            ? new Expression.Literal(
+                DataType.INTERVAL, new ScalarValue.Int128Value(Intervals.packHigh(distance, 0), 0))
+            : Expression.Literal.ofLong(DataType.BIGINT, distance);
+    return new Bound(BoundKind.values()[kindIndex], kindIndex % 2 == 0 ? null : offset);
   }
 
   private static void assertSameRowsWithSpill(

@@ -8,7 +8,6 @@ import io.crossdock.bench.cluster.ClusterNode;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.bench.query.SqlClient;
-import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -99,21 +98,16 @@ class WorkerLimitsTest {
     assertThat(cluster.queryRows("TABLE distant_values")).containsExactly("100");
   }
 
-  /** A frame has 134 MB. The error follows the memory pool's timeout of 60 s. */
+  /** A frame has 134 MB. */
   @Test
-  @ExpectedFailure("SQLSTATE 53200")
   void spillsWindowWhoseBoundedFrameExceedsMemory() throws SQLException {
-    try {
-      cluster.executeSql(
-          "SET operator_memory_kb = 4096",
-          """
-          CREATE TABLE frame_sizes AS SELECT sum(row_count) FROM (
-            SELECT count(s) OVER (ORDER BY i ROWS BETWEEN CURRENT ROW AND 1400 FOLLOWING) AS row_count
-            FROM (SELECT i, repeat(md5(i::text), 3000) AS s FROM generate_series(1, 1500) g(i)) texts) frames
-          """);
-    } catch (SQLException error) {
-      throw new AssertionError("the window failed with SQLSTATE " + error.getSQLState(), error);
-    }
+    cluster.executeSql(
+        "SET operator_memory_kb = 4096",
+        """
+        CREATE TABLE frame_sizes AS SELECT sum(row_count) FROM (
+          SELECT count(s) OVER (ORDER BY i ROWS BETWEEN CURRENT ROW AND 1400 FOLLOWING) AS row_count
+          FROM (SELECT i, repeat(md5(i::text), 3000) AS s FROM generate_series(1, 1500) g(i)) texts) frames
+        """);
     assertThat(cluster.queryRows("TABLE frame_sizes"))
         .containsExactly(String.valueOf(100 * 1_401 + 1_400 * 1_401 / 2));
   }
