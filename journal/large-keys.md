@@ -60,4 +60,4 @@ The planner cannot know a group's size, and the former plan fails on a large one
 
 ## Open
 
-Window functions, and aggregations of a revised input with other calls, such as a sum of floats, still need their whole key.
+Window functions, and aggregations of a revised input with other calls, such as a sum of floats, still need their whole key, but [no longer in memory](bugs/large-key-failed-its-view.md).

@@ -15,6 +15,7 @@ import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
 import io.crossdock.vector.ScalarValue;
@@ -25,6 +26,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,13 @@ final class KeyedRecomputation extends BufferedOperator {
 
   private final RecomputedPlan plan;
   private final @Nullable FirstRowScanner firstRows;
+  private final @Nullable WholeKeyScanner wholeKeys;
+  private final long maxLoadedBytes;
+
+  /**
+   * The keys that {@link #wholeKeys} recomputes, because their last load has exceeded the limit.
+   */
+  private final Set<Long> oversizedHashes = new TreeSet<>();
 
   /** Whether the stored rows are exactly the result, which then needs no second run. */
   private final boolean storesResult;
@@ -82,11 +92,20 @@ final class KeyedRecomputation extends BufferedOperator {
     RowLayout layout = createLayout(inputColumns, -1, locality == null ? null : locality.order());
     store = addStore(new RowStore(shared, layout, manifests));
     // With the sort, and the results before and after, a key takes about 6 times its size.
-    store.limitLoads(operatorContext.getDirectTableBytes());
+    maxLoadedBytes = operatorContext.getDirectTableBytes();
+    store.limitLoads(maxLoadedBytes);
     plan = new RecomputedPlan(function.plan(), operatorContext, store);
     firstRows =
         locality instanceof KeyedFunction.FirstRows first
             ? new FirstRowScanner(store, operatorContext, first)
+            : null;
+    wholeKeys =
+        locality == null && storesAllRows() && WholeKeyScanner.canSpill(function.plan())
+            ? new WholeKeyScanner(
+                store,
+                plan,
+                RowLayout.ofWholeRows(function.plan().getOutputTypes()),
+                operatorContext)
             : null;
     storesResult = !storesAllRows() && function.plan().getOutputColumns().equals(inputColumns);
     buffers = createBuffers();
@@ -102,7 +121,7 @@ final class KeyedRecomputation extends BufferedOperator {
 
   @Override
   void addApplySteps(int inputIndex, WeightedRows changes, boolean endsStep) {
-    Set<Long> largeHashes = new TreeSet<>();
+    Set<Long> largeHashes = wholeKeys == null ? new TreeSet<>() : oversizedHashes;
     if (function.locality() != null && FeatureFlag.LARGE_KEY_RANGES.isEnabled()) {
       LargeKey.addSearchSteps(store, changes.listKeyHashes(changes.getSortedRows()), largeHashes);
     }
@@ -118,10 +137,11 @@ final class KeyedRecomputation extends BufferedOperator {
               : changes.selectSortedRows(
                   row -> !largeHashes.contains(RowLayout.getKeyHash(hashes[row]))));
       store.addFinishRunStep();
-      largeHashes.forEach(keyHash ->
-          steps.addAction(
-              () -> LargeKey.listKeys(store, changes, keyHash).forEach(this::addLargeKeySteps)));
     });
+    steps.addAction(() ->
+        largeHashes.forEach(keyHash ->
+            steps.addAction(
+                () -> LargeKey.listKeys(store, changes, keyHash).forEach(this::addLargeKeySteps))));
     if (storesAllRows()) {
       steps.addAction(() -> store.addAppendStep(changes, changes.getSortedRows()));
     } else {
@@ -137,22 +157,41 @@ final class KeyedRecomputation extends BufferedOperator {
 
   private void addWholeKeySteps(WeightedRows changes, int[] rows) {
     int[] start = {0};
-    store.addLoadSteps(
-        changes.listKeyHashes(rows),
-        true,
-        buffers.input(),
+    long[] hashes = changes.getHashes();
+    IntPredicate isLoaded =
+        row ->
+            oversizedHashes.isEmpty()
+                || !oversizedHashes.contains(RowLayout.getKeyHash(hashes[row]));
+    LongConsumer listener =
         endHash -> {
           int end = changes.countRowsBefore(rows, endHash);
-          if (start[0] < end) {
-            addIntervalSteps(changes, Arrays.copyOfRange(rows, start[0], end));
+          int[] changedRows = Arrays.stream(rows, start[0], end).filter(isLoaded).toArray();
+          if (changedRows.length > 0) {
+            addIntervalSteps(changes, changedRows);
             addDifferenceSteps(true);
           }
           start[0] = end;
-        });
+        };
+    long[] keyHashes = changes.listKeyHashes(rows);
+    if (wholeKeys == null) {
+      store.addLoadSteps(keyHashes, true, buffers.input(), listener);
+    } else {
+      store.addFittingKeyLoadSteps(keyHashes, buffers.input(), oversizedHashes, listener);
+    }
   }
 
   private void addLargeKeySteps(LargeKey key) {
-    if (firstRows != null) {
+    if (wholeKeys != null) {
+      wholeKeys.addScanSteps(
+          key,
+          this::addOutputStep,
+          (failure, weight) -> addKeyError(key.changes(), key.changedRows()[0], failure, weight),
+          keyBytes -> {
+            if (keyBytes < maxLoadedBytes / 4) {
+              oversizedHashes.remove(key.getIdentity().hash());
+            }
+          });
+    } else if (firstRows != null) {
       firstRows.addScanSteps(key, false, best -> addRunSteps(best, best.getSortedRows(), -1));
       firstRows.addScanSteps(key, true, best -> addRunSteps(best, best.getSortedRows(), 1));
       addDifferenceSteps(false);
@@ -178,7 +217,7 @@ final class KeyedRecomputation extends BufferedOperator {
 
   @Override
   public void close() {
-    Resources.closeAll(plan, firstRows, super::close);
+    Resources.closeAll(plan, firstRows, wholeKeys, super::close);
   }
 
   private boolean storesAllRows() {
@@ -313,18 +352,22 @@ final class KeyedRecomputation extends BufferedOperator {
           if (keyRows.size() > 1) {
             keyRows.forEach(selected -> addRunSteps(input, selected, weight));
           } else {
-            List<Integer> keyIndexes = store.layout.keyIndexes();
-            context
-                .sink()
-                .addRowError(
-                    StreamOperators.describeRow(
-                        keyIndexes.stream().map(inputColumns::get).toList(),
-                        keyIndexes.stream().map(input::getColumn).toList(),
-                        present.length == 0 ? 0 : present[0]),
-                    failure.getMessage(),
-                    weight);
+            addKeyError(input, present.length == 0 ? 0 : present[0], failure, weight);
           }
         });
+  }
+
+  private void addKeyError(WeightedRows rows, int row, QueryException failure, long weight) {
+    List<Integer> keyIndexes = store.layout.keyIndexes();
+    context
+        .sink()
+        .addRowError(
+            StreamOperators.describeRow(
+                keyIndexes.stream().map(inputColumns::get).toList(),
+                keyIndexes.stream().map(rows::getColumn).toList(),
+                row),
+            failure.getMessage(),
+            weight);
   }
 
   /** Separates the keys among {@code rows}, which have one hash. */

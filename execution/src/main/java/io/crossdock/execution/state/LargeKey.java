@@ -16,8 +16,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * A changed key that has many blocks in a store with a {@link RowLayout#order}, and so is read in
- * ranges.
+ * A changed key that has many blocks, and so is read in ranges. Without a {@link RowLayout#order},
+ * the prefix of all of its rows is 0.
  *
  * @param changedRows the key's sorted rows in {@code changes}
  */
@@ -88,14 +88,15 @@ record LargeKey(RowStore store, WeightedRows changes, int[] changedRows) {
 
   /** Returns the position of the first row whose prefix is at least {@code prefix}. */
   StateKey getPosition(long prefix) {
-    return store.layout.createKey(prefix, getHash());
+    return createPosition(prefix, getHash());
   }
 
   StateKey getEndPosition() {
-    return store
-        .layout
-        .createKey(Long.MAX_VALUE, getHash() | RowLayout.ROW_HASH_MASK)
-        .getSuccessor();
+    return createPosition(Long.MAX_VALUE, getHash() | RowLayout.ROW_HASH_MASK).getSuccessor();
+  }
+
+  private StateKey createPosition(long prefix, long hash) {
+    return store.layout.createKey(store.layout.order() == null ? 0 : prefix, hash);
   }
 
   /** Returns the changed rows from {@code start} to before {@code end}. */

@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the plan of a recomputation on weighted rows, one execution at a time. Not thread-safe. */
 final class RecomputedPlan implements AutoCloseable {
+  /** The rows of a run. */
+  interface Input {
+    /** Adds the steps that pass batches whose last column is the weight to {@code consumer}. */
+    void addReadSteps(Consumer<RowBatch> consumer);
+  }
+
   private final PlanNode plan;
   private final OperatorContext context;
   private final StepQueue steps;
@@ -45,17 +51,32 @@ final class RecomputedPlan implements AutoCloseable {
       Consumer<QueryException> failureListener) {
     steps.addAction(() -> {
       int firstResultRow = output.getRowCount();
+      addRunSteps(
+          consumer -> steps.addStep(input.createReadStep(rows, consumer)),
+          result -> output.addRows(result, weight),
+          error -> {
+            Arrays.fill(output.getWeights(), firstResultRow, output.getRowCount(), 0);
+            failureListener.accept(error);
+          });
+    });
+  }
+
+  /**
+   * Adds the steps of one run. {@code addResult} can have received rows before a call of {@code
+   * failureListener}.
+   */
+  void addRunSteps(
+      Input input, Consumer<RowBatch> addResult, Consumer<QueryException> failureListener) {
+    steps.addAction(() -> {
       Operator chain = new OperatorChain(StreamOperators.createOperators(plan, context));
       operator = chain;
       failure = null;
-      Consumer<RowBatch> addResult = result -> output.addRows(result, weight);
       Consumer<RowBatch> addInput =
           batch -> {
             callOperator(chain, () -> chain.addInput(batch));
             addPollStep(chain, chain::needsInput, addResult);
           };
-      steps.addStep(
-          input.createReadStep(rows, batch -> steps.addStep(expander.createStep(batch, addInput))));
+      input.addReadSteps(batch -> steps.addStep(expander.createStep(batch, addInput)));
       steps.addAction(() -> {
         callOperator(chain, chain::finishInput);
         addPollStep(chain, () -> false, addResult);
@@ -63,7 +84,6 @@ final class RecomputedPlan implements AutoCloseable {
       steps.addAction(() -> {
         close();
         if (failure != null) {
-          Arrays.fill(output.getWeights(), firstResultRow, output.getRowCount(), 0);
           failureListener.accept(failure);
         }
       });

@@ -12,6 +12,7 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -48,11 +49,45 @@ class RowStore extends SortedStore {
         .addSteps(
             keepsKeysWhole,
             (_, stored, rows, count) -> loadRows(buffer, stored, rows, count),
-            endHash -> {
-              buffer.addConsolidationSteps(steps);
-              steps.addAction(() -> listener.accept(endHash));
-              steps.addAction(buffer::clear);
-            });
+            endHash -> addIntervalSteps(buffer, endHash, listener));
+  }
+
+  /**
+   * Like {@link #addLoadSteps} of whole keys, but omits a key that exceeds {@link #limitLoads}, and
+   * adds its hash to {@code oversizedHashes} before its interval ends.
+   */
+  final void addFittingKeyLoadSteps(
+      long[] keyHashes, WeightedRows buffer, Set<Long> oversizedHashes, LongConsumer listener) {
+    new RowLookup(this, keyHashes)
+        .addSteps(
+            true,
+            (_, stored, rows, count) -> {
+              int fittingCount = oversizedHashes.isEmpty() ? count : 0;
+              long[] hashes = layout.getHashes(stored);
+              for (int i = fittingCount; i < count; i++) {
+                rows[fittingCount] = rows[i];
+                fittingCount +=
+                    oversizedHashes.contains(RowLayout.getKeyHash(hashes[rows[i]])) ? 0 : 1;
+              }
+              buffer.addStoredRows(stored, rows, 0, fittingCount);
+              if (fittingCount > 0 && isLastKeyOversized(buffer)) {
+                long keyHash = RowLayout.getKeyHash(hashes[rows[fittingCount - 1]]);
+                oversizedHashes.add(keyHash);
+                buffer.cancelKey(keyHash);
+              }
+            },
+            endHash -> addIntervalSteps(buffer, endHash, listener));
+  }
+
+  private void addIntervalSteps(WeightedRows buffer, long endHash, LongConsumer listener) {
+    buffer.addConsolidationSteps(steps);
+    steps.addAction(() -> listener.accept(endHash));
+    steps.addAction(buffer::clear);
+  }
+
+  private boolean isLastKeyOversized(WeightedRows buffer) {
+    return buffer.getRetainedBytes() > maxLoadedBytes
+        && buffer.estimateLastKeyBytes() > maxLoadedBytes;
   }
 
   /**
@@ -65,9 +100,7 @@ class RowStore extends SortedStore {
 
   final void loadRows(WeightedRows buffer, RowBatch stored, int[] rows, int count) {
     buffer.addStoredRows(stored, rows, 0, count);
-    if (count > 0
-        && buffer.getRetainedBytes() > maxLoadedBytes
-        && buffer.estimateLastKeyBytes() > maxLoadedBytes) {
+    if (count > 0 && isLastKeyOversized(buffer)) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the rows that one changed partition, group or session needs exceed %d MB; use a finer key, or give the workers more memory"

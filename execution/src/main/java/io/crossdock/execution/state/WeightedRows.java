@@ -233,6 +233,15 @@ final class WeightedRows {
     }
   }
 
+  /** Sets the weights of the rows with {@code keyHash} to 0, so that consolidation omits them. */
+  void cancelKey(long keyHash) {
+    long[] hashes = getHashes();
+    long[] weights = getWeights();
+    for (int row = 0; row < getRowCount(); row++) {
+      weights[row] = RowLayout.getKeyHash(hashes[row]) == keyHash ? 0 : weights[row];
+    }
+  }
+
   StateKey getStateKey(int row) {
     return layout.createKey(buffer.getColumn(columnCount + 1).getLong(row), getHashes()[row]);
   }

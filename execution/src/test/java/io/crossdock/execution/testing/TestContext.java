@@ -30,6 +30,7 @@ public final class TestContext implements OperatorContext {
   private final Map<String, Long> metrics = new HashMap<>();
   private final List<CompletableFuture<Void>> pendingWrites = new ArrayList<>();
   private int openSpillFileCount;
+  private long directTableBytes = getWorkingSetBytes();
 
   public TestContext() {
     this(1L << 30, 4 << 20);
@@ -58,6 +59,15 @@ public final class TestContext implements OperatorContext {
   @Override
   public long getGuaranteedBytes() {
     return guaranteedBytes;
+  }
+
+  @Override
+  public long getDirectTableBytes() {
+    return directTableBytes;
+  }
+
+  public void setDirectTableBytes(long byteCount) {
+    directTableBytes = byteCount;
   }
 
   @Override

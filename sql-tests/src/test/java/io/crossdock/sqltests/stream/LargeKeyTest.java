@@ -175,21 +175,90 @@ class LargeKeyTest {
     }
   }
 
+  /** The key 1 exceeds the memory from the second step on, until {@code RECENT} has shrunk it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, v, s, lag(s) OVER (PARTITION BY k ORDER BY v, s) FROM x",
+        "SELECT count(s) OVER (PARTITION BY k), sum(d) OVER (PARTITION BY k ORDER BY v / 4000) FROM "
+            + RECENT
+            + " a",
+        "SELECT k, sum(d), stddev(d), sum(length(s) * d) FROM " + RECENT + " a GROUP BY k",
+        "SELECT avg(d), bit_xor(v), bit_or(length(s)) FROM " + RECENT + " a"
+      })
+  void recomputesAKeyThatExceedsMemory(String sql, @TempDir Path directory) throws IOException {
+    Random random = new Random(Long.getLong("firstSeed", 0) + sql.length());
+    try (SimulatedJob job = new SimulatedJob(directory, random)) {
+      SimulatedOutput view = createSmallView(job, sql);
+      for (int step = 0; step < 7; step++) {
+        long nowMicros = SimulatedJob.START_MICROS + TimeUnit.HOURS.toMicros(step);
+        if (random.nextInt(4) == 0) {
+          job.restoreCheckpoint();
+        }
+        job.commitStep(
+            Map.of("x", createEvents(step < 2 ? 7000 : 20, nowMicros, random)),
+            new SimulatedOutput.StepTime(nowMicros, nowMicros));
+        IncrementalViewTest.assertSameRows(view.readRows(), job.runQuery(sql), "step " + step);
+      }
+    }
+  }
+
+  @Test
+  void keyThatExceedsMemoryHasNoRowsWhileItFails(@TempDir Path directory) throws IOException {
+    String sql =
+        "SELECT k, s, nth_value(v, v::int + 1) OVER (PARTITION BY k ORDER BY d, s, v) FROM "
+            + RECENT
+            + " a";
+    Random random = new Random(3);
+    long startMicros = SimulatedJob.START_MICROS;
+    SimulatedOutput.StepTime start = new SimulatedOutput.StepTime(startMicros, startMicros);
+    try (SimulatedJob job = new SimulatedJob(directory, random)) {
+      SimulatedOutput view = createSmallView(job, sql);
+      job.commitStep(Map.of("x", createEvents(12_000, startMicros, random)), start);
+      // It is the last row of its partition, so the run fails after it has returned others.
+      List<Object> invalidEvent =
+          TestRows.createRow(startMicros - TimeUnit.HOURS.toMicros(2), 1L, "", -1L, 9e9);
+      job.commitStep(Map.of("x", List.of(invalidEvent)), start);
+      IncrementalViewTest.assertSameRows(
+          view.readRows(), job.runQuery(sql + " WHERE k > 1"), "failed");
+      assertThat(view.readErrors()).hasSize(1);
+
+      long endMicros = startMicros + TimeUnit.HOURS.toMicros(2);
+      job.commitStep(Map.of(), new SimulatedOutput.StepTime(endMicros, endMicros));
+      IncrementalViewTest.assertSameRows(view.readRows(), job.runQuery(sql), "corrected");
+    }
+  }
+
+  private static SimulatedOutput createSmallView(SimulatedJob job, String sql) {
+    SimulatedOutput view = job.createOutput("oversized", sql, SimulatedJob.VIEW);
+    view.limitKeyBytes(1 << 20);
+    job.restoreCheckpoint();
+    return view;
+  }
+
+  private static List<List<Object>> createEvents(int count, long micros, Random random) {
+    return Stream.generate(() ->
+            TestRows.createRow(
+                micros,
+                random.nextInt(10) == 0 ? random.nextLong(2, 50) : 1L,
+                random.nextInt(1000) + "x".repeat(100),
+                random.nextLong(8000),
+                random.nextInt(3000) / 8.0))
+        .limit(count)
+        .toList();
+  }
+
   @Test
   @ExpectedFailure("partition, group or session needs exceed")
-  void recomputesAKeyThatExceedsMemory(@TempDir Path directory) throws IOException {
-    Random random = new Random(1);
+  void collectsAKeyThatExceedsMemory(@TempDir Path directory) throws IOException {
+    String sql = "SELECT k, md5(string_agg(s, '' ORDER BY s)) FROM x GROUP BY k";
+    Random random = new Random(4);
     SimulatedOutput.StepTime time = new SimulatedOutput.StepTime(SimulatedJob.START_MICROS, 0);
-    List<List<Object>> events =
-        LongStream.range(0, 3000)
-            .mapToObj(i -> TestRows.createRow(time.nowMicros(), 1L, i + "x".repeat(20_000), i, 0.0))
-            .toList();
-    String sql = "SELECT v, length(lag(s) OVER (PARTITION BY k ORDER BY v)) FROM x";
     try (SimulatedJob job = new SimulatedJob(directory, random)) {
-      SimulatedOutput view = job.createOutput("lags", sql, SimulatedJob.VIEW);
+      SimulatedOutput view = createSmallView(job, sql);
       try {
-        job.commitStep(Map.of("x", events.subList(1, 3000)), time);
-        job.commitStep(Map.of("x", events.subList(0, 1)), time);
+        job.commitStep(Map.of("x", createEvents(12_000, time.nowMicros(), random)), time);
+        job.commitStep(Map.of("x", createEvents(20, time.nowMicros(), random)), time);
       } catch (QueryException e) {
         throw new AssertionError(e.getMessage(), e);
       }

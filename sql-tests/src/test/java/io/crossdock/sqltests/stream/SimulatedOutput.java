@@ -96,6 +96,11 @@ final class SimulatedOutput implements AutoCloseable {
     this.budgetBytes = budgetBytes;
   }
 
+  /** Limits the rows of one key in memory, from the next restore on. */
+  void limitKeyBytes(long byteCount) {
+    context.setDirectTableBytes(byteCount);
+  }
+
   StreamPlan getPlan() {
     return spec.plan();
   }

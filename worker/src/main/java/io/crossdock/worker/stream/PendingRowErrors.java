@@ -3,6 +3,7 @@ package io.crossdock.worker.stream;
 import com.google.common.math.LongMath;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.stream.IntervalSort;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.stream.CountedReason;
 import io.crossdock.vector.DataType;

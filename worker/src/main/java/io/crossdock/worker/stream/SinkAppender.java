@@ -2,6 +2,7 @@ package io.crossdock.worker.stream;
 
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.Resources;
+import io.crossdock.execution.stream.IntervalSort;
 import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.plan.table.WrittenFile;

@@ -1,9 +1,7 @@
-package io.crossdock.worker.stream;
+package io.crossdock.execution.stream;
 
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.sort.SortOperator;
-import io.crossdock.execution.stream.Step;
-import io.crossdock.execution.stream.StepQueue;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.SortKey;
 import io.crossdock.vector.DataType;
@@ -15,12 +13,12 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Sorts the rows of a checkpoint interval, and spills them if needed. Not thread-safe. */
-final class IntervalSort implements AutoCloseable {
+public final class IntervalSort implements AutoCloseable {
   private final Queue<RowBatch> unsortedBatches = new ArrayDeque<>();
   private final SortOperator sort;
 
   /** The keys are the columns from {@code firstKeyIndex} on. */
-  IntervalSort(List<DataType> types, int firstKeyIndex, OperatorContext context) {
+  public IntervalSort(List<DataType> types, int firstKeyIndex, OperatorContext context) {
     List<Column> columns =
         IntStream.range(0, types.size())
             .mapToObj(index -> new Column(index, "column" + index, types.get(index)))
@@ -30,18 +28,18 @@ final class IntervalSort implements AutoCloseable {
   }
 
   /** {@link #addInputStep} must follow. */
-  void addRows(RowBatch rows) {
+  public void addRows(RowBatch rows) {
     unsortedBatches.add(rows.copy());
   }
 
-  void addInputStep(StepQueue steps) {
+  public void addInputStep(StepQueue steps) {
     if (!unsortedBatches.isEmpty()) {
       steps.addStep(Step.ofLoop(this::advanceInput, sort::getBlockingFuture));
     }
   }
 
   /** Adds the steps that pass all rows to {@code consumer} in order. */
-  void addOutputSteps(StepQueue steps, Consumer<RowBatch> consumer) {
+  public void addOutputSteps(StepQueue steps, Consumer<RowBatch> consumer) {
     addInputStep(steps);
     steps.addAction(sort::finishInput);
     steps.addStep(
