@@ -384,6 +384,9 @@ class StreamIsolationTest {
     List<Case> cases =
         List.of(
             new Case(
+                "JOIN (SELECT DISTINCT id, code::int AS total, (5 - id)::text::int AS high FROM tiers) t ON v = id AND v < high",
+                "3|7"),
+            new Case(
                 "JOIN (SELECT code::int AS v, id AS total FROM tiers) t USING (v)",
                 "4|7",
                 omittedRows),

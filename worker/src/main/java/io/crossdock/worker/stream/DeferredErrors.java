@@ -63,6 +63,9 @@ final class DeferredErrors {
 
   private final List<PlanNode> omissionQueries = new ArrayList<>();
 
+  /** The undefined columns whose value is exact unless it is NULL. */
+  private final Set<Column> nullOnErrorColumns = new HashSet<>();
+
   /** Outside every plan's ids. */
   private int nextColumnId = 1 << 30;
 
@@ -101,7 +104,8 @@ final class DeferredErrors {
     DeferredErrors rewriter = new DeferredErrors();
     Rewrite build = rewriter.rewriteNode(join.right(), findMatchingColumns(join));
     // The join's own filter comes first, because it decides which rows an event matches.
-    Expression filter = acceptFailedRows(join.filter(), build.errors(), build.undefinedColumns());
+    Expression filter =
+        rewriter.acceptFailedRows(join.filter(), build.errors(), build.undefinedColumns());
     List<Expression> deferred = selectDeferredConjuncts(filter, Set.of());
     List<Expression> conjuncts = relaxConjuncts(filter, deferred);
     for (Column error : build.errors()) {
@@ -268,6 +272,10 @@ final class DeferredErrors {
       Expression value = assignment.expression();
       if (!isExact.test(assignment) && isUncertain(value, input.undefinedColumns())) {
         undefinedColumns.add(assignment.column());
+        if ((value instanceof Column column && nullOnErrorColumns.contains(column))
+            || !readsAnyColumn(value, input.undefinedColumns())) {
+          nullOnErrorColumns.add(assignment.column());
+        }
         if (FunctionRegistry.canFail(value)) {
           errors.add(createErrorColumn());
           assignments.add(new PlanNode.Assignment(errors.getLast(), catchError(value)));
@@ -475,11 +483,17 @@ final class DeferredErrors {
   private Rewrite rewriteUnion(PlanNode.UnionAll union, Set<Column> exactColumns) {
     List<PlanNode> inputs = new ArrayList<>();
     Set<Column> undefinedColumns = new HashSet<>();
+    Set<Column> arbitraryColumns = new HashSet<>();
     boolean hasErrors = false;
     for (PlanNode branch : union.inputs()) {
       List<Column> columns = branch.getOutputColumns();
       Rewrite input = rewriteNode(branch, mapColumns(exactColumns, union.outputs(), columns));
       undefinedColumns.addAll(mapColumns(input.undefinedColumns(), columns, union.outputs()));
+      arbitraryColumns.addAll(
+          mapColumns(
+              Sets.difference(input.undefinedColumns(), nullOnErrorColumns),
+              columns,
+              union.outputs()));
       hasErrors |= !input.errors().isEmpty();
       List<Expression> messages = new ArrayList<>(input.errors());
       messages.add(Expression.Literal.ofNull(DataType.TEXT));
@@ -490,6 +504,7 @@ final class DeferredErrors {
     if (!hasErrors) {
       return new Rewrite(union);
     }
+    nullOnErrorColumns.addAll(Sets.difference(undefinedColumns, arbitraryColumns));
     List<Column> errors = List.of(createErrorColumn());
     return new Rewrite(
         new PlanNode.UnionAll(inputs, uniteColumns(union.outputs(), errors)),
@@ -563,9 +578,11 @@ final class DeferredErrors {
     if (!isOutput || (isNullExtended && !Collections.disjoint(columns, exactColumns))) {
       return omitFailedRows(rewrite);
     }
-    return isNullExtended && !rewrite.errors().isEmpty()
-        ? new Rewrite(rewrite.plan(), rewrite.errors(), columns)
-        : rewrite;
+    if (!isNullExtended || rewrite.errors().isEmpty()) {
+      return rewrite;
+    }
+    nullOnErrorColumns.removeAll(columns);
+    return new Rewrite(rewrite.plan(), rewrite.errors(), columns);
   }
 
   /** Returns the conjuncts of the join's filter, by which two rows that fail in it do not match. */
@@ -593,16 +610,30 @@ final class DeferredErrors {
   }
 
   /** Returns {@code filter} with conjuncts that accept a failed row whose values they lack. */
-  private static @Nullable Expression acceptFailedRows(
+  private @Nullable Expression acceptFailedRows(
       @Nullable Expression filter, List<Column> errors, Set<Column> undefinedColumns) {
-    return Expressions.combineConjuncts(
-        Expressions.splitConjuncts(filter).stream()
-            .map(conjunct ->
-                !errors.isEmpty() && readsAnyColumn(conjunct, undefinedColumns)
-                    ? selectUnlessFailed(
-                        selectFirstMessage(errors), conjunct, Expression.Literal.ofBoolean(true))
-                    : conjunct)
-            .toList());
+    List<Expression> conjuncts = new ArrayList<>();
+    for (Expression conjunct : Expressions.splitConjuncts(filter)) {
+      Set<Column> inputs = Sets.intersection(Expressions.findColumns(conjunct), undefinedColumns);
+      if (errors.isEmpty() || inputs.isEmpty()) {
+        conjuncts.add(conjunct);
+        continue;
+      }
+      Expression message = selectFirstMessage(errors);
+      if (nullOnErrorColumns.containsAll(inputs)) {
+        // The error can be in a column that the conjunct does not read.
+        message =
+            new Expression.Case(
+                inputs.stream()
+                    .map(input ->
+                        new Expression.When(
+                            new Expression.IsNull(input), selectFirstMessage(errors)))
+                    .toList(),
+                Expression.Literal.ofNull(DataType.TEXT));
+      }
+      conjuncts.add(selectUnlessFailed(message, conjunct, Expression.Literal.ofBoolean(true)));
+    }
+    return Expressions.combineConjuncts(conjuncts);
   }
 
   private static PlanNode.Join rebuildJoin(
