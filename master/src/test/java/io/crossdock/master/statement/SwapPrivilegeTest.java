@@ -133,7 +133,7 @@ class SwapPrivilegeTest {
     runAsAdmin(
         """
         CREATE TABLE codes AS SELECT * FROM (VALUES (1, '5', true), (2, 'secret-77', false)) t(id, code, is_public);
-        CREATE VIEW public_codes AS SELECT max(code::int) AS code FROM codes GROUP BY id HAVING bool_and(is_public);
+        CREATE VIEW public_codes AS SELECT max(code::int) AS code FROM codes HAVING bool_and(is_public);
         GRANT SELECT ON codes, public_codes TO $user\
         """);
     runAsAdmin(
@@ -144,6 +144,25 @@ class SwapPrivilegeTest {
     waitUntil(() -> runAsAdmin(errorQuery).equals(List.of("t", "t")));
     runAsAdmin((canSelect ? "" : "REVOKE SELECT ON codes FROM $user; ") + SWAP);
     assertThat(runSql(user, errorQuery)).hasSize(2).containsOnly(canSelect ? "t" : "f");
+  }
+
+  @Test
+  void newOwnerSeesErrorOfAnOmittedRowOnlyWithSelectOnJoinedTable() {
+    runAsAdmin(
+        """
+        CREATE TABLE codes AS SELECT * FROM (VALUES (1, '5', true), (2, 'secret-77', false)) t(id, code, is_public);
+        CREATE VIEW public_codes AS SELECT max(code::int) AS code FROM codes GROUP BY id HAVING bool_and(is_public);
+        GRANT SELECT ON public_codes TO $user\
+        """);
+    runAsAdmin(
+        "CREATE MATERIALIZED VIEW candidate AS SELECT id FROM events JOIN public_codes ON code = id");
+    runSql(user, "CREATE MATERIALIZED VIEW deployed AS TABLE events");
+    String errorQuery = "SELECT DISTINCT reason LIKE '%%secret-77%%' FROM %s_errors";
+    waitUntil(() -> runAsAdmin(errorQuery.formatted("candidate")).equals(List.of("t")));
+    runAsAdmin(SWAP);
+    assertSqlState(user, errorQuery.formatted("deployed"), "42501");
+    runAsAdmin("GRANT SELECT ON codes TO $user");
+    assertThat(runSql(user, errorQuery.formatted("deployed"))).containsExactly("t");
   }
 
   private void createGrantedViews() {
