@@ -34,4 +34,5 @@ another role's view, whose condition must see all of its rows, and for an invali
 `resumesSinkAfterItsJoinedRowIsCorrectedUnlessItHasASuccessor` now fails its sinks with a join key.
 `rejectsOnlyTheEventsThatMatchAFailedValueOrGroup` covers the error column. `continuesWithoutAJoinedRowThatAffectsOtherEvents` and `survivesInvalidRowBelowAJoinedLimit` cover the omission.
 
-**Mistake.** The first version removed `is_true_or_error`, which stored plans of `20858241` call. `UpgradedStreamTest` found that, and the function remains.
+**Mistakes.** The rule for one row first skipped the expressions above a subquery that events join by a key, which stopped views that had run before. An independent model-run test found that.
+The first version removed `is_true_or_error`, which stored plans of `20858241` call. `UpgradedStreamTest` found that, and the function remains.

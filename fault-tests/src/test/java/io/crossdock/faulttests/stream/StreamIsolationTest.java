@@ -384,6 +384,10 @@ class StreamIsolationTest {
     List<Case> cases =
         List.of(
             new Case(
+                "LEFT JOIN (SELECT max(id) - 2 AS v, 100 / (min(id) - 1) AS rate FROM tiers) t USING (v), LATERAL (SELECT coalesce(rate, 1) AS total) c",
+                "3|3",
+                "2|NULL"),
+            new Case(
                 "JOIN (SELECT DISTINCT id, code::int AS total, (5 - id)::text::int AS high FROM tiers) t ON v = id AND v < high",
                 "3|7"),
             new Case(

@@ -120,7 +120,11 @@ final class DeferredErrors {
   }
 
   private Rewrite rewriteNode(PlanNode node, Set<Column> exactColumns) {
-    if (returnsSingleRow(node)) {
+    // If the row has a join key, its failed expressions affect only the events that match it.
+    boolean isMatchedByKey =
+        (node instanceof PlanNode.Project || node instanceof PlanNode.Filter)
+            && !Collections.disjoint(node.getOutputColumns(), exactColumns);
+    if (returnsSingleRow(node) && !isMatchedByKey) {
       return new Rewrite(node);
     }
     return switch (node) {
