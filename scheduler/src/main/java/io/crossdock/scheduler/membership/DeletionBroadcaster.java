@@ -97,17 +97,26 @@ public final class DeletionBroadcaster implements Membership.Listener, DeletionL
     Gap gap = gapsByWorkerName.get(worker.name());
     if (gap != null && gap.incarnation() == worker.incarnation()) {
       repeatDeletions(worker, gap.startNanos());
-      advances.stream()
-          .filter(advance -> advance.timeNanos() - gap.startNanos() >= 0)
-          .map(Advance::progress)
-          .reduce((first, last) -> new DeletionProgress(first.previousIndex(), last.index()))
-          .ifPresent(progress -> sendProgress(worker, progress));
-    } else if (gap == null && !deletions.isEmpty()) {
-      // The process can be older than this master, and the next advance covers these deletions.
-      repeatDeletions(
-          worker,
-          advances.isEmpty() ? deletions.getFirst().timeNanos() : advances.getLast().timeNanos());
+      repeatAdvances(worker, gap.startNanos());
+    } else if (gap == null) {
+      // The process can be older than this master. One that registers soon gets all deletions, so
+      // that it keeps its caches, and a later one those that the next advance covers.
+      long marginStartNanos = ticker.read() - DETECTION_MARGIN.toNanos();
+      if (!advances.isEmpty() && advances.getFirst().timeNanos() - marginStartNanos < 0) {
+        repeatDeletions(worker, advances.getLast().timeNanos());
+      } else if (!deletions.isEmpty()) {
+        repeatDeletions(worker, deletions.getFirst().timeNanos());
+        repeatAdvances(worker, marginStartNanos);
+      }
     }
+  }
+
+  private void repeatAdvances(LiveWorker worker, long startNanos) {
+    advances.stream()
+        .filter(advance -> advance.timeNanos() - startNanos >= 0)
+        .map(Advance::progress)
+        .reduce((first, last) -> new DeletionProgress(first.previousIndex(), last.index()))
+        .ifPresent(progress -> sendProgress(worker, progress));
   }
 
   private void repeatDeletions(LiveWorker worker, long startNanos) {

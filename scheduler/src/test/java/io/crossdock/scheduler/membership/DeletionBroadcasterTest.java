@@ -85,9 +85,21 @@ final class DeletionBroadcasterTest {
     time = time.plusSeconds(1);
     broadcaster.onProgress(1, 2);
     broadcaster.onFilesDeleted(List.of("/unlogged"));
+    time = time.plusHours(1);
 
     registerWorker(1);
     assertThat(messages).containsExactly(new EvictFiles(List.of("/unlogged"), false));
+  }
+
+  @Test
+  void sendsAllDeletionsToAWorkerThatRegistersSoonAfterTheStart() {
+    broadcaster.onFilesDeleted(List.of("/logged"));
+    time = time.plusSeconds(1);
+    broadcaster.onProgress(1, 2);
+
+    registerWorker(1);
+    assertThat(messages)
+        .containsExactly(new EvictFiles(List.of("/logged"), false), new DeletionProgress(1, 2));
   }
 
   /** Leaves only the messages of this registration in {@code messages}. */
