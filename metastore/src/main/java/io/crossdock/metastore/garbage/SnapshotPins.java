@@ -8,6 +8,7 @@ import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metastore.access.AccessControl;
+import io.crossdock.metastore.catalog.Grants;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
@@ -93,6 +94,7 @@ public final class SnapshotPins {
     private final Map<String, Optional<PartialProtection>> protectionsByTable = new HashMap<>();
 
     private @Nullable MetadataSnapshot inspectedSnapshot;
+    private long inspectedAccessVersion = -1;
 
     /** What remains of the other tables; null until this pin has released a file. */
     private @Nullable PartialProtection partialProtection;
@@ -147,7 +149,16 @@ public final class SnapshotPins {
       if (inspectedSnapshot == null) {
         addUsableTables(role.name(), snapshot);
       }
-      addUsableTables(role.name(), latest);
+      // The later tables are not part of a fixed snapshot, and each checkpoint changes the
+      // relations.
+      long accessVersion =
+          Math.max(
+              latest.getVersion(Grants.KEYSPACE.name(), null),
+              latest.getVersion(Role.KEYSPACE.name(), null));
+      if (!isRepeatableRead || accessVersion != inspectedAccessVersion) {
+        inspectedAccessVersion = accessVersion;
+        addUsableTables(role.name(), latest);
+      }
       if (protectsAllTables) {
         // The deletions that have already started still depend on the listed versions.
         return new PinnedFiles(
