@@ -14,3 +14,6 @@ A transaction cannot both read a table after a late grant and let that table be 
 Cost: that 40001; the catalogs of such a transaction list no columns of an unreadable table whose version has expired; a log entry per table and lease; and a third listing of a deleted directory while packs exist. Leases and pins name tables from cluster version 5.
 
 **Test.** `UnrelatedReaderErasureTest`, and in `GarbageCollectorTest` `deletesFilesOutsidePacksBeforeTheUnpacking`, `unpacksTheReplacedFilesOfATableThatAnotherMasterPins` and `releasesTheSnapshotOfARoleWithoutPrivilegesAfterATimeout`.
+
+**Not reproduced.** The files of a dropped schema [once stayed for 395 s](../final-check.md) on Garage. In a new run, four tables with 1,600 data files were gone 11 s after `DROP SCHEMA`. The earlier run had faults and REST clients,
+so a silent master's 5 minutes, packs or a lease can explain it; the last two no longer delay another table.

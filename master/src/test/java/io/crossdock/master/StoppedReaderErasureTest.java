@@ -81,6 +81,11 @@ final class StoppedReaderErasureTest {
           .singleElement()
           .asString()
           .contains("public.contacts", "keeps");
+      runEach(admin, "CALL system.expire_snapshots('sandbox.doubled')");
+      assertThat(admin.drainNotices())
+          .singleElement()
+          .asString()
+          .contains("public.contacts is stopped");
     }
   }
 

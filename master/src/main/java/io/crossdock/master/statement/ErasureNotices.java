@@ -28,9 +28,15 @@ final class ErasureNotices {
           StoppedReaders.canReset(scope.transaction(), reader, table)
               ? "%s reads \"%s\" and is stopped; it keeps its own rows until RESUME JOB, which computes them again"
               : "%s is stopped and keeps a version of \"%s\" that can have erased rows, until its owner or a superuser resumes or drops it";
-      scope.addNotice(
-          format.formatted(StreamCatalog.getOutputName(scope.transaction(), reader), table.name()));
+      scope.addNotice(format.formatted(formatName(reader, scope), table.name()));
     }
+    StreamCatalog.findView(scope.transaction(), table.id()).stream()
+        .flatMap(view -> StreamCatalog.listWithAncestors(scope.transaction(), view).stream())
+        .filter(output -> !output.isRunning())
+        .forEach(output ->
+            scope.addNotice(
+                "%s is stopped, so \"%s\" can keep erased rows until RESUME JOB"
+                    .formatted(formatName(output, scope), table.name())));
     MasterContext context = scope.services().context();
     RetainedVersions.findRefusal(
             context.log().getLocalSnapshot(),
@@ -40,5 +46,14 @@ final class ErasureNotices {
             scope.addNotice(
                 "erased rows stay in the bucket until it permits s3:DeleteObject, s3:ListBucketVersions and s3:DeleteObjectVersion, and any Object Lock has ended: "
                     + cause));
+  }
+
+  /**
+   * A REPEATABLE READ transaction lacks the table of a view that was created after its snapshot.
+   */
+  private static String formatName(StreamOutput output, StatementScope scope) {
+    return StreamCatalog.findRelationById(scope.transaction(), output.errorTableId()).isPresent()
+        ? StreamCatalog.getOutputName(scope.transaction(), output).toString()
+        : "a later view or sink";
   }
 }
