@@ -19,4 +19,4 @@ An output with events, lookups or a sink's writes cannot be computed again, so a
 
 Cost: the reset view scans all its inputs again, and its readers are behind it for one commit. The cursor has a new component, from cluster version 5.
 
-**Test.** `StoppedReaderErasureTest`.
+**Test.** `StoppedReaderErasureTest`. `ErasureTest.erasesARowThatAnotherRolesPausedViewOfASourceHasRead` is an expected failure for the outputs that cannot be reset.

@@ -3,6 +3,7 @@ package io.crossdock.faulttests.table;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.io.ByteArrayInputStream;
@@ -11,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -188,6 +190,28 @@ class ErasureTest {
 
     waitUntilErased("Wc8#Gk1!Jy");
     fixture.assertRows("SELECT count(*) FROM prompt_customers", "299");
+  }
+
+  @Test
+  @ExpectedFailure("timeout waiting until the paused view has released the row")
+  void erasesARowThatAnotherRolesPausedViewOfASourceHasRead() throws Exception {
+    createOrders("held_orders", "Bn5#Ys3!Dk");
+    fixture.createSource("held_visits", 1, "v INTEGER");
+    fixture.executeSql(
+        "CREATE USER holder PASSWORD 'holder'",
+        "GRANT CREATE ON SCHEMA public TO holder",
+        "GRANT SELECT ON held_orders, held_visits TO holder");
+    fixture.executeAsRole(
+        "holder",
+        "CREATE MATERIALIZED VIEW held_total AS SELECT count(*) FROM (SELECT id FROM held_orders UNION ALL SELECT v FROM held_visits) t");
+    fixture.waitForRows("TABLE held_total", "300");
+
+    fixture.executeSql("PAUSE JOB held_total", "DELETE FROM held_orders WHERE id = 42");
+    expireSnapshots("held_orders");
+    TestCluster.waitUntil(
+        "the paused view has released the row",
+        Duration.ofSeconds(5),
+        () -> !isInWarehouse("Bn5#Ys3!Dk"));
   }
 
   @Test
