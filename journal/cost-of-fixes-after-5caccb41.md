@@ -25,3 +25,13 @@ The same runs of `ff786a5c` had a contended host at first. The first run of `5ca
 | Wait for the host's CPUs | 4,810, 118, 3.2 | 273, 1.2, 0.8 |
 
 No cost shows, but only one run of `5caccb41` is comparable.
+
+## After the fixes of erasure and recovery
+
+All six runs passed their eight checks. No cost shows.
+
+| Seconds | `5caccb41` | `efde2e39` |
+| --- | --- | --- |
+| Query p95 | 0.257, 0.225, 0.211 | 0.179, 0.201, 0.194 |
+| Batch job beside the load, median | 1.066, 0.961, 1.001 | 0.918, 1.016, 0.932 |
+| Wait for the host's CPUs | 49, 1.3, 0.9 | 1.6, 16, 0.9 |
