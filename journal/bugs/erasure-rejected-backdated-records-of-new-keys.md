@@ -21,10 +21,22 @@ under the node secret, in a store of its own, from cluster version 5. The state 
 | Assuming that any partitioner is a function of the key | A deleted row would silently return from a producer that sets partitions itself |
 | Storing the deletion's offset, and reading it from Kafka | The keyed operator would block on Kafka for each backdated record |
 
-**Still open.** The fingerprints are in memory, and are written again at each restore, so a bucket keeps at most 256: about 12 MB for a view. Earlier changes, those that were erased before version 5, and all after a change of the node secret
-have only the rule for default partitioners. `DeletedKeyErasureTest.acceptsOlderChangesOfNewKeysWithoutFingerprints` is expected to fail.
+**Large erasures.** At first the fingerprints were in memory, at most 256 in a bucket, so the bug returned beyond about 200,000 erased keys: after 270,000, a test lost backdated new keys again.
+Now `ErasedChangeStore` sorts them by bucket and fingerprint, and a key is looked up there. Memory has only the latest timestamp of each bucket, origin and secret, so a record with a current timestamp reads nothing.
+An erasure writes the fingerprints whenever their buffer is full. They cover 64 bits of the key's hash instead of 40, with which one in 100,000 backdated keys would have matched one of 10 million erased ones.
 
-Without the secret, no fix is possible: whatever told an erased key from a new one would also confirm a guessed key. The limit of 256 could be lifted by looking fingerprints up in their store, which is not implemented.
-An erasure would have to write them in steps, and a rescale copy those of each bucket that a new key group divides.
+The planned copying at each rescale proved unnecessary. A fingerprint is stored at both ends of its key group's part of the bucket, and a key group is wider than a bucket, so every later key group that overlaps that part contains an end.
+A restore converts the earlier fingerprints. Those that the limit had already dropped count as erased before version 5.
+
+Cost: two state rows for each erased change, 128 bytes before compression, for the life of the view; each erasure rewrites them. A record that precedes its bucket's latest erased change reads a block of each run that covers its fingerprint.
+
+**No fix is possible without the secret.** Changes that were erased before cluster version 5, and those of a replaced node secret, have only the rule for default partitioners.
+
+- Before version 5, the erasure stored only the bucket, the partition and the timestamp. Erasing either of two keys of one bucket leaves identical state, yet a backdated record of the first must be rejected in one case and applied in the other.
+  Kafka cannot settle it: compaction or retention removes the tombstone, which is the purpose of the erasure.
+- After a change of the secret, the cluster has the state files and a new secret that is independent of the old one. Anyone with a backup can choose a new secret too, so a procedure that told an erased key from a new one
+  would confirm guessed keys from the backup alone. The fingerprints stay stored, and apply again if the old secret returns.
+
+Of the two possible errors, the view makes the one that keeps the record, in the error table, and brings back no erased row. `DeletedKeyErasureTest.acceptsOlderChangesOfNewKeysWithoutFingerprints` is expected to fail.
 
 **Test.** `KeyPartitioningTest`, `DeletedKeyErasureTest` and `ErasureTest.acceptsBackdatedRecordsOfNewKeysAfterAnErasure`.

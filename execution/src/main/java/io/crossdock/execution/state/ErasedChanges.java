@@ -5,86 +5,55 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
-import io.crossdock.execution.operator.Resources;
-import io.crossdock.plan.SourceDefinition;
+import io.crossdock.execution.state.ErasedChangeStore.Change;
+import io.crossdock.execution.state.ErasedChangeStore.Origin;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StateKey;
-import io.crossdock.vector.ConstantVector;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.RowBatch;
-import io.crossdock.vector.ScalarValue;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The record timestamps of the changes that erasures have removed, by bucket of keys. A bucket is
- * 10 bits of a key's hash, which are too few to identify the key. Its latest changes have a
- * fingerprint of the key, which only the node secret reproduces; of the others, it has the latest
- * timestamp of each origin. Not thread-safe. See
+ * The record timestamps of the changes that erasures have removed. Each is stored under a
+ * fingerprint of its key, which only the node secret reproduces. In memory is a summary for each
+ * bucket of keys, which selects the changes that need a lookup, and decides alone without the
+ * secret. A bucket is 10 bits of a key's hash, which are too few to identify the key. A key is
+ * given as the 64-bit hash of its columns. Not thread-safe. See
  * journal/bugs/erasure-rejected-backdated-records-of-new-keys.md.
  */
-final class ErasedChanges implements AutoCloseable {
+final class ErasedChanges {
   /** A bucket is narrower than the narrowest key group, so it spans at most two. */
-  private static final int BUCKET_SHIFT = Long.SIZE - StateKey.HASH_SHIFT - 10;
+  private static final int BUCKET_BITS = 10;
 
-  /**
-   * Bounds the memory. Beyond it, the earlier half of a bucket's changes lose their fingerprints.
-   */
-  private static final int MAX_FINGERPRINTS_PER_BUCKET = 256;
+  private static final int BUCKET_SHIFT = Long.SIZE - StateKey.HASH_SHIFT - BUCKET_BITS;
 
-  /**
-   * The partition, the timestamp, the partitioning, the fingerprint and the id of its secret. A row
-   * without a fingerprint has the first three, or two if the source lacks origin columns. The row's
-   * hash is in the bucket.
-   */
-  private static final List<DataType> TYPES =
-      List.of(DataType.INTEGER, DataType.BIGINT, DataType.BIGINT, DataType.BIGINT, DataType.BIGINT);
+  /** The secret id of the changes without a fingerprint. */
+  private static final long NO_SECRET = 0;
 
-  /** A change's partition and its {@link SourceDefinition#PARTITIONING}. */
-  record Origin(int partitionId, long partitioning) {
-    boolean mayShareKeyAcrossPartitions(Origin other) {
-      return partitionId != other.partitionId
-          && !SourceDefinition.hasCommonPartitioner(partitioning, other.partitioning);
-    }
-  }
+  private static final int FOUND_KEY_BYTES = 256;
 
-  private record Change(Origin origin, long timestampMicros, long fingerprint) {}
+  /** The changes of a bucket that one summary covers. */
+  private record SummaryKey(Origin origin, long secretId) {}
 
-  private static final class Bucket {
-    final Map<Origin, Long> timestampsByOrigin = new HashMap<>();
-    final List<Change> fingerprintedChanges = new ArrayList<>();
-    long latestMicros = Long.MIN_VALUE;
-
-    void addTimestamp(Origin origin, long timestampMicros) {
-      latestMicros = Math.max(latestMicros, timestampMicros);
-      timestampsByOrigin.merge(origin, timestampMicros, Math::max);
-    }
-
-    void addChange(Change change) {
-      latestMicros = Math.max(latestMicros, change.timestampMicros());
-      fingerprintedChanges.add(change);
-      if (fingerprintedChanges.size() > MAX_FINGERPRINTS_PER_BUCKET) {
-        fingerprintedChanges.sort(Comparator.comparingLong(Change::timestampMicros));
-        List<Change> earlier = fingerprintedChanges.subList(0, MAX_FINGERPRINTS_PER_BUCKET / 2);
-        earlier.forEach(old -> addTimestamp(old.origin(), old.timestampMicros()));
-        earlier.clear();
-      }
-    }
-  }
-
-  private final RowStore timestampStore;
-  private final RowStore fingerprintStore;
+  private final ErasedChangeStore timestampStore;
+  private final ErasedChangeStore fingerprintStore;
   private final @Nullable HashFunction fingerprinter;
-  private final long secretId;
-  private final Map<Long, Bucket> buckets = new HashMap<>();
+  private final long currentSecretId;
+
+  /** The id under which earlier builds stored fingerprints of {@link RowLayout#getKeyHash}. */
+  private final long shortHashSecretId;
+
+  /** The latest timestamps. They are stored with the fingerprint 0. */
+  private final Map<Long, Map<SummaryKey, Long>> summariesByBucket = new HashMap<>();
+
+  /** The latest timestamps that the last lookup has found. */
+  private Map<Long, Map<Origin, Long>> timestampsByFingerprint = new HashMap<>();
 
   /**
-   * Adds the steps that move the stored changes to memory. {@link #addSaveSteps} must follow.
+   * Adds the steps that move the summaries to memory. {@link #addSaveSteps} must follow.
    *
    * @param nodeSecret null before cluster version 5, which stores no fingerprints
    */
@@ -97,120 +66,175 @@ final class ErasedChanges implements AutoCloseable {
         nodeSecret == null
             ? null
             : Hashing.hmacSha256(("crossdock erased keys " + nodeSecret).getBytes(UTF_8));
-    secretId = fingerprinter == null ? 0 : fingerprinter.hashInt(0).asLong();
-    List<DataType> types = TYPES.subList(0, hasOriginColumns ? 3 : 2);
-    timestampStore = new RowStore(shared, new RowLayout(1, types, List.of(), -1, null), manifests);
-    timestampStore.addDrainSteps(Long.MAX_VALUE, rows -> loadRows(rows, types.size()));
-    fingerprintStore =
-        new RowStore(shared, new RowLayout(2, TYPES, List.of(), -1, null), manifests);
-    fingerprintStore.addDrainSteps(Long.MAX_VALUE, rows -> loadRows(rows, TYPES.size()));
+    shortHashSecretId = fingerprinter == null ? NO_SECRET : fingerprinter.hashInt(0).asLong();
+    currentSecretId = fingerprinter == null ? NO_SECRET : fingerprinter.hashInt(1).asLong();
+    timestampStore = ErasedChangeStore.restoreTimestamps(shared, manifests, hasOriginColumns);
+    timestampStore.addUnsortedDrainSteps(this::restoreChange);
+    fingerprintStore = ErasedChangeStore.restoreFingerprints(shared, manifests);
+    fingerprintStore.addUnsortedDrainSteps(this::restoreChange);
   }
 
-  void addChange(long hash, Origin origin, long timestampMicros) {
-    if (fingerprinter == null) {
-      getBucket(hash).addTimestamp(origin, timestampMicros);
-    } else {
-      getBucket(hash).addChange(new Change(origin, timestampMicros, computeFingerprint(hash)));
+  /** The caller merges and closes them. */
+  List<RowStore> listStores() {
+    return List.of(timestampStore, fingerprintStore);
+  }
+
+  boolean isEmpty() {
+    return summariesByBucket.isEmpty();
+  }
+
+  void addChange(long key, Origin origin, long timestampMicros) {
+    long bucketId = getBucketId(key);
+    addToSummary(bucketId, new SummaryKey(origin, currentSecretId), timestampMicros);
+    if (fingerprinter != null) {
+      storeChange(
+          bucketId,
+          new Change(
+              origin, timestampMicros, computeFingerprint(key, currentSecretId), currentSecretId));
     }
+  }
+
+  /** Adds the steps that write the added changes, if they fill the buffer. */
+  void addSpillSteps() {
+    if (fingerprintStore.getBufferBytes() > fingerprintStore.shared.getMaxBufferBytes()) {
+      fingerprintStore.addFlushSteps();
+    }
+  }
+
+  /** Adds the steps that write the added changes and all summaries. */
+  void addSaveSteps() {
+    // In a file of their own, the summaries leave nothing behind when a restore drains them.
+    fingerprintStore.addFlushSteps();
+    fingerprintStore.steps.addAction(() ->
+        summariesByBucket.forEach((bucketId, summaries) ->
+            summaries.forEach((summary, timestampMicros) ->
+                storeChange(
+                    bucketId,
+                    new Change(summary.origin(), timestampMicros, 0, summary.secretId())))));
+    fingerprintStore.addFlushSteps();
+    timestampStore.addFlushSteps();
+  }
+
+  /**
+   * Adds the steps that prepare {@link #maySupersedeChange} for the keys of {@code rows}, from
+   * their timestamps on.
+   */
+  void addLookupSteps(int[] rows, IntToLongFunction keys, IntToLongFunction timestamps) {
+    if (isEmpty()) {
+      return;
+    }
+    LongStream.Builder fingerprints = LongStream.builder();
+    for (int row : rows) {
+      long key = keys.applyAsLong(row);
+      long timestampMicros = timestamps.applyAsLong(row);
+      getSummaries(key)
+          .forEach((summary, latestMicros) -> {
+            if (latestMicros >= timestampMicros && hasSecret(summary.secretId())) {
+              fingerprints.add(computeFingerprint(key, summary.secretId()));
+            }
+          });
+    }
+    fingerprintStore.addLookupSteps(
+        fingerprints.build().sorted().distinct().toArray(),
+        change ->
+            timestampsByFingerprint
+                .computeIfAbsent(change.fingerprint(), _ -> HashMap.newHashMap(1))
+                .merge(change.origin(), change.timestampMicros(), Math::max));
   }
 
   /** Returns true if an erased change in another partition can be later than the given change. */
-  boolean maySupersedeChange(long hash, Origin origin, long timestampMicros) {
-    Bucket bucket = buckets.get(hash >>> BUCKET_SHIFT);
-    if (bucket == null || bucket.latestMicros < timestampMicros) {
-      return false;
-    }
-    for (Map.Entry<Origin, Long> erased : bucket.timestampsByOrigin.entrySet()) {
-      if (erased.getKey().mayShareKeyAcrossPartitions(origin)
-          && erased.getValue() >= timestampMicros) {
+  boolean maySupersedeChange(long key, Origin origin, long timestampMicros) {
+    for (Map.Entry<SummaryKey, Long> summary : getSummaries(key).entrySet()) {
+      Origin erasedOrigin = summary.getKey().origin();
+      long secretId = summary.getKey().secretId();
+      if (summary.getValue() < timestampMicros
+          || !erasedOrigin.mayShareKeyAcrossPartitions(origin)) {
+        continue;
+      }
+      if (!hasSecret(secretId)) {
         return true;
       }
-    }
-    long fingerprint = bucket.fingerprintedChanges.isEmpty() ? 0 : computeFingerprint(hash);
-    for (Change erased : bucket.fingerprintedChanges) {
-      if (erased.fingerprint() == fingerprint
-          && erased.origin().mayShareKeyAcrossPartitions(origin)
-          && erased.timestampMicros() >= timestampMicros) {
+      Long erasedMicros =
+          timestampsByFingerprint
+              .getOrDefault(computeFingerprint(key, secretId), Map.of())
+              .get(erasedOrigin);
+      if (erasedMicros != null && erasedMicros >= timestampMicros) {
         return true;
       }
     }
     return false;
   }
 
-  void addSaveSteps() {
-    addSaveSteps(
-        timestampStore,
-        bucket ->
-            bucket.timestampsByOrigin.entrySet().stream()
-                .map(entry -> new Change(entry.getKey(), entry.getValue(), 0))
-                .toList());
-    timestampStore.steps.addAction(
-        () -> addSaveSteps(fingerprintStore, bucket -> bucket.fingerprintedChanges));
+  void releaseLookup() {
+    timestampsByFingerprint = new HashMap<>();
   }
 
-  @Override
-  public void close() {
-    Resources.closeAll(timestampStore, fingerprintStore);
+  /** Excludes the memory that the stores report. */
+  long getRetainedBytes() {
+    return fingerprintStore.getBufferBytes()
+        + (long) timestampsByFingerprint.size() * FOUND_KEY_BYTES;
   }
 
-  private Bucket getBucket(long hash) {
-    return buckets.computeIfAbsent(hash >>> BUCKET_SHIFT, _ -> new Bucket());
+  private static long getBucketId(long key) {
+    return key >>> (Long.SIZE - BUCKET_BITS);
   }
 
-  private long computeFingerprint(long hash) {
-    return requireNonNull(fingerprinter).hashLong(RowLayout.getKeyHash(hash)).asLong();
+  private Map<SummaryKey, Long> getSummaries(long key) {
+    return summariesByBucket.getOrDefault(getBucketId(key), Map.of());
   }
 
-  private void loadRows(WeightedRows rows, int columnCount) {
-    for (int row : rows.getSortedRows()) {
-      Bucket bucket = getBucket(rows.getHashes()[row]);
-      Origin origin =
-          new Origin(
-              rows.getColumn(0).getInt(row), columnCount > 2 ? rows.getColumn(2).getLong(row) : 0);
-      long timestampMicros = rows.getColumn(1).getLong(row);
-      // A fingerprint of another node secret would match no key.
-      if (columnCount < TYPES.size() || rows.getColumn(4).getLong(row) != secretId) {
-        bucket.addTimestamp(origin, timestampMicros);
-        continue;
-      }
-      Change change = new Change(origin, timestampMicros, rows.getColumn(3).getLong(row));
-      if (!bucket.fingerprintedChanges.contains(change)) {
-        bucket.addChange(change);
-      }
+  private void addToSummary(long bucketId, SummaryKey summary, long timestampMicros) {
+    summariesByBucket
+        .computeIfAbsent(bucketId, _ -> new HashMap<>())
+        .merge(summary, timestampMicros, Math::max);
+  }
+
+  private boolean hasSecret(long secretId) {
+    return secretId != NO_SECRET && (secretId == currentSecretId || secretId == shortHashSecretId);
+  }
+
+  private long computeFingerprint(long key, long secretId) {
+    long input =
+        secretId == currentSecretId ? key : RowLayout.getKeyHash(key >>> StateKey.HASH_SHIFT);
+    return createFingerprint(
+        getBucketId(key), requireNonNull(fingerprinter).hashLong(input).asLong());
+  }
+
+  /**
+   * A fingerprint is positive, and starts with its bucket. An erasure proceeds by bucket, so its
+   * runs hardly overlap, and a lookup reads few of them.
+   */
+  private static long createFingerprint(long bucketId, long hmac) {
+    return (((1L << BUCKET_BITS) | bucketId) << BUCKET_SHIFT)
+        | (hmac >>> (Long.SIZE - BUCKET_SHIFT));
+  }
+
+  /** {@code change} is a summary, or has the whole HMAC, as earlier builds stored it. */
+  private void restoreChange(Change change, long hash) {
+    long bucketId = hash >>> BUCKET_SHIFT;
+    addToSummary(
+        bucketId, new SummaryKey(change.origin(), change.secretId()), change.timestampMicros());
+    if (change.fingerprint() != 0) {
+      fingerprintStore.addChange(
+          new Change(
+              change.origin(),
+              change.timestampMicros(),
+              createFingerprint(bucketId, change.fingerprint()),
+              change.secretId()),
+          hash);
     }
   }
 
   /**
-   * Stores each change at both ends of the key group's part of its bucket, so that after a rescale
-   * each key group with keys of that part has a copy.
+   * Stores {@code change} at both ends of the key group's part of its bucket, so that after any
+   * number of rescales, each key group with keys of that part has a copy.
    */
-  private void addSaveSteps(RowStore store, Function<Bucket, List<Change>> changeLister) {
-    WeightedRows rows = new WeightedRows(store.layout);
-    buckets.forEach((bucketId, bucket) -> {
-      long firstHash = bucketId << BUCKET_SHIFT;
-      long lastHash = firstHash + (1L << BUCKET_SHIFT) - 1;
-      for (long hash :
-          new long[] {findOwnedHash(firstHash, lastHash), findOwnedHash(lastHash, firstHash)}) {
-        for (Change change : changeLister.apply(bucket)) {
-          rows.addRows(
-              RowBatch.of(
-                  1,
-                  ConstantVector.of(
-                      DataType.INTEGER,
-                      new ScalarValue.LongValue(change.origin().partitionId()),
-                      1),
-                  WeightedRows.createConstant(change.timestampMicros(), 1),
-                  WeightedRows.createConstant(change.origin().partitioning(), 1),
-                  WeightedRows.createConstant(change.fingerprint(), 1),
-                  WeightedRows.createConstant(secretId, 1)),
-              1);
-          rows.getHashes()[rows.getRowCount() - 1] = hash;
-        }
-      }
-    });
-    rows.addSortSteps(store.steps);
-    store.steps.addAction(() -> store.addAppendStep(rows, rows.getSortedRows()));
-    store.addFinishRunStep();
+  private void storeChange(long bucketId, Change change) {
+    ErasedChangeStore store = change.secretId() == NO_SECRET ? timestampStore : fingerprintStore;
+    long firstHash = bucketId << BUCKET_SHIFT;
+    long lastHash = firstHash + (1L << BUCKET_SHIFT) - 1;
+    store.addChange(change, findOwnedHash(firstHash, lastHash));
+    store.addChange(change, findOwnedHash(lastHash, firstHash));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.crossdock.execution.state;
 
-import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.stream.StreamOperators;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.SourceDefinition;
@@ -73,7 +72,8 @@ final class KeyedUpsert extends BufferedOperator {
                 hasOriginColumns,
                 firstUnreadMicros,
                 erasedChanges));
-    steps.addAction(erasedChanges::addSaveSteps);
+    erasedChanges.listStores().forEach(this::addStore);
+    erasedChanges.addSaveSteps();
     rows = new WeightedRows(store.layout);
   }
 
@@ -81,6 +81,8 @@ final class KeyedUpsert extends BufferedOperator {
   void addApplySteps(int inputIndex, WeightedRows changes, boolean endsStep) {
     int[] changedRows = changes.getSortedRows();
     int[] start = {0};
+    erasedChanges.addLookupSteps(
+        changedRows, row -> store.hashKey(changes, row), row -> store.getTimestamp(changes, row));
     store.addLoadSteps(
         changes.listKeyHashes(changedRows),
         true,
@@ -105,6 +107,7 @@ final class KeyedUpsert extends BufferedOperator {
         }
       }
       changes.clear();
+      erasedChanges.releaseLookup();
       rows = new WeightedRows(store.layout);
     });
   }
@@ -116,12 +119,7 @@ final class KeyedUpsert extends BufferedOperator {
 
   @Override
   long getWorkingBytes() {
-    return rows.getRetainedBytes() + hashRows.getRetainedBytes();
-  }
-
-  @Override
-  public void close() {
-    Resources.closeAll(erasedChanges, super::close);
+    return rows.getRetainedBytes() + hashRows.getRetainedBytes() + erasedChanges.getRetainedBytes();
   }
 
   /** Merges the sorted stored rows with the changes, which start at {@code firstChange}. */
@@ -207,9 +205,10 @@ final class KeyedUpsert extends BufferedOperator {
     int newRow = findLatestRow(newLastRows);
     // The key's current row is later than all its erased changes.
     boolean isAmbiguous =
-        (oldRow < 0 || store.compareChanges(rows, newRow, oldRow) < 0)
+        !erasedChanges.isEmpty()
+            && (oldRow < 0 || store.compareChanges(rows, newRow, oldRow) < 0)
             && erasedChanges.maySupersedeChange(
-                rows.getHashes()[newRow],
+                store.hashKey(rows, newRow),
                 store.getOrigin(rows, newRow),
                 store.getTimestamp(rows, newRow));
     for (int i = 0; i < newLastRows.getSize(); i++) {

@@ -1,5 +1,6 @@
 package io.crossdock.execution.state;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.SourceDefinition;
@@ -13,6 +14,7 @@ import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.ValueOrder;
+import io.crossdock.vector.VectorHasher;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -91,6 +93,7 @@ final class LastChangeStore extends RowStore {
 
   @Override
   void addOrderSteps(WeightedRows rows) {
+    erasedChanges.addSpillSteps();
     if (incompleteKey.getRowCount() > 0) {
       rows.addRows(incompleteKey, IntStream.range(0, incompleteKey.getRowCount()).toArray());
       incompleteKey.clear();
@@ -117,7 +120,8 @@ final class LastChangeStore extends RowStore {
           if (isRetained(chunk, row, keyRows)) {
             retainedRows.add(row);
           } else {
-            erasedChanges.addChange(keyHash, getOrigin(chunk, row), getTimestamp(chunk, row));
+            erasedChanges.addChange(
+                hashKey(chunk, row), getOrigin(chunk, row), getTimestamp(chunk, row));
           }
         }
       }
@@ -141,6 +145,11 @@ final class LastChangeStore extends RowStore {
             .orElseThrow();
     return getTimestamp(chunk, lastRow) >= firstUnreadMicros
         || (row == lastRow && !chunk.getColumn(isDeletedIndex).getBoolean(row));
+  }
+
+  /** Returns all 64 bits of the hash of the key of {@code row}. */
+  long hashKey(WeightedRows chunk, int row) {
+    return VectorHasher.hashRow(Lists.transform(layout.keyIndexes(), chunk::getColumn), row);
   }
 
   boolean hasSameKey(WeightedRows chunk, int row, int otherRow) {
@@ -181,8 +190,8 @@ final class LastChangeStore extends RowStore {
     return ((IntVector) chunk.getColumn(partitionIndex)).getValues()[row];
   }
 
-  ErasedChanges.Origin getOrigin(WeightedRows chunk, int row) {
-    return new ErasedChanges.Origin(
+  ErasedChangeStore.Origin getOrigin(WeightedRows chunk, int row) {
+    return new ErasedChangeStore.Origin(
         getPartitionId(chunk, row),
         partitioningIndex < 0 ? 0 : chunk.getColumn(partitioningIndex).getLong(row));
   }

@@ -2,9 +2,13 @@ package io.crossdock.sqltests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
+import io.crossdock.plan.stream.StateFileManifest;
+import io.crossdock.plan.stream.StateKey;
 import io.crossdock.sqltests.stream.SimulatedOutput.StepTime;
 import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -170,18 +174,85 @@ class DeletedKeyErasureTest {
   }
 
   @Test
-  void erasedKeysStayDeletedBeyondTheLimitOfFingerprints(@TempDir Path directory)
+  void distinguishesNewKeysFromErasedKeysAfterALargeErasure(@TempDir Path directory)
       throws IOException {
     try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
       SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
       commitChanges(job, 0, 2000, 0, 30, true);
       commitChanges(job, 2000, 270_000, 0, 40, true);
-      for (int keyGroupCount : new int[] {1, 2}) {
+      for (int keyGroupCount : new int[] {1, 3}) {
         view.restoreCheckpoint(keyGroupCount, false, true, TIME);
         job.commitStep(Map.of(), TIME);
       }
       commitChanges(job, 0, 2000, 1, 20, false);
-      assertThat(view.readErrors()).hasSize(2000);
+      commitChanges(job, 269_000, 272_000, 1, 20, false);
+      assertThat(view.readRows()).hasToString("[[2000, 40000]]");
+      assertThat(view.readErrors()).hasSize(3000);
+    }
+  }
+
+  /** Each key group count divides other buckets, and the keys are erased under each of them. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void findsTheFingerprintsOfBucketsThatRescalesHaveDivided(int seed, @TempDir Path directory)
+      throws IOException {
+    Random random = new Random(seed);
+    try (SimulatedJob job = new SimulatedJob(directory, random)) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      long endKey = 0;
+      for (int round = 0; round < 4; round++) {
+        commitChanges(job, endKey, endKey + 1000, 0, 30, true);
+        endKey += 1000;
+        for (boolean isErasure : new boolean[] {true, false}) {
+          view.restoreCheckpoint(1 + random.nextInt(13), false, isErasure, TIME);
+          job.commitStep(Map.of(), TIME);
+        }
+      }
+      commitChanges(job, 0, endKey + 1000, 1, 20, false);
+      assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
+      assertThat(view.readErrors()).hasSize(4000);
+    }
+  }
+
+  @Test
+  void fingerprintsApplyAgainWhenTheirNodeSecretReturns(@TempDir Path directory)
+      throws IOException {
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      commitChanges(job, 0, 3000, 0, 30, true);
+      for (String secret : List.of("first", "second", "first")) {
+        view.setNodeSecret(secret);
+        view.restoreCheckpoint(2, false, true, TIME);
+        job.commitStep(Map.of(), TIME);
+      }
+      commitChanges(job, 2990, 4000, 1, 20, false);
+      assertThat(view.readRows()).isEqualTo(job.runQuery(QUERY));
+      assertThat(view.readErrors()).hasSize(10);
+    }
+  }
+
+  /** The file has the erased keys 0 to 49 of partition 0, unsorted and by 40 bits of their hash. */
+  @Test
+  void readsTheFingerprintsOfAnEarlierBuild(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("fingerprints.segment");
+    Files.write(
+        file,
+        Resources.toByteArray(Resources.getResource("state/short-hash-fingerprints.segment")));
+    StateKey firstKey = new StateKey(0, 315251973915934720L);
+    StateKey lastKey = new StateKey(0, 4611686018427387903L);
+    StateFileManifest.Segment segment =
+        new StateFileManifest.Segment(
+            "earlier", file.toString(), 1, 2, 2270, 100, lastKey, firstKey.hash(), lastKey.hash());
+    try (SimulatedJob job = new SimulatedJob(directory, new Random(1))) {
+      SimulatedOutput view = job.createOutput("totals", QUERY, SimulatedJob.VIEW);
+      view.addStateFile(new StateFileManifest(segment, 1, 0, firstKey, 0, 0, List.of()));
+      for (int keyGroupCount : new int[] {3, 2}) {
+        view.restoreCheckpoint(keyGroupCount, false, false, TIME);
+        job.commitStep(Map.of(), TIME);
+      }
+      commitChanges(job, 0, 3000, 1, 20, false);
+      assertThat(view.readRows()).hasToString("[[2950, 59000]]");
+      assertThat(view.readErrors()).hasSize(50);
     }
   }
 

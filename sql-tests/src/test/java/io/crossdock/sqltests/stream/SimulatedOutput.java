@@ -150,6 +150,11 @@ final class SimulatedOutput implements AutoCloseable {
     }
   }
 
+  /** Applies from the next restore. */
+  void addStateFile(StateFileManifest file) {
+    manifests.put(file.segment().name(), file);
+  }
+
   /** Applies from the next restore. Null stands for a cluster version before 5. */
   void setNodeSecret(@Nullable String newSecret) {
     nodeSecret = newSecret;
