@@ -9,7 +9,17 @@
 **Fix.** Nothing is due or expires until a worker has reported its clock. The last reports advance with the monotonic clock while no worker is connected.
 A cluster that starts without workers queues its due runs only once one joins.
 
-**Open.** If a worker with the same wrong clock registers before the others, as on the master's host, it confirms the time. The master does not know how many workers will follow,
-and cannot tell this start from one after a real downtime. A fixed wait for more workers would delay the due runs after every start, and still miss slower workers.
+**Second fix.** A worker with the same wrong clock still confirmed the time if it registered before the others, as on the master's host. Streams took their first time from the same reports.
 
-**Test.** `ScheduleClockTest.startsUnconfirmedAndKeepsTheTimeOfWorkersThatHaveLeft`.
+| Option | Assessment |
+| --- | --- |
+| Wait for more workers after every start | Delays the due runs and streams of each restart, and still misses slower workers |
+| Log the number of workers, and wait for half of them | A restart beside failed workers stalls for no reason |
+| **Log the number and the time** | Only a time far beyond the logged one needs half of the workers |
+
+From cluster version 5, the leader logs both once a minute. `WorkerClockQuorum` ignores a clock that is over 3 minutes ahead of the last known time until half of that number are, or until the others have been absent for 5 minutes.
+It also covers a restart of the workers with the right clocks. Backups omit the record, because a restored cluster can be smaller.
+Cost: after a downtime of over 2 minutes, due times, expiry and streams wait up to 5 minutes if fewer than half of the workers return.
+If the master and half of the workers have the same wrong time, most clocks agree, and nothing distinguishes that from a downtime.
+
+**Test.** `ScheduleClockTest.startsUnconfirmedAndKeepsTheTimeOfWorkersThatHaveLeft` and `WorkerClockQuorumTest`.

@@ -63,6 +63,7 @@ import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.MasterChanges;
 import io.crossdock.scheduler.membership.MasterGroup;
 import io.crossdock.scheduler.membership.Membership;
+import io.crossdock.scheduler.membership.WorkerClockQuorum;
 import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.membership.WorkerVerifier;
 import io.crossdock.scheduler.stage.QueryScheduler;
@@ -166,6 +167,9 @@ public final class MasterServer implements AutoCloseable {
     admission.setMetadata(log::getLocalSnapshot);
     masters.setLocalGroupLoads(admission::getGroupLoads);
     LeaseManager leases = new LeaseManager(log, config.name(), masters::getIncarnation);
+    WorkerClockQuorum clockQuorum =
+        new WorkerClockQuorum(log, Ticker.systemTicker(), workers::listReportedClocks);
+    workers.setClockSelector(clockQuorum::listClocks);
     ScheduleClock confirmedClock =
         new ScheduleClock(InstantSource.system(), Ticker.systemTicker(), workers::listWorkerClocks);
     CommitClock commitClock =
@@ -317,6 +321,7 @@ public final class MasterServer implements AutoCloseable {
             derivedCatalog,
             overload,
             expirer,
+            clockQuorum,
             compactor,
             collector,
             leases,
@@ -344,6 +349,7 @@ public final class MasterServer implements AutoCloseable {
             leases.startTransfers(
                 () -> getLiveWorkerCount() == 0 ? masters.listPeersWithWorkers() : List.of());
             collector.start(warehouse.getLease());
+            clockQuorum.start();
             expirer.start();
             history.start();
             interruptedJobs.start();

@@ -75,7 +75,8 @@ public final class BackupWriter {
           "restore",
           "retained_versions",
           "stream_pack_prefixes",
-          "takeover_intents");
+          "takeover_intents",
+          "worker_clocks");
 
   /** {@code copiedFileCount} excludes the files that an earlier backup has copied. */
   public record Result(

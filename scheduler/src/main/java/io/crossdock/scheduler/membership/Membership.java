@@ -22,8 +22,8 @@ public interface Membership {
   List<LiveWorker> getLiveWorkers();
 
   /**
-   * Returns the epoch milliseconds in the latest heartbeat of each live worker that has sent one. A
-   * worker of an earlier release reports 0.
+   * Returns the epoch milliseconds in the latest heartbeat of each live worker that {@link
+   * WorkerClockQuorum} selects. A worker of an earlier release reports 0.
    */
   List<Long> listWorkerClocks();
 

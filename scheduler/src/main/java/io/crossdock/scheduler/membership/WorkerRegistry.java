@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,7 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
   private final List<String> unsentLosses = new ArrayList<>();
   private final SilenceTimeout silenceTimeout = new SilenceTimeout();
   private int starvationFactor = 1;
+  private volatile Supplier<List<Long>> clockSelector = this::listReportedClocks;
 
   public void start() {
     checker.start("worker-checker", SilenceTimeout.CHECK_INTERVAL, this::checkWorkers);
@@ -89,6 +91,15 @@ public final class WorkerRegistry implements Membership, AutoCloseable {
 
   @Override
   public List<Long> listWorkerClocks() {
+    return clockSelector.get();
+  }
+
+  /** {@code selector} returns those of {@link #listReportedClocks} that may confirm a time. */
+  public void setClockSelector(Supplier<List<Long>> selector) {
+    clockSelector = selector;
+  }
+
+  public List<Long> listReportedClocks() {
     return byConnection.values().stream()
         .flatMap(registration -> Stream.ofNullable(registration.heartbeat))
         .map(Heartbeat::epochMillis)

@@ -3,7 +3,6 @@ package io.crossdock.master.statement.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
-import io.crossdock.testing.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -45,14 +44,6 @@ class ScheduleClockTest {
     assertThat(clock.findConfirmedTime()).contains(START_TIME.plus(step));
     step = Duration.ZERO;
     assertThat(clock.getDefinitionTime()).isEqualTo(START_TIME);
-  }
-
-  @Test
-  @ExpectedFailure("to be before or equal to")
-  void firstWorkerDoesNotConfirmAFastMasterBeforeTheOthers() {
-    step = Duration.ofDays(4);
-    workerClocks = List.of(START_TIME.plus(step).toEpochMilli());
-    assertThat(clock.getConfirmedTime()).isBeforeOrEqualTo(START_TIME);
   }
 
   @Test
