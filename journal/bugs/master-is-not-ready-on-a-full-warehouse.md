@@ -14,7 +14,8 @@ A later trial restarted a master from a copied directory on a full tmpfs. Withou
 an ordinary restart hung: the master rewrote the empty marker file, and wrote its takeover file without the reserve. It now skips an existing marker, and uses the
 reserve for all three writes. A full XFS of 310 MB refused even an empty file until 192 KB were free, twice the whole reserve, so that is now six files of 128 KB.
 
-**Open.** Where even empty files are refused, `DROP TABLE` cannot be confirmed, and its commit pins the dropped files during that wait. It took 33 s on the XFS, and had not
-returned after 90 s without inodes. `SqlTransaction.commit` should release its pin before `confirmCommit`. `FullWarehouseTest` is expected to fail.
+Where even empty files are refused, `DROP TABLE` could not be confirmed, and its commit pinned the dropped files during that wait. It took 33 s on the XFS, and had not
+returned after 90 s without inodes. `SqlTransaction.commit` now releases its own pin, that of `REPEATABLE READ` and that of a job's statement before `confirmCommit`.
+No pin protects against a displaced master: the collector's own `prepareDeletion` does, which needs a valid lease.
 
-**Test.** `WarehouseOwnershipTest.restartsOnAFullWarehouseAndStillRefusesAnOlderLog` and `startsOnAWarehouseThatRefusesEmptyFilesToo`.
+**Test.** `WarehouseOwnershipTest.restartsOnAFullWarehouseAndStillRefusesAnOlderLog` and `startsOnAWarehouseThatRefusesEmptyFilesToo`, and `FullWarehouseTest`.

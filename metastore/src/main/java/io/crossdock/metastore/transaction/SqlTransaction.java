@@ -212,6 +212,7 @@ public final class SqlTransaction {
 
   /**
    * Returns the pin of the next statement, which the caller closes after that statement's result.
+   * Except for a query, whose result can still be open, a commit closes it earlier.
    */
   public SnapshotPins.Pin acquireStatementPin() {
     statementPin = pins.acquirePin(user, /* isRepeatableRead= */ false);
@@ -514,6 +515,12 @@ public final class SqlTransaction {
             nextAttempt,
             cancellation);
       }
+      // On a full warehouse, the confirmation waits for the deletions that these pins would block.
+      releaseSnapshot();
+      if (statementPin != null && !(currentStatement instanceof Statement.Query)) {
+        statementPin.close();
+      }
+      warehouseLease.confirmCommit(log.getLocalSnapshot().getIndex());
       startCleanup(
           List.of(),
           Stream.concat(
@@ -540,7 +547,6 @@ public final class SqlTransaction {
     mayBeCommitted = true;
     try {
       commitQueue.commitInOrder(attempt, nextAttempt, cancellation);
-      warehouseLease.confirmCommit(log.getLocalSnapshot().getIndex());
     } catch (QueryException e) {
       mayBeCommitted = e.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
       throw e;
