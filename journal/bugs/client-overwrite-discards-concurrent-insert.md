@@ -15,7 +15,9 @@ A query could still move the rows of a deleted partition into another one, and t
 did not tell an overwrite from a row-level statement, which Spark validates itself. The summary of a `MERGE` has its metrics, and `UPDATE` and `DELETE` report two scans that select `_file`.
 These are now exempt. An overwrite by a filter fails if a partition has lost all files, unless its query read as many files and bytes as it removes.
 
-A report has no file names, and its filter no literals. So a query that read only the deleted partition passes if that has exactly the number and size of the removed files. Its requests equal
-those of an overwrite that read its own partition, which must commit. The table then has the rows that it would have if the `DELETE` had run second.
+A report has no file names, and its filter no literals. So a query that read the deleted partition still passed if its files had the number and size of the removed ones. Its requests equal
+those of an overwrite that read its own partition, so no rule accepts only that one. Both now get 409: `FileTotals` searches the scanned version for a set of files with the reported totals that includes a deleted file.
+Comparing only whole partitions was rejected, because a filter can select any files. Cost: an overwrite that reads its own rows must be repeated if such a set exists, or if the search exceeds 500,000 steps, as for many files.
+That needs a concurrent deletion of a whole partition, or a row change in a table without partitions.
 
-**Test.** `ExternalCommitTest.overwriteDiscardsNoChangeThatItsClientHasNotLoaded` and `overwriteWithoutPartitionsOrResultFailsAfterAChangeOfWhatItRead`. `overwriteDoesNotMoveTheRowsOfADeletedPartition` and `rowChangeCommitsBesideTheDeletionOfAnotherFile` cover the later fix, and `overwriteDoesNotMoveADeletedPartitionOfTheSizeOfTheOverwrittenOne` is an expected failure. `compactionOfAPartitionCommitsInSteps` covers a client's compaction, which the first fix refused.
+**Test.** `ExternalCommitTest.overwriteDiscardsNoChangeThatItsClientHasNotLoaded` and `overwriteWithoutPartitionsOrResultFailsAfterAChangeOfWhatItRead`. `overwriteDoesNotMoveTheRowsOfADeletedPartition` and `rowChangeCommitsBesideTheDeletionOfAnotherFile` cover the later fix, and `overwriteDoesNotMoveADeletedPartitionOfTheSizeOfTheOverwrittenOne` and `FileTotalsTest` the last one. `compactionOfAPartitionCommitsInSteps` covers a client's compaction, which the first fix refused.

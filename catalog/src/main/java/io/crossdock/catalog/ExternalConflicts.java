@@ -4,9 +4,11 @@ import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -79,13 +81,39 @@ public record ExternalConflicts(IcebergTable table, TableStore store) {
   public boolean mayHaveLostPartition(String metadataLocation) {
     PartitionSet partitions = PartitionSet.create(table.getMetadata().specsById());
     table.streamDataFiles().forEachOrdered(file -> partitions.add(file.specId(), file.partition()));
-    return LoadedVersion.tryLoad(metadataLocation, store)
-        .filter(version -> version.getRootDirectory().equals(table.getRootDirectory()))
+    return findVersion(metadataLocation)
         .map(version ->
             version
                 .streamDataFiles()
                 .anyMatch(file -> !partitions.contains(file.specId(), file.partition())))
         .orElse(true);
+  }
+
+  /**
+   * Returns whether a scan of the version at {@code metadataLocation} that reports {@code
+   * fileCount} and {@code sizeBytes} can have read a file that has left the table since, or whether
+   * that is unknown.
+   */
+  public boolean mayHaveScannedLostFile(String metadataLocation, long fileCount, long sizeBytes) {
+    Set<String> liveLocations =
+        table.streamDataFiles().map(DataFile::location).collect(Collectors.toSet());
+    return findVersion(metadataLocation)
+        .map(version -> {
+          List<Long> lostSizes = new ArrayList<>();
+          List<Long> liveSizes = new ArrayList<>();
+          version
+              .streamDataFiles()
+              .forEachOrdered(file ->
+                  (liveLocations.contains(file.location()) ? liveSizes : lostSizes)
+                      .add(file.fileSizeInBytes()));
+          return new FileTotals(fileCount, sizeBytes).mayIncludeAny(lostSizes, liveSizes);
+        })
+        .orElse(true);
+  }
+
+  private Optional<IcebergTable> findVersion(String metadataLocation) {
+    return LoadedVersion.tryLoad(metadataLocation, store)
+        .filter(version -> version.getRootDirectory().equals(table.getRootDirectory()));
   }
 
   /** A replacement keeps the UUID that its client expects, but assigns new field ids. */

@@ -331,21 +331,29 @@ final class ExternalCommit {
         hasRowChange
             && files.hasAddedFiles()
             && !scan.isRowLevel()
-            && mayReadOtherFiles(scan, files)
             && (files.addsUnpartitionedFile()
                 || (!update.overwritesPartitions()
-                    && conflicts.mayHaveLostPartition(version.metadataLocation())));
+                    && conflicts.mayHaveLostPartition(version.metadataLocation())))
+            && mayReadOtherFiles(scan, files, conflicts);
     if (mayRestoreRows || files.removesRowsAfter(version.sequenceNumber())) {
       throw createConflict("the overwritten rows have changed since the client's query read them");
     }
   }
 
-  /** Returns false if {@code scan} has read no file, or as many files and bytes as are removed. */
-  private static boolean mayReadOtherFiles(ClientTableState.Scan scan, ExternalFiles files) {
+  /**
+   * Returns false if {@code scan} has read no file, or as many files and bytes as are removed,
+   * unless a deleted file can be among those.
+   */
+  private static boolean mayReadOtherFiles(
+      ClientTableState.Scan scan, ExternalFiles files, ExternalConflicts conflicts) {
     ExternalCatalog.ScanReport report = requireNonNull(scan.report());
     return !scan.hasOneFileSet()
         || (report.fileCount() > 0
-            && !report.hasFiles(files.getRemovedLocations().size(), files.getRemovedSizeBytes()));
+            && (!report.hasFiles(files.getRemovedLocations().size(), files.getRemovedSizeBytes())
+                || conflicts.mayHaveScannedLostFile(
+                    requireNonNull(scan.version()).metadataLocation(),
+                    report.fileCount(),
+                    report.sizeBytes())));
   }
 
   /**

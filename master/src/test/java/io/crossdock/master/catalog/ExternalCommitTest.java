@@ -11,7 +11,6 @@ import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.storage.BlobStores;
-import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -235,7 +234,7 @@ class ExternalCommitTest {
   void overwriteOfThePartitionThatItReadCommitsBesideTheDeletionOfAnother() throws IOException {
     runSql(
         session,
-        "CREATE TABLE kept WITH (partitioning = 'hub') AS SELECT i::int AS hub FROM generate_series(1, 2) t(i)");
+        "CREATE TABLE kept WITH (partitioning = 'hub') AS SELECT least(i, 2)::int AS hub FROM generate_series(1, 1000) t(i)");
     IcebergClient client = loadTable("kept");
     Expression filter = Expressions.equal("hub", 1);
     client.reportScan(
@@ -251,9 +250,8 @@ class ExternalCommitTest {
     assertThat(runSql(session, "TABLE kept")).containsExactly("1");
   }
 
-  /** Its requests equal those of the previous test, which must commit. */
+  /** An overwrite that has read the other partition sends the same requests. */
   @Test
-  @ExpectedFailure("Expecting code to raise a throwable")
   void overwriteDoesNotMoveADeletedPartitionOfTheSizeOfTheOverwrittenOne() throws IOException {
     runSql(
         session,
