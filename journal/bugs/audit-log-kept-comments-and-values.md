@@ -8,4 +8,7 @@
 
 **Fix.** Every text is redacted, at a level that depends on the statement and on its failure. `system.sessions` no longer shows a definition within `EXPLAIN`.
 
-**Test.** `ClusterHistoryTest.auditsJobsAndDeniedInsertsWithoutCommentsOrValues`.
+**Numbers.** A later model-run test found an erased phone number in the rows of `COPY TO` and `CREATE TABLE AS`, because only strings were omitted, and no erasure rewrites the audit log.
+Numbers are now omitted too, except in statements that have only settings, type parameters or session ids. Earlier rows keep theirs until their retention ends.
+
+**Test.** `ClusterHistoryTest.auditsJobsAndDeniedInsertsWithoutCommentsOrValues` and `auditsTheNumbersOfSettingsButNotThoseOfRows`.

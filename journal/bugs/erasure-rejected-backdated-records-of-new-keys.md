@@ -26,6 +26,7 @@ Now `ErasedChangeStore` sorts them by bucket and fingerprint, and a key is looke
 An erasure writes the fingerprints whenever their buffer is full. They cover 64 bits of the key's hash instead of 40, with which one in 100,000 backdated keys would have matched one of 10 million erased ones.
 
 The planned copying at each rescale proved unnecessary. A fingerprint is stored at both ends of its key group's part of the bucket, and a key group is wider than a bucket, so every later key group that overlaps that part contains an end.
+On separate processes, a view erased 410,000 text keys and went through two rescales and a killed worker. It then had all backdated new keys, 440,000 rows, and rejected exactly the erased ones.
 A restore converts the earlier fingerprints. Those that the limit had already dropped count as erased before version 5.
 
 Cost: two state rows for each erased change, 128 bytes before compression, for the life of the view; each erasure rewrites them. A record that precedes its bucket's latest erased change reads a block of each run that covers its fingerprint.

@@ -16,6 +16,7 @@ An output with events, lookups or a sink's writes cannot be computed again, so a
 | Fail the call | Any role with `SELECT` could then stop the whole erasure |
 | Let the reader catch up | A failed one cannot, and a paused sink must not write |
 | Copy the columns that the reader selects | It copies a whole table, and keeps the value if the reader selects it |
+| Release the version, and fail the reader at `RESUME JOB` | Any owner of a table could then destroy another role's state, which expired events cannot rebuild |
 
 Cost: the reset view scans all its inputs again, and its readers are behind it for one commit. The cursor has a new component, from cluster version 5.
 

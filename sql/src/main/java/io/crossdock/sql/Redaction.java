@@ -1,6 +1,6 @@
 package io.crossdock.sql;
 
-/** What a redacted statement omits. Each level but the last includes the earlier ones. */
+/** What a redacted statement omits. Each level includes the earlier ones. */
 public enum Redaction {
   COMMENTS,
   /** The strings within parentheses. */
@@ -9,10 +9,7 @@ public enum Redaction {
   /** Each token after "=", other than SECRET. */
   OPTION_VALUES,
   /** Each token after SECRET or TO, which can be a password in the wrong position. */
-  ALL_VALUES,
-
-  /** Every string and number, but no other token. */
-  LITERALS;
+  ALL_VALUES;
 
   public boolean includesLevel(Redaction level) {
     return compareTo(level) >= 0;

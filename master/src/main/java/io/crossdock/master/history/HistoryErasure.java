@@ -55,7 +55,7 @@ final class HistoryErasure {
 
   private static String redactSql(String sql) {
     try {
-      return SqlParser.redactLiterals(sql, Redaction.LITERALS);
+      return SqlParser.redactLiterals(sql, Redaction.STRINGS, /* hidesNumbers= */ true);
     } catch (QueryException _) {
       // The text was truncated within a token.
       return sql.split("\\W", 2)[0] + " ...";

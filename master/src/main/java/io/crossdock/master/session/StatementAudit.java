@@ -118,7 +118,30 @@ public final class StatementAudit {
   }
 
   private static String redactSql(ParsedStatement parsed, boolean hasFailed) {
-    return SqlParser.redactLiterals(parsed.sql(), selectRedaction(parsed.statement(), hasFailed));
+    return SqlParser.redactLiterals(
+        parsed.sql(),
+        selectRedaction(parsed.statement(), hasFailed),
+        mayHaveRowValues(parsed.statement()));
+  }
+
+  /**
+   * Returns false if the numbers of {@code statement} are settings, type parameters or session ids.
+   * No erasure changes the audit log.
+   */
+  private static boolean mayHaveRowValues(Statement statement) {
+    return switch (statement) {
+      case Statement.Query _ -> !isAudited(statement);
+      case Statement.CreateTable _,
+          Statement.AddColumn _,
+          Statement.AlterColumns _,
+          Statement.SetOptions _,
+          Statement.CreateSource _,
+          Statement.DefineRole _,
+          Statement.SetRoleVariable _,
+          Statement.DefineResourceGroup _ ->
+          false;
+      default -> true;
+    };
   }
 
   /** A statement with options can fail because it has a password where none belongs. */

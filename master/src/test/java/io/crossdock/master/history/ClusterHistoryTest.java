@@ -62,7 +62,7 @@ class ClusterHistoryTest {
             .noneMatch(row -> row.contains("hunter2"))
             .containsSubsequence(
                 "admin|CREATE USER ana PASSWORD '...'|succeeded|NULL",
-                "admin|CREATE TABLE t AS SELECT 1 AS id|succeeded|NULL",
+                "admin|CREATE TABLE t AS SELECT '...' AS id|succeeded|NULL",
                 "admin|DROP TABLE t|failed|57014",
                 "admin|CREATE ROLE kept|succeeded|NULL",
                 "ana|TABLE t|failed|42501");
@@ -126,6 +126,34 @@ class ClusterHistoryTest {
               "admin|COPY (SELECT * FROM t WHERE name = '...') TO '%s'|NULL".formatted(file),
               "admin|CALL system.expire_snapshots( 't')|NULL",
               "admin|SELECT pg_cancel_backend(0)|NULL");
+    }
+  }
+
+  @Test
+  void auditsTheNumbersOfSettingsButNotThoseOfRows() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1);
+        Session admin = cluster.openSession("master-1")) {
+      for (String sql :
+          List.of(
+              "CREATE USER ana PASSWORD 'x' CONNECTION LIMIT 5",
+              "CREATE TABLE t (phone numeric(15))",
+              "CREATE OR REPLACE TABLE t AS SELECT * FROM t WHERE phone <> 491715550123",
+              "CREATE VIEW v AS SELECT * FROM t WHERE phone = 491715550123",
+              "EXPLAIN ANALYZE CREATE TABLE u AS SELECT -491715550123.0 AS phone",
+              "COPY (SELECT * FROM t WHERE phone = 491715550123) TO '%s/a.csv'"
+                  .formatted(directory))) {
+        runSql(admin, sql);
+      }
+      try (Session ana = cluster.openSession("master-1", "ana")) {
+        assertSqlState(ana, "SELECT * FROM t WHERE phone = 491715550123", "42501");
+        assertSqlState(ana, "DELETE FROM t WHERE phone = 491715550123", "42501");
+      }
+      assertThat(runSql(admin, "SELECT sql FROM system.audit_log"))
+          .noneMatch(sql -> sql.contains("491715550123"))
+          .contains(
+              "CREATE USER ana PASSWORD '...' CONNECTION LIMIT 5",
+              "CREATE TABLE t (phone numeric(15))",
+              "DELETE FROM t WHERE phone = '...'");
     }
   }
 

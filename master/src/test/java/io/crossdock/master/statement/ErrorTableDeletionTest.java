@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
+import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +83,24 @@ class ErrorTableDeletionTest {
     runSql(session, "TRUNCATE output_errors");
     broker.appendEvent("last");
     waitForErrors("last");
+  }
+
+  @Test
+  @ExpectedFailure("the reasons after the erasure")
+  void erasureOfALookedUpTableCoversTheReasonsThatQuoteIt() {
+    runSql(session, "CREATE TABLE people AS SELECT 7 AS id, 'zoe@example.com' AS code");
+    runSql(
+        session,
+        "CREATE MATERIALIZED VIEW output AS SELECT code::int FROM events JOIN people USING (id)");
+    broker.appendEvents(7);
+    waitUntil(() -> runSql(session, "TABLE output_errors").size() == 1);
+    runSql(session, "DELETE FROM people");
+    runSql(session, "CALL system.expire_snapshots('people')");
+    broker.appendEvent("later");
+    waitUntil(() -> runSql(session, "TABLE output_errors").size() == 2);
+    assertThat(runSql(session, "SELECT reason FROM output_errors"))
+        .as("the reasons after the erasure")
+        .noneMatch(reason -> reason.contains("zoe@example.com"));
   }
 
   @Test

@@ -44,8 +44,11 @@ public final class SqlParser {
     return TextParser.parseColumns(text);
   }
 
-  /** Returns {@code text} without what {@code redaction} omits. */
-  public static String redactLiterals(String text, Redaction redaction) {
-    return TextParser.redactLiterals(text, redaction);
+  /**
+   * Returns {@code text} without what {@code redaction} omits. With {@code hidesNumbers}, a number
+   * is omitted wherever a string is.
+   */
+  public static String redactLiterals(String text, Redaction redaction, boolean hidesNumbers) {
+    return TextParser.redactLiterals(text, redaction, hidesNumbers);
   }
 }

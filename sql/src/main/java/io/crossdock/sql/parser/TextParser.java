@@ -66,7 +66,7 @@ public final class TextParser {
         });
   }
 
-  public static String redactLiterals(String text, Redaction redaction) {
+  public static String redactLiterals(String text, Redaction redaction, boolean hidesNumbers) {
     int depth = 0;
     StringBuilder redacted = new StringBuilder();
     SqlToken previous = null;
@@ -77,19 +77,17 @@ public final class TextParser {
         redacted.append(' ');
       }
       depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+      boolean isLiteral =
+          token.category == Category.STRING || (hidesNumbers && token.category == Category.NUMBER);
       boolean isHidden =
-          redaction == Redaction.LITERALS
-              ? token.category == Category.STRING || token.category == Category.NUMBER
-              : token.category == Category.STRING
-                  ? redaction.includesLevel(
-                      depth > 0 ? Redaction.NESTED_STRINGS : Redaction.STRINGS)
-                  : switch (previous == null ? "" : previous.getKeyword()) {
-                    case "=" ->
-                        redaction.includesLevel(Redaction.OPTION_VALUES)
-                            && !token.matches("secret");
-                    case "secret", "to" -> redaction.includesLevel(Redaction.ALL_VALUES);
-                    default -> false;
-                  };
+          isLiteral
+              ? redaction.includesLevel(depth > 0 ? Redaction.NESTED_STRINGS : Redaction.STRINGS)
+              : switch (previous == null ? "" : previous.getKeyword()) {
+                case "=" ->
+                    redaction.includesLevel(Redaction.OPTION_VALUES) && !token.matches("secret");
+                case "secret", "to" -> redaction.includesLevel(Redaction.ALL_VALUES);
+                default -> false;
+              };
       redacted.append(isHidden ? "'...'" : text.substring(token.startOffset, token.endOffset));
       previous = token;
     }
