@@ -18,5 +18,18 @@
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>
+    <!-- Only ExpectedFailure is used, which needs no library besides JUnit. -->
+    <dependency>
+      <groupId>io.crossdock</groupId>
+      <artifactId>crossdock-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 </project>

@@ -9,16 +9,19 @@
 **Fix.** A gap in the backlog from before an output's creation is ordinary. So each position stores the partition's end at the creation, and a gap after that fails the output with 55000.
 `SKIP MISSING OFFSETS` moves that end, and a resumed sink inherits it with its offsets. An output of an earlier release takes the first end that it sees. The stored sync time did not suffice: it is one value for all partitions.
 
-The reader sees the markers and the aborted batches, so they are no gaps until compaction removes them too. Kafka then keeps no record of what a gap held:
+**Aborted transactions.** The reader sees the markers and the aborted batches, so they are no gaps until compaction removes them too. The first version accepted a gap that started or ended with an aborted transaction.
+An independent model-run test showed a false failure if another producer's record interrupted that transaction, and the accepted gaps could hide a committed record.
 
-| Gap | Result |
-| --- | --- |
-| It starts at the first offset of an aborted transaction that the fetch reply lists | Accepted |
-| It ends at an abort marker or an aborted batch, unless the listed transaction starts later | Accepted |
-| Any other, also that of an aborted transaction whose marker has expired, or that another producer's record interrupts | The output fails |
+No rule avoids both errors. These two logs give the same fetch replies after compaction: the batches 1 and 3, the marker, and an aborted transaction that starts at 0.
 
-An accepted gap can also have held a committed record of another producer. Failing at those would stop every delayed reader of a transactional producer.
+| Offset | 0 | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- | --- |
+| Nothing is lost | Aborted | Key `a` | Aborted | Key `b` | Abort marker |
+| An event is lost | Aborted | Key `a` | Key `b` | Key `b` | Abort marker |
 
-**Cost.** A stream decompresses the last partly compacted batch of a fetch twice. A position has one more component, from cluster version 5.
+Sequence numbers do not separate them: the producer of `b` need not be idempotent, and each epoch of the aborting producer starts at 0. So only the listed first offset of an aborted transaction is accepted now.
+
+**Cost.** An output that is behind the compaction of any other aborted record fails, although it has lost nothing (`FetchedBatchesTest.removedRecordsOfAnAbortedTransactionAreNoGap` is expected to fail).
+A stream decompresses the last partly compacted batch of a fetch twice. A position has one more component, from cluster version 5.
 
 **Test.** `FetchedBatchesTest`, `CompactedTopicTest.viewWithoutAPrimaryKeyFailsIfAnUnreadEventIsCompacted` and `viewWithoutAPrimaryKeyAcceptsGapsBeforeItsCreation`.

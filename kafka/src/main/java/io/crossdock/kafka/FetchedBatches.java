@@ -2,11 +2,11 @@ package io.crossdock.kafka;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
@@ -17,7 +17,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 public final class FetchedBatches {
   private final List<RecordBatch> batches = new ArrayList<>();
   private final Set<RecordBatch> committedBatches = Sets.newIdentityHashSet();
-  private final List<AbortedTransaction> abortedTransactions = new ArrayList<>();
+  private final Set<Long> abortedFirstOffsets = new HashSet<>();
 
   void addBatch(RecordBatch batch) {
     batches.add(batch);
@@ -28,16 +28,11 @@ public final class FetchedBatches {
   }
 
   void addAbortedTransactions(List<AbortedTransaction> transactions) {
-    abortedTransactions.addAll(transactions);
+    transactions.forEach(transaction -> abortedFirstOffsets.add(transaction.firstOffset()));
   }
 
-  /**
-   * Returns the end of the last gap within the range of offsets, or -1.
-   *
-   * @param ignoresAborts whether to omit the gaps that start or end with an aborted transaction,
-   *     although they can also have had records of other producers
-   */
-  public long findGapEnd(long startOffset, long stopOffset, boolean ignoresAborts) {
+  /** Returns the end of the last gap in the range that can have had a committed record, or -1. */
+  public long findGapEnd(long startOffset, long stopOffset) {
     int batchCount = 0;
     while (batchCount < batches.size() && getEndOffset(batchCount, startOffset) < stopOffset) {
       batchCount++;
@@ -49,9 +44,9 @@ public final class FetchedBatches {
       if (gapEndOffset > gapStartOffset) {
         return gapEndOffset;
       }
-      if (batch.baseOffset() > gapStartOffset
-          && !(ignoresAborts && isAbortedGap(gapStartOffset, batch))) {
-        return Math.min(batch.baseOffset(), stopOffset);
+      gapEndOffset = Math.min(batch.baseOffset(), stopOffset);
+      if (gapEndOffset > gapStartOffset && !isAbortedGap(gapStartOffset, gapEndOffset)) {
+        return gapEndOffset;
       }
     }
     return -1;
@@ -85,31 +80,11 @@ public final class FetchedBatches {
     return nextOffset < endOffset ? endOffset : gapEndOffset;
   }
 
-  /** Kafka lists an aborted transaction until the compaction after that of its last record. */
-  private boolean isAbortedGap(long gapStartOffset, RecordBatch nextBatch) {
-    long firstAbortedOffset = -1;
-    for (AbortedTransaction transaction : abortedTransactions) {
-      if (transaction.firstOffset() == gapStartOffset) {
-        return true;
-      }
-      if (transaction.producerId() == nextBatch.producerId()
-          && transaction.firstOffset() <= nextBatch.baseOffset()) {
-        firstAbortedOffset = Math.max(firstAbortedOffset, transaction.firstOffset());
-      }
-    }
-    return isAborted(nextBatch) && firstAbortedOffset < gapStartOffset;
-  }
-
-  private boolean isAborted(RecordBatch batch) {
-    if (!batch.isControlBatch()) {
-      return !committedBatches.contains(batch);
-    }
-    // The batch of an expired marker has no record.
-    for (Record marker : batch) {
-      if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) {
-        return true;
-      }
-    }
-    return false;
+  /**
+   * Returns true if an aborted transaction starts at each offset of the range. Kafka keeps no other
+   * offset of a removed transaction, so any other can have had a committed record.
+   */
+  private boolean isAbortedGap(long startOffset, long endOffset) {
+    return LongStream.range(startOffset, endOffset).allMatch(abortedFirstOffsets::contains);
   }
 }

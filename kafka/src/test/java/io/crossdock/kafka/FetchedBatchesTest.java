@@ -2,6 +2,7 @@ package io.crossdock.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
@@ -24,10 +25,10 @@ class FetchedBatchesTest {
   @Test
   void gapInABatchCountsOnlyWithinTheRange() {
     batches.markCommitted(addRecords(0, 1, 4, 5));
-    assertThat(batches.findGapEnd(3, NO_STOP, true)).isEqualTo(4);
-    assertThat(batches.findGapEnd(4, NO_STOP, true)).isEqualTo(-1);
-    assertThat(batches.findGapEnd(0, 2, true)).isEqualTo(-1);
-    assertThat(batches.findGapEnd(0, 3, true)).isEqualTo(3);
+    assertThat(batches.findGapEnd(3, NO_STOP)).isEqualTo(4);
+    assertThat(batches.findGapEnd(4, NO_STOP)).isEqualTo(-1);
+    assertThat(batches.findGapEnd(0, 2)).isEqualTo(-1);
+    assertThat(batches.findGapEnd(0, 3)).isEqualTo(3);
   }
 
   @Test
@@ -36,25 +37,46 @@ class FetchedBatchesTest {
     addMarker(1, ControlRecordType.COMMIT);
     addRecords(2, 4);
     addMarker(5, ControlRecordType.ABORT);
-    assertThat(batches.findGapEnd(0, NO_STOP, false)).isEqualTo(-1);
+    assertThat(batches.findGapEnd(0, NO_STOP)).isEqualTo(-1);
+  }
+
+  /** Another producer can have appended a record while the transaction was open. */
+  @Test
+  void gapBesideAnAbortedTransactionCounts() {
+    addAbortedTransaction(0);
+    batches.markCommitted(addRecords(2));
+    addMarker(4, ControlRecordType.ABORT);
+    assertThat(batches.findGapEnd(0, 3)).isEqualTo(2);
+    assertThat(batches.findGapEnd(3, NO_STOP)).isEqualTo(4);
   }
 
   @Test
-  void gapBeforeAMarkerBelongsToItsTransaction() {
-    addMarker(2, ControlRecordType.COMMIT);
-    addMarker(5, ControlRecordType.ABORT);
-    assertThat(batches.findGapEnd(0, NO_STOP, true)).isEqualTo(2);
-    assertThat(batches.findGapEnd(2, NO_STOP, true)).isEqualTo(-1);
-    assertThat(batches.findGapEnd(2, NO_STOP, false)).isEqualTo(5);
+  void firstOffsetOfAnAbortedTransactionIsNoGap() {
+    addAbortedTransaction(1);
+    addMarker(2, ControlRecordType.ABORT);
+    assertThat(batches.findGapEnd(0, NO_STOP)).isEqualTo(2);
+    assertThat(batches.findGapEnd(1, NO_STOP)).isEqualTo(-1);
   }
 
+  /**
+   * The aborted transaction had the offsets 0 and 2. Kafka's reply would be the same if offset 2
+   * had had a committed record with the key of offset 3.
+   */
   @Test
-  void gapBeforeTheStartOfAnAbortedTransactionCounts() {
+  @ExpectedFailure("the end of a gap of aborted records")
+  void removedRecordsOfAnAbortedTransactionAreNoGap() {
+    addAbortedTransaction(0);
+    batches.markCommitted(addRecords(1));
+    batches.markCommitted(addRecords(3));
+    addMarker(4, ControlRecordType.ABORT);
+    assertThat(batches.findGapEnd(0, NO_STOP))
+        .as("the end of a gap of aborted records")
+        .isEqualTo(-1);
+  }
+
+  private void addAbortedTransaction(long firstOffset) {
     batches.addAbortedTransactions(
-        List.of(new AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(1)));
-    addMarker(3, ControlRecordType.ABORT);
-    assertThat(batches.findGapEnd(0, NO_STOP, true)).isEqualTo(3);
-    assertThat(batches.findGapEnd(1, NO_STOP, true)).isEqualTo(-1);
+        List.of(new AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(firstOffset)));
   }
 
   private RecordBatch addRecords(long... offsets) {

@@ -396,7 +396,7 @@ final class TopicFetcher implements AutoCloseable {
     boolean hasKey = !source.primaryKey().isEmpty();
     long gapEndOffset =
         hasKey || assignment.isOfStream()
-            ? batches.findGapEnd(startOffset, stopOffset, !hasKey)
+            ? batches.findGapEnd(startOffset, stopOffset)
             : -1;
     return gapEndOffset < 0
         ? null

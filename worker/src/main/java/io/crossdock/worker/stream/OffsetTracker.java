@@ -114,7 +114,7 @@ final class OffsetTracker {
           topic,
           Map.of(
               chunk.getPartitionId(),
-              "compaction has removed unread records up to offset %d, and the source has no primary key; set the topic's min.compaction.lag.ms above the longest delay of its readers"
+              "compaction has removed unread records up to offset %d, which can have been committed, and the source has no primary key; set the topic's min.compaction.lag.ms above the longest delay of its readers"
                   .formatted(compacted.endOffset() - 1)),
           null);
     }
