@@ -75,6 +75,7 @@ public final class StubKafkaBroker implements AutoCloseable {
 
   private final Set<Integer> compactedOffsets = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Runnable> fetchAction = new AtomicReference<>(() -> {});
+  private final AtomicReference<Runnable> fetchReplyAction = new AtomicReference<>(() -> {});
   private volatile long tombstoneRetentionMillis = 86_400_000;
   private volatile int leaderId;
   private volatile Uuid topicId = Uuid.randomUuid();
@@ -160,6 +161,13 @@ public final class StubKafkaBroker implements AutoCloseable {
 
   public void runBeforeNextFetch(Runnable action) {
     fetchAction.set(action);
+  }
+
+  /**
+   * Runs {@code action} after the next reply with records has been computed, and before it is sent.
+   */
+  public void runAfterNextFetch(Runnable action) {
+    fetchReplyAction.set(action);
   }
 
   /** Runs {@code action} after each reply to a request for offsets has been computed. */
@@ -396,6 +404,7 @@ public final class StubKafkaBroker implements AutoCloseable {
         batch.appendWithOffset(index, records.get(index));
       }
       partition.setRecords(batch.build());
+      fetchReplyAction.getAndSet(() -> {}).run();
     }
     var topic = new FetchResponseData.FetchableTopicResponse().setTopic(TOPIC);
     return new FetchResponseData().setResponses(List.of(topic.setPartitions(List.of(partition))));

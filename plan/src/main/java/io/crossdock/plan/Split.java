@@ -14,14 +14,33 @@ public sealed interface Split {
    * @param topicId detects a topic that was created again; a stored plan can lack it
    * @param leaderEpoch that of the planning, if known. A record of a later epoch has replaced the
    *     planned one
+   * @param expectedRowCount the rows that an earlier scan of the statement has decoded from the
+   *     range. If it is not null, the scan does not extend the range, and fails with another count
    */
   record Kafka(
       @Nullable String topicId,
       int partitionId,
       long startOffset,
       long endOffset,
-      @Nullable Integer leaderEpoch)
+      @Nullable Integer leaderEpoch,
+      @Nullable Long expectedRowCount)
       implements Split {
+    public Kafka(
+        @Nullable String topicId,
+        int partitionId,
+        long startOffset,
+        long endOffset,
+        @Nullable Integer leaderEpoch) {
+      this(topicId, partitionId, startOffset, endOffset, leaderEpoch, null);
+    }
+
+    /** Returns the range up to {@code newEndOffset}, from which a scan has decoded these rows. */
+    public Kafka withExpectedRows(long newEndOffset, long rowCount) {
+      // The records after the planned range can have any later leader epoch.
+      Integer epoch = newEndOffset > endOffset ? null : leaderEpoch;
+      return new Kafka(topicId, partitionId, startOffset, newEndOffset, epoch, rowCount);
+    }
+
     public Kafka withRange(long newStartOffset, long newEndOffset) {
       return new Kafka(topicId, partitionId, newStartOffset, newEndOffset, leaderEpoch);
     }

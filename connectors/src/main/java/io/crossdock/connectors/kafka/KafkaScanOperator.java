@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The scan of {@code SELECT} on a source: the valid events of fixed offset ranges that pass the
  * scan's filter. It omits invalid events, as a view does. A compacted range of a source with a
- * primary key extends to its partition's current end.
+ * primary key extends to its partition's current end, unless it has an expected row count.
  */
 public final class KafkaScanOperator implements SourceOperator {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
@@ -40,6 +40,8 @@ public final class KafkaScanOperator implements SourceOperator {
   // The range that is still to be read of each partition of the current reader.
   private final Map<Integer, Split.Kafka> openRanges = new HashMap<>();
   private final Map<Integer, Long> startMillisByPartition = new HashMap<>();
+  // The part of each partition's expected row count that has not been decoded.
+  private final Map<Integer, Long> unreadRowCounts = new HashMap<>();
   private @Nullable TopicReader reader;
   // When a poll first found nothing. Time in which the scan was not polled is no stall.
   private @Nullable Long stallStartNanos;
@@ -62,6 +64,11 @@ public final class KafkaScanOperator implements SourceOperator {
                 .map(Split.Kafka.class::cast)
                 .filter(split -> split.startOffset() < split.endOffset())
                 .toList());
+    for (Split.Kafka split : pendingSplits) {
+      if (split.expectedRowCount() != null) {
+        unreadRowCounts.put(split.partitionId(), split.expectedRowCount());
+      }
+    }
   }
 
   @Override
@@ -87,9 +94,11 @@ public final class KafkaScanOperator implements SourceOperator {
       compacted.checkTombstones(KafkaSettings.getTopic(source), range.partitionId(), startMillis);
     }
     RowBatch batch = decoder.decodeChunk(chunk).rows();
+    unreadRowCounts.computeIfPresent(range.partitionId(), (_, count) -> count - batch.rowCount());
     // The end of a range is reached by position, because its last offsets may hold no record.
     long nextOffset = chunk.getNextPosition().nextOffset();
     if (nextOffset >= chunk.getStopOffset()) {
+      checkRowCount(range.partitionId());
       openRanges.remove(range.partitionId());
     } else if (nextOffset >= range.endOffset()) {
       // The records after the planned range can have any later leader epoch.
@@ -155,10 +164,22 @@ public final class KafkaScanOperator implements SourceOperator {
       starts.put(partitionId, new LogPosition(range.startOffset(), leaderEpoch));
       stops.put(partitionId, range.endOffset());
     });
+    // A query without a primary key returns the records that the topic has left.
+    boolean detectsGaps = !source.primaryKey().isEmpty() && unreadRowCounts.isEmpty();
     return new TopicReader(
         source,
         openRanges.values().iterator().next().topicId(),
-        new TopicReader.Assignment(starts::containsKey, starts, stops, false));
+        new TopicReader.Assignment(starts::containsKey, starts, stops, false, detectsGaps));
+  }
+
+  /** Compaction only removes records, so a range with the expected row count has the same rows. */
+  private void checkRowCount(int partitionId) {
+    if (unreadRowCounts.getOrDefault(partitionId, 0L) != 0) {
+      throw new QueryException(
+          SqlState.SERIALIZATION_FAILURE,
+          "Kafka compacted partition %d of topic \"%s\" between two scans of the statement; run it again"
+              .formatted(partitionId, KafkaSettings.getTopic(source)));
+    }
   }
 
   /** The consumer detects only a truncation of records that it has read itself. */

@@ -389,15 +389,11 @@ final class TopicFetcher implements AutoCloseable {
     }
   }
 
-  /** A query without a primary key returns the records that the topic has left. */
   private @Nullable CompactedRange findCompactedRange(
       TopicPartition partition, long startOffset, long stopOffset) throws InterruptedException {
     FetchedBatches batches = collector.takeFetchedBatches(partition);
     boolean hasKey = !source.primaryKey().isEmpty();
-    long gapEndOffset =
-        hasKey || assignment.isOfStream()
-            ? batches.findGapEnd(startOffset, stopOffset)
-            : -1;
+    long gapEndOffset = assignment.detectsGaps() ? batches.findGapEnd(startOffset, stopOffset) : -1;
     return gapEndOffset < 0
         ? null
         : new CompactedRange(

@@ -23,12 +23,15 @@ public final class TopicReader implements AutoCloseable {
    * @param stopOffsets by partition; an absent partition is read without end
    * @param stopsAtLogEnd whether each partition instead stops at the end that it has when the
    *     reader starts
+   * @param detectsGaps whether to report the offsets that compaction has removed. For a source with
+   *     a primary key, a gap also moves the stop offset to the partition's current end
    */
   record Assignment(
       IntPredicate partitionFilter,
       Map<Integer, LogPosition> startPositions,
       Map<Integer, Long> stopOffsets,
-      boolean stopsAtLogEnd) {
+      boolean stopsAtLogEnd,
+      boolean detectsGaps) {
     boolean isOfStream() {
       return stopOffsets.isEmpty();
     }
@@ -59,7 +62,7 @@ public final class TopicReader implements AutoCloseable {
     this(
         source,
         expectedTopicId,
-        new Assignment(partitionFilter, Map.copyOf(startPositions), Map.of(), stopsAtLogEnd));
+        new Assignment(partitionFilter, Map.copyOf(startPositions), Map.of(), stopsAtLogEnd, true));
   }
 
   TopicReader(SourceDefinition source, @Nullable String expectedTopicId, Assignment assignment) {

@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
 import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
-import io.crossdock.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -87,7 +87,6 @@ class CompactedTopicTest {
 
   /** Each request for the partition's end finds one more row. */
   @Test
-  @ExpectedFailure("the row counts of the iterations")
   void iterationsOfARecursiveQueryReadTheSameRecords() {
     appendRow(1, 11);
     broker.compactRecords(0);
@@ -96,6 +95,31 @@ class CompactedTopicTest {
     String query =
         "WITH RECURSIVE r (i, n) AS (SELECT 0, count(*) FROM items UNION ALL SELECT i + 1, (SELECT count(*) FROM items) FROM r WHERE i < 1) SELECT DISTINCT n FROM r";
     assertThat(runSql(session, query)).as("the row counts of the iterations").hasSize(1);
+  }
+
+  @Test
+  void subqueryInLimitReadsTheRecordsOfItsQuery() {
+    appendRow(1, 11);
+    broker.compactRecords(0);
+    AtomicInteger lastId = new AtomicInteger(2);
+    broker.runAfterEachOffsetRequest(() -> appendRow(lastId.incrementAndGet(), 0));
+    List<String> counts =
+        runSql(session, "SELECT count(*) OVER () FROM items LIMIT (SELECT count(*) FROM items)");
+    assertThat(counts).hasSizeGreaterThan(1).containsOnly(String.valueOf(counts.size()));
+  }
+
+  /** The second scan would lack key 2, whose update follows the range of the first. */
+  @Test
+  void recursiveQueryFailsIfItsRecordsAreCompacted() {
+    appendRow(3, 30);
+    broker.runAfterNextFetch(() -> {
+      appendRow(2, 21);
+      broker.compactRecords(1);
+    });
+    String query =
+        "WITH RECURSIVE r (i, n) AS (SELECT 0, sum(v) FROM items UNION ALL SELECT i + 1, (SELECT sum(v) FROM items) FROM r WHERE i < 1) SELECT n FROM r";
+    assertSqlState(session, query, "40001");
+    assertThat(runSql(session, query)).containsExactly("61", "61");
   }
 
   /** The scheduler then discards what the consumers of a lost scan have computed. */

@@ -37,6 +37,10 @@ public final class FileListings {
     return sourceSplits.computeIfAbsent(source, streams::planSourceSplits);
   }
 
+  void replaceSourceSplits(SourceDefinition source, List<Split> splits) {
+    sourceSplits.put(source, splits);
+  }
+
   List<BlobInfo> findTextFiles(String pattern, TextFormat format) {
     return textFiles.computeIfAbsent(
         new TextPattern(

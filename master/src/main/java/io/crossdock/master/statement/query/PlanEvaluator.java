@@ -108,6 +108,17 @@ public final class PlanEvaluator {
           cancellation);
     }
     hasHiddenRows = hasHiddenRows || !AnalyzedPlanPrinter.canReadScans(root, scope);
+    KeyedSourceRanges.pinRanges(
+        root, ids, scope, (query, consumer) -> runQuery(query, ids, scope, cancellation, consumer));
+    runQuery(root, ids, scope, cancellation, rowConsumer);
+  }
+
+  private void runQuery(
+      PlanNode root,
+      IdAllocator ids,
+      StatementScope scope,
+      Cancellation cancellation,
+      Consumer<List<ScalarValue>> rowConsumer) {
     DistributedPlan plan =
         new PlannedQuery(
                 new LogicalPlan(root, List.of(), List.of()),
