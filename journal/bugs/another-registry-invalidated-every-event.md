@@ -6,8 +6,7 @@
 
 **Cause.** Any registry with a subject could declare a schema id unknown.
 
-**Fix.** The registry must also return the reader's latest schema unchanged or, if the reader has none, list a subject of the topic. Otherwise the job restarts and `SELECT` fails.
-So a damaged first record of a topic without such a subject stalls its outputs, until a valid one is fetched with it or the source has `on_unsupported_change = 'skip'`.
+**Fix.** The registry must also return the reader's latest schema unchanged. Otherwise the job restarts and `SELECT` fails. At first, a subject of the topic sufficed for a reader without a schema.
 
 **A similar registry.** One with a subject of the same topic, or with one of its ids, passed that check. Damage does not repeat an id, so a second value with the same unknown id now stalls the readers too, as does an id whose schema has changed.
 `SchemaHistory` keeps both facts for the life of a worker. After its wait for the registry's replicas, a reader fetches again, so that it sees the second record before it rejects the first. The first version gave a new id in that second fetch no wait, as an independent model-run review found (`eachNewSchemaWaitsForTheReplicasOfTheRegistry`).
@@ -15,8 +14,15 @@ So a damaged first record of a topic without such a subject stalls its outputs, 
 **A new reader.** The first failure restarts the job, and the new reader had no latest schema, so a subject of the topic sufficed. `SchemaHistory` now keeps the latest id too. The registry must return its schema unchanged before an id counts as unknown,
 and must not return another one before a new id is accepted.
 
-**Still open.** A worker that has read no schema of the topic since its start has nothing to compare. A record that is the only one with its id for 5 s then has the same bytes and replies as a damaged one, and stalling on it would let one damaged record stop its job.
-Storing a digest in the checkpoint was rejected: nothing guarantees that a registry prints a schema with the same text after its upgrade, and no restart would then end the stall.
-Comparing the id's subjects with the topic would refuse mirrored topics and `RecordNameStrategy`.
+**A restarted worker.** It had nothing to compare, so it decoded events with a wrong registry's schema. An output's offsets now have a fingerprint of its 16 highest schema ids, and a new reader loads the highest before any other.
+A digest of the text was rejected, because an upgraded registry can print a schema differently. The fingerprint hashes the parsed fields: Avro's Parsing Canonical Form, or the names, numbers and types of Protobuf. `SKIP MISSING OFFSETS` removes them.
 
-**Test.** `SchemaRegistryTest.registryWithoutSchemasOfTheTopicInvalidatesNoRecord`, `repeatedUnknownIdStallsUntilTheRegistryHasIt`, `anotherSchemaWithAKnownIdFailsTheQuery` and `newReaderComparesTheRegistryWithAnEarlierSchema`.
+A subject of the topic no longer confirms a registry, because a staging registry has it too. So a damaged record stops a reader that knows no schema of the topic, until a valid one is fetched with it or the source has `on_unsupported_change = 'skip'`.
+
+**Still open.** A query or a new output on a worker that has read no schema of the topic accepts any schema that the registry has for an id. A record has only the id, and its bytes can be valid under both schemas, so the replies equal those of the right registry.
+Comparing the id's subjects with the topic would refuse mirrored topics and `RecordNameStrategy`, and accept a staging registry. `SchemaRegistryTest.firstReaderOfATopicRefusesTheSchemaOfAnotherRegistry` is expected to fail.
+
+**Cost.** Stored offsets have one more component, from cluster version 5, and a reader sends one more request.
+
+**Test.** `SchemaRegistryTest.registryWithoutSchemasOfTheTopicInvalidatesNoRecord`, `repeatedUnknownIdStallsUntilTheRegistryHasIt`, `anotherSchemaWithAKnownIdFailsTheQuery`, `newReaderComparesTheRegistryWithAnEarlierSchema`,
+`anotherRegistryWithTheSubjectOfTheTopicInvalidatesNoRecord` and `restartedWorkerComparesTheRegistryWithTheCheckpoint`; `SchemaFingerprintTest`.

@@ -26,7 +26,8 @@ class EndOffsetMonitorTest {
               null,
               0,
               Map.of("topic", "events", "bootstrap_servers", "127.0.0.1:" + broker.getPort()));
-      try (TopicReader reader = new TopicReader(source, null, _ -> true, Map.of(), false);
+      try (TopicReader reader =
+              new TopicReader(source, null, _ -> true, Map.of(), Map.of(), false);
           EndOffsetMonitor monitor = new EndOffsetMonitor(source)) {
         waitUntil(() -> reader.getPartitionCount() > 0);
         monitor.updateLeaders(reader);

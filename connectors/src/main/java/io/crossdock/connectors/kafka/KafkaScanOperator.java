@@ -169,6 +169,7 @@ public final class KafkaScanOperator implements SourceOperator {
     return new TopicReader(
         source,
         openRanges.values().iterator().next().topicId(),
+        Map.of(),
         new TopicReader.Assignment(starts::containsKey, starts, stops, false, detectsGaps));
   }
 

@@ -31,7 +31,7 @@ public final class RecordChunk {
       int maxRecordCount,
       SourceEncoding encoding,
       @Nullable SchemaRegistry registry) {
-    static Layout ofSource(SourceDefinition source) {
+    static Layout ofSource(SourceDefinition source, Map<Integer, Long> schemaFingerprints) {
       SourceEncoding encoding = SourceEncoding.parseOptions(source.options());
       return new Layout(
           !source.primaryKey().isEmpty() || source.metadataColumns().containsValue(RecordField.KEY),
@@ -42,7 +42,7 @@ public final class RecordChunk {
           encoding,
           encoding.registryUrl() == null
               ? null
-              : new SchemaRegistry(encoding.registryUrl(), source));
+              : new SchemaRegistry(encoding.registryUrl(), source, schemaFingerprints));
     }
   }
 
@@ -146,6 +146,12 @@ public final class RecordChunk {
   /** Returns the source's current options, which can be newer than those of an output's plan. */
   SourceEncoding getEncoding() {
     return layout.encoding();
+  }
+
+  /** See {@link SchemaRegistry#getFingerprints}. */
+  public Map<Integer, Long> getSchemaFingerprints() {
+    SchemaRegistry registry = getRegistry();
+    return registry == null ? Map.of() : registry.getFingerprints();
   }
 
   @Nullable SchemaRegistry getRegistry() {

@@ -51,6 +51,7 @@ public final class TopicReader implements AutoCloseable {
    * Starts reading. A partition without a start position starts at offset 0.
    *
    * @param expectedTopicId the id of the topic to which the positions belong, if known
+   * @param schemaFingerprints of the schemas that the outputs have read, by id
    * @param stopsAtLogEnd whether to read only the records that the topic has now
    */
   public TopicReader(
@@ -58,16 +59,22 @@ public final class TopicReader implements AutoCloseable {
       @Nullable String expectedTopicId,
       IntPredicate partitionFilter,
       Map<Integer, LogPosition> startPositions,
+      Map<Integer, Long> schemaFingerprints,
       boolean stopsAtLogEnd) {
     this(
         source,
         expectedTopicId,
+        schemaFingerprints,
         new Assignment(partitionFilter, Map.copyOf(startPositions), Map.of(), stopsAtLogEnd, true));
   }
 
-  TopicReader(SourceDefinition source, @Nullable String expectedTopicId, Assignment assignment) {
+  TopicReader(
+      SourceDefinition source,
+      @Nullable String expectedTopicId,
+      Map<Integer, Long> schemaFingerprints,
+      Assignment assignment) {
     this.source = source;
-    layout = RecordChunk.Layout.ofSource(source);
+    layout = RecordChunk.Layout.ofSource(source, schemaFingerprints);
     chunks = new ChunkAssembler(queue, layout);
     thread =
         Thread.ofPlatform()

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+import org.apache.avro.SchemaNormalization;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ final class AvroSchema implements MessageSchema {
     } catch (AvroRuntimeException | UnsupportedOperationException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  @Override
+  public long computeFingerprint() {
+    return SchemaNormalization.parsingFingerprint64(rootSchema);
   }
 
   private static final class Reader {

@@ -11,4 +11,12 @@ interface MessageSchema {
    */
   @Nullable Object decodeMessage(byte[] message, int start, FieldSelection selection)
       throws IOException;
+
+  /**
+   * Returns a hash of the names and types of the fields, which does not depend on how a registry
+   * prints the schema. Checkpoints store it. It is 0 if decoding does not use the schema.
+   */
+  default long computeFingerprint() {
+    return 0;
+  }
 }

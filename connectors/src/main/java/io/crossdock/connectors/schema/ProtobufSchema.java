@@ -1,14 +1,18 @@
 package io.crossdock.connectors.schema;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the messages of one .proto file. */
@@ -39,6 +43,25 @@ final class ProtobufSchema implements MessageSchema {
             ByteString.copyFrom(message, fieldsStart, message.length - fieldsStart),
             selection,
             0);
+  }
+
+  @Override
+  public long computeFingerprint() {
+    String fields =
+        describeFields(file.getMessageTypes()).sorted().collect(Collectors.joining(";"));
+    return Hashing.sha256().hashString(fields, StandardCharsets.UTF_8).asLong();
+  }
+
+  /** Omits the entry type of a map, whose name depends on how the map is printed. */
+  private static Stream<String> describeFields(List<Descriptor> types) {
+    return types.stream()
+        .filter(type -> !type.getOptions().getMapEntry())
+        .flatMap(type ->
+            Stream.concat(
+                type.getFields().stream()
+                    .map(field ->
+                        field.getFullName() + " " + field.getNumber() + " " + field.getType()),
+                describeFields(type.getNestedTypes())));
   }
 
   /**

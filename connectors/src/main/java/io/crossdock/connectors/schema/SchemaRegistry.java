@@ -20,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,11 +67,24 @@ public final class SchemaRegistry {
   private final String url;
   private final SourceDefinition source;
   private final Map<Integer, MessageSchema> schemasById = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> fingerprints = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> storedFingerprints;
 
-  /** The options of {@code source} are decrypted. */
-  public SchemaRegistry(String url, SourceDefinition source) {
+  /**
+   * The options of {@code source} are decrypted.
+   *
+   * @param storedFingerprints of the schemas that the reader's outputs have read, by id
+   */
+  public SchemaRegistry(
+      String url, SourceDefinition source, Map<Integer, Long> storedFingerprints) {
     this.url = url;
     this.source = source;
+    this.storedFingerprints = Map.copyOf(storedFingerprints);
+  }
+
+  /** Returns a live view of the fingerprints of the loaded schemas, by id. */
+  public Map<Integer, Long> getFingerprints() {
+    return Collections.unmodifiableMap(fingerprints);
   }
 
   /** Returns a number that is not positive unless {@code message} has a registry's prefix. */
@@ -127,18 +141,12 @@ public final class SchemaRegistry {
    */
   private void checkIdentity(SchemaHistory history, int missingId) throws InterruptedException {
     try {
-      JsonNode subjects = sendRequest("/subjects").requireBody();
-      if (subjects.isEmpty()) {
+      if (sendRequest("/subjects").requireBody().isEmpty()) {
         throw new IOException("the registry has no subjects");
       }
       String topic = KafkaSettings.getTopic(source);
       Integer knownId = history.findLatestId();
-      boolean isConfirmed =
-          knownId == null
-              ? subjects
-                  .valueStream()
-                  .anyMatch(subject -> subject.asString("").startsWith(topic + "-"))
-              : compareSchema(history, knownId).orElse(false);
+      boolean isConfirmed = knownId != null && compareSchema(history, knownId).orElse(false);
       if (!isConfirmed && !skipsUnknownSchemas()) {
         throw new IOException(
             "the registry lacks it and the other schemas of topic \"%s\". If it is the right registry, set %s = 'skip' on the source to omit the record"
@@ -194,6 +202,12 @@ public final class SchemaRegistry {
   /** Returns false if the registry has no such schema. */
   private boolean tryLoadSchema(String topicId, int schemaId) throws InterruptedException {
     try {
+      if (schemasById.isEmpty()
+          && !storedFingerprints.isEmpty()
+          && schemaId != Collections.max(storedFingerprints.keySet())) {
+        // This compares a stored fingerprint, unless the registry has deleted its schema.
+        tryRequestSchema(topicId, Collections.max(storedFingerprints.keySet()));
+      }
       return tryRequestSchema(topicId, schemaId);
     } catch (IOException | DescriptorValidationException | RuntimeException e) {
       throw createLoadFailure(schemaId, e);
@@ -209,6 +223,14 @@ public final class SchemaRegistry {
     }
     Map<String, String> textsByName = new LinkedHashMap<>();
     collectTexts("schema " + schemaId, response.requireBody(), new HashSet<>(), textsByName);
+    MessageSchema schema = parseSchema(response.body(), textsByName);
+    long fingerprint = schema.computeFingerprint();
+    // This precedes the history, which would keep the schema of a wrong registry.
+    if (storedFingerprints.getOrDefault(schemaId, fingerprint) != fingerprint) {
+      throw new IOException(
+          "the job has read another schema for id %d before. If it is the right registry now, restart the workers, pause the outputs and resume them with SKIP MISSING OFFSETS"
+              .formatted(schemaId));
+    }
     SchemaHistory history = new SchemaHistory(url, topicId);
     Integer knownId = history.hasSchema(schemaId) ? null : history.findLatestId();
     // The right registry can have deleted the earlier schema.
@@ -217,20 +239,20 @@ public final class SchemaRegistry {
       throw new IOException(
           "the registry returned another schema for an id of the topic before. If it is the right registry now, restart the workers");
     }
-    String type =
-        response.body().hasNonNull("schemaType")
-            ? response.body().path("schemaType").asString()
-            : "AVRO";
-    schemasById.put(
-        schemaId,
-        switch (type) {
-          case "AVRO" -> new AvroSchema(List.copyOf(textsByName.values()));
-          case "PROTOBUF" -> new ProtobufSchema(textsByName);
-          case "JSON" ->
-              (message, start, _) -> MessageJson.parseJson(message, start, message.length);
-          default -> throw new IOException("its type %s is not supported".formatted(type));
-        });
+    schemasById.put(schemaId, schema);
+    fingerprints.put(schemaId, fingerprint);
     return true;
+  }
+
+  private static MessageSchema parseSchema(JsonNode body, Map<String, String> textsByName)
+      throws IOException, DescriptorValidationException {
+    String type = body.hasNonNull("schemaType") ? body.path("schemaType").asString() : "AVRO";
+    return switch (type) {
+      case "AVRO" -> new AvroSchema(List.copyOf(textsByName.values()));
+      case "PROTOBUF" -> new ProtobufSchema(textsByName);
+      case "JSON" -> (message, start, _) -> MessageJson.parseJson(message, start, message.length);
+      default -> throw new IOException("its type %s is not supported".formatted(type));
+    };
   }
 
   /** Adds the text of {@code schema} after those of its references. */

@@ -189,7 +189,7 @@ class RecordDecoderTest {
               1,
               Long.MAX_VALUE,
               null);
-      chunk.reset(RecordChunk.Layout.ofSource(source), records);
+      chunk.reset(RecordChunk.Layout.ofSource(source, Map.of()), records);
       cursor.setBatches(records.batches());
       chunk.appendRecords(records, cursor);
     }

@@ -299,17 +299,56 @@ class SchemaRegistryTest {
     source.assertErrors("has no schema 999");
   }
 
-  /** One such record cannot be told from a damaged one, which must not stop its readers. */
   @Test
-  @ExpectedFailure("the error of a query through another registry")
   void anotherRegistryWithTheSubjectOfTheTopicInvalidatesNoRecord() throws Exception {
     createSource("events", "id BIGINT", "format = 'avro'");
     long millis = System.currentTimeMillis() - 60_000;
     fixture.sendRecord(
         new ProducerRecord<>("events", 0, millis, null, encodeAvro(999, ID_RECORD, "{'id': 1}")));
-    assertThat(catchThrowable(() -> fixture.queryRows("TABLE events")))
+    fixture.assertRefused("TABLE events", "58000");
+    fixture.executeSql("DROP SOURCE events CASCADE");
+  }
+
+  /** The same replies would be right for a producer whose field has the name "total". */
+  @Test
+  @ExpectedFailure("the error of a query through another registry")
+  void firstReaderOfATopicRefusesTheSchemaOfAnotherRegistry() throws Exception {
+    MirroredSource source = createSource("unread", "id BIGINT", "format = 'avro'");
+    int otherId =
+        registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'total'"));
+    source.sendBytes(null, encodeAvro(otherId, ID_RECORD, "{'id': 1}"));
+    assertThat(catchThrowable(() -> fixture.queryRows("TABLE unread")))
         .as("the error of a query through another registry")
         .isNotNull();
+  }
+
+  @Test
+  void restartedWorkerComparesTheRegistryWithTheCheckpoint() throws Exception {
+    MirroredSource restored = createSource("restored", "id BIGINT", "format = 'avro'");
+    MirroredSource accepted = createSource("accepted", "id BIGINT, n BIGINT", "format = 'avro'");
+    int restoredId = registry.registerSchema("restored-value", "AVRO", ID_RECORD);
+    int acceptedId = registry.registerSchema("accepted-value", "AVRO", ID_RECORD);
+    restored.sendBytes(null, encodeAvro(restoredId, ID_RECORD, "{'id': 1}"));
+    accepted.sendBytes(null, encodeAvro(acceptedId, ID_RECORD, "{'id': 1}"));
+    fixture.waitUntilCommitted("restored_view", "accepted_view");
+
+    int otherId = registry.registerSchema("other-value", "AVRO", ID_RECORD.replace("'id'", "'n'"));
+    registry.replaceSchema(restoredId, otherId);
+    registry.replaceSchema(acceptedId, otherId);
+    fixture.getCluster().killNode("worker-1");
+    fixture.getCluster().startNodes("worker-1");
+    restored.sendBytes(null, encodeAvro(restoredId, ID_RECORD, "{'id': 2}"));
+    accepted.sendBytes(null, encodeAvro(acceptedId, ID_RECORD, "{'id': 2}"));
+    fixture.waitForRows(
+        "SELECT name FROM system.jobs WHERE error LIKE '%has read another schema%' ORDER BY name",
+        "accepted_view", "restored_view");
+
+    // An upgraded registry can print the same schema differently.
+    registry.replaceSchema(
+        restoredId, registry.registerSchema("copy-value", "AVRO", ID_RECORD.replace(" ", "")));
+    fixture.executeSql("PAUSE JOB accepted_view", "RESUME JOB accepted_view SKIP MISSING OFFSETS");
+    restored.assertRows("id", "1", "2");
+    fixture.waitForRows("SELECT id, n FROM accepted_view ORDER BY id", "1|null", "null|2");
   }
 
   @Test

@@ -13,8 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param topicId detects a topic that was deleted and created again; null if Kafka has confirmed no
  *     offset
  * @param positions by partition id; an absent partition starts at offset 0
+ * @param schemaFingerprints of the registry's schemas that the output has read, by id; detects
+ *     another registry. It keeps only the highest ids, and is empty before cluster version 5
  */
-public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> positions) {
+public record SourceOffsets(
+    @Nullable String topicId,
+    Map<Integer, Position> positions,
+    Map<Integer, Long> schemaFingerprints) {
   /** Part of the error of an output that can have missed a tombstone. */
   public static final String TOMBSTONE_ERROR = "which can include tombstones";
 
@@ -27,6 +32,23 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
   public static final String ZERO_TOPIC_ID = "AAAAAAAAAAAAAAAAAAAAAA";
 
   private static final int BACKLOG_END_VERSION = 5;
+  private static final int MAX_FINGERPRINT_COUNT = 16;
+
+  public SourceOffsets {
+    // Stored offsets can lack this component.
+    schemaFingerprints = Objects.requireNonNullElse(schemaFingerprints, Map.of());
+    if (schemaFingerprints.size() > MAX_FINGERPRINT_COUNT) {
+      TreeMap<Integer, Long> highest = new TreeMap<>(schemaFingerprints);
+      while (highest.size() > MAX_FINGERPRINT_COUNT) {
+        highest.pollFirstEntry();
+      }
+      schemaFingerprints = highest;
+    }
+  }
+
+  public SourceOffsets(@Nullable String topicId, Map<Integer, Position> positions) {
+    this(topicId, positions, Map.of());
+  }
 
   /**
    * The next record to read.
@@ -77,7 +99,9 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
     merged.putAll(newer.positions);
     // The readers of one topic learn its assigned id at different times.
     boolean keepsId = newer.topicId == null || (newer.hasZeroTopicId() && topicId != null);
-    return new SourceOffsets(keepsId ? topicId : newer.topicId, merged);
+    Map<Integer, Long> fingerprints = new TreeMap<>(schemaFingerprints);
+    fingerprints.putAll(newer.schemaFingerprints);
+    return new SourceOffsets(keepsId ? topicId : newer.topicId, merged, fingerprints);
   }
 
   /** Returns the error of an output whose broker reports {@link #ZERO_TOPIC_ID}. */
@@ -94,7 +118,7 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
         position.nextOffset() <= other.getNextOffset(id)
             ? position
             : requireNonNull(other.positions.get(id)));
-    return new SourceOffsets(topicId, lowest);
+    return new SourceOffsets(topicId, lowest, schemaFingerprints);
   }
 
   public boolean hasZeroTopicId() {
@@ -103,7 +127,7 @@ public record SourceOffsets(@Nullable String topicId, Map<Integer, Position> pos
 
   /** Replaces {@link #ZERO_TOPIC_ID} with {@code assignedId}, and keeps any other id. */
   public SourceOffsets assignTopicId(String assignedId) {
-    return hasZeroTopicId() ? new SourceOffsets(assignedId, positions) : this;
+    return hasZeroTopicId() ? new SourceOffsets(assignedId, positions, schemaFingerprints) : this;
   }
 
   /**

@@ -38,6 +38,7 @@ final class OffsetTracker {
 
   private final Map<Integer, SourceOffsets.Position> positions = new TreeMap<>();
   private final Set<Integer> exhaustedPartitions = new HashSet<>();
+  private final Map<Integer, Long> schemaFingerprints = new TreeMap<>();
   private final String topic;
 
   /** False if Kafka has confirmed no start offset, so that any partition can have a backlog. */
@@ -49,6 +50,7 @@ final class OffsetTracker {
     this.topic = topic;
     topicId = committed.topicId();
     knowsInitialPartitions = topicId != null;
+    schemaFingerprints.putAll(committed.schemaFingerprints());
     positions.putAll(committed.positions());
     positions.keySet().removeIf(partitionId -> !isLocalPartition.test(partitionId));
   }
@@ -79,6 +81,7 @@ final class OffsetTracker {
     LogPosition next = chunk.getNextPosition();
     if (next.nextOffset() >= firstOffset) {
       topicId = chunkTopicId;
+      schemaFingerprints.putAll(chunk.getSchemaFingerprints());
       long timeMillis =
           chunk.getLastTimestampMillis() >= 0 || previous == null
               ? chunk.getLastTimestampMillis()
@@ -156,6 +159,6 @@ final class OffsetTracker {
                 System.currentTimeMillis(),
                 position.backlogEndOffset())
             : position);
-    return new SourceOffsets(topicId, copy);
+    return new SourceOffsets(topicId, copy, new TreeMap<>(schemaFingerprints));
   }
 }

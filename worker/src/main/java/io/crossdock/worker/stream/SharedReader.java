@@ -99,7 +99,9 @@ final class SharedReader implements AutoCloseable {
             .map(members -> createGroup(members, source))
             .toList();
     Map<Integer, LogPosition> startPositions = new HashMap<>();
+    Map<Integer, Long> schemaFingerprints = new HashMap<>();
     for (EventPipeline pipeline : pipelines) {
+      schemaFingerprints.putAll(pipeline.getOffsets().schemaFingerprints());
       pipeline
           .getOffsets()
           .positions()
@@ -119,6 +121,7 @@ final class SharedReader implements AutoCloseable {
             topicId,
             partitionId -> job.isLocalPartition(sourceId, partitionId),
             startPositions,
+            schemaFingerprints,
             isBounded);
     startFuture =
         Objects.requireNonNullElse(
