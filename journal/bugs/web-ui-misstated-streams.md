@@ -10,6 +10,10 @@ query rate of a past period fell without a notice.
 lag ended at the checkpoint, before publication. The lag history is in the browser, and each master keeps its samples in memory.
 
 **Fix.** `system.streams` has `has_source` and `publication_lag_seconds`. The samples take the backlog from the rows of `system.source_offsets`. Each chart is drawn over time and states its start,
-and the page names the masters whose samples are missing. The lag history still starts when the page is opened: a new column of `system.load_samples` would change a message between masters.
+and the page names the masters whose samples are missing.
+
+The samples also have the largest lag of any output, so a page that is opened later shows it. During an upgrade, an earlier master ignores that last column, and its own rows have NULL there.
+The chart in a stream's row still covers only the time since the page was opened, and says so.
 
 **Test.** `check_view_of_table`, `check_backlogs` and `check_interrupted_query` of the browser client in `HttpEndpointsTest`. All three failed before.
+`SystemTableReaderTest` reads the rows of an earlier release.

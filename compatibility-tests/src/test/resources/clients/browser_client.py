@@ -277,6 +277,9 @@ def check_backlogs() -> None:
         "public.departures" in row and re.search(r"unpublished checkpoints?\s+([2-9]|\d\d+)\.\d s", row) for row in get_texts("#streams tr")))
     assert all("since" in title for title in browser.execute_script(
         "return [...document.querySelectorAll('#streams td:nth-child(7) span')].map(node => node.title)"))
+    wait_until("a sample has a lag of 2 s", lambda: connection.execute("SELECT 1 FROM system.load_samples WHERE stream_lag_seconds > 2").fetchall())
+    open_page()
+    assert any(re.search(r"stream lag\s+at most [\d.]+ (s|min)", text) for text in get_texts("#load figure")), get_texts("#load figure")
 
 
 def check_faults(master_process_id: int, worker_process_id: int, broker_process_id: int) -> None:

@@ -32,6 +32,7 @@ export function renderLoad(samples, nodes) {
     createFigure('Query p95 on the slowest master', rows => findMaximum(rows, 'query_p95_ms'), formatMillis),
     createFigure('Busy cores', rows => findMaximum(rows, 'busy_cores'), cores => cores.toFixed(1)),
     createFigure('Largest stream backlog, in events', rows => findMaximum(rows, 'stream_backlog'), formatCompactCount),
+    createFigure('Largest stream lag', rows => 1000 * findMaximum(rows, 'stream_lag_seconds'), formatMillis),
     createElement('p', {className: 'unknown'}, describeMissingSamples(samples, nodes)),
   ];
 }

@@ -183,7 +183,7 @@ public final class StreamManager implements StreamService {
   }
 
   @Override
-  public long measureMaxBacklog() {
+  public Backlog measureMaxBacklog() {
     return systemTables.measureMaxBacklog();
   }
 

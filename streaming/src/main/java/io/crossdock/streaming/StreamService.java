@@ -19,6 +19,13 @@ public interface StreamService extends AutoCloseable {
       Map<Integer, Long> committedOffsets,
       Map<Integer, Long> endOffsets) {}
 
+  /**
+   * What an output has yet to process.
+   *
+   * @param lagSeconds the lag of a partition, or that of a Kafka sink's publication
+   */
+  record Backlog(long offsetCount, double lagSeconds) {}
+
   /** Follows the name of a view or sink in the name of its error table. */
   String ERROR_TABLE_SUFFIX = "_errors";
 
@@ -34,8 +41,8 @@ public interface StreamService extends AutoCloseable {
   /** Returns the progress of the cluster's running outputs whose topics answer. Blocks. */
   List<SourceProgress> listSourceProgress();
 
-  /** Returns the most offsets that one output, also a paused or failed one, lacks. Blocks. */
-  long measureMaxBacklog();
+  /** Returns the maximums over all outputs, also the paused and failed ones. Blocks. */
+  Backlog measureMaxBacklog();
 
   /** Returns {@code checkpoints}, {@code source_offsets}, and the streams' rows of {@code jobs}. */
   List<SystemTable<?>> getSystemTables();

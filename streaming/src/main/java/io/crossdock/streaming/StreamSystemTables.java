@@ -1,5 +1,7 @@
 package io.crossdock.streaming;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.TableStore;
 import io.crossdock.metadata.MetadataLog;
@@ -22,6 +24,7 @@ import io.crossdock.plan.stream.KafkaSettings;
 import io.crossdock.plan.stream.SourceOffsets;
 import io.crossdock.scheduler.job.JobSummary;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.streaming.StreamService.Backlog;
 import io.crossdock.streaming.StreamService.SourceProgress;
 import io.crossdock.streaming.offset.TopicInspector;
 import io.crossdock.streaming.placement.JobHistory;
@@ -224,14 +227,16 @@ final class StreamSystemTables {
   }
 
   /** See {@link StreamService#measureMaxBacklog}. Also dates the sinks' unpublished checkpoints. */
-  long measureMaxBacklog() {
+  Backlog measureMaxBacklog() {
     MetadataSnapshot snapshot = log.getLocalSnapshot();
-    snapshot
-        .list(StreamCatalog.OUTPUTS)
-        .values()
-        .forEach(output -> measurePublicationLag(snapshot, output));
+    double lagSeconds = 0;
+    for (StreamOutput output : snapshot.list(StreamCatalog.OUTPUTS).values()) {
+      lagSeconds =
+          Math.max(lagSeconds, requireNonNullElse(measurePublicationLag(snapshot, output), 0.0));
+    }
     Map<QualifiedName, Long> backlogs = new HashMap<>();
     for (SourceOffsetRow row : listOffsets()) {
+      lagSeconds = Math.max(lagSeconds, requireNonNullElse(row.lagSeconds(), 0.0));
       if (row.endOffset() != null) {
         backlogs.merge(
             new QualifiedName(row.schemaName(), row.viewName()),
@@ -239,7 +244,7 @@ final class StreamSystemTables {
             Long::sum);
       }
     }
-    return backlogs.values().stream().max(Long::compare).orElse(0L);
+    return new Backlog(backlogs.values().stream().max(Long::compare).orElse(0L), lagSeconds);
   }
 
   /**

@@ -5,6 +5,7 @@ import io.crossdock.metastore.lease.JobKind;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.scheduler.job.JobSummary;
 import io.crossdock.scheduler.membership.WorkerRegistry;
+import io.crossdock.streaming.StreamService.Backlog;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,7 +33,8 @@ public final class LoadSampler {
       int queryCount,
       long queryP95Ms,
       double busyCores,
-      long streamBacklog) {}
+      long streamBacklog,
+      double streamLagSeconds) {}
 
   private final String masterName;
   private final WorkerRegistry workers;
@@ -52,7 +54,7 @@ public final class LoadSampler {
     }
   }
 
-  public synchronized void addSample(long streamBacklog) {
+  public synchronized void addSample(Backlog maxBacklog) {
     List<Long> latencies = new ArrayList<>();
     latenciesMillis.drainTo(latencies);
     Collections.sort(latencies);
@@ -76,7 +78,8 @@ public final class LoadSampler {
             latencies.size(),
             latencies.isEmpty() ? 0 : latencies.get(Math.ceilDiv(latencies.size() * 95, 100) - 1),
             usedNanos / (double) Math.max(1, nowNanos - lastSampleNanos),
-            streamBacklog));
+            maxBacklog.offsetCount(),
+            maxBacklog.lagSeconds()));
     cpuNanosByWorker = current;
     lastSampleNanos = nowNanos;
   }

@@ -98,8 +98,10 @@ public final class SystemTableReader {
       RecordColumns.getColumns(JobCounters.class, false);
 
   private record Row(List<String> columnNames, List<ScalarValue> values) {
+    /** Returns NULL for the last columns if the row's master has a release without them. */
     ScalarValue getValue(String columnName) {
-      return values.get(columnNames.indexOf(columnName));
+      int index = columnNames.indexOf(columnName);
+      return index < values.size() ? values.get(index) : ScalarValue.ofNull();
     }
 
     boolean hasHiddenRows() {
