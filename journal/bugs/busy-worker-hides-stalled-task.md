@@ -12,3 +12,4 @@ A busy worker still hides a wait for S3 or the exchange store, which ends at the
 admission or for other operations, so their duration alone shows no fault.
 
 **Test.** `StalledTaskTest.retriesAHungTaskWhileOtherWorkOfItsWorkerWaitsForMemory` and `attributesAHungReadOfATextFileToItsJob`.
+`retriesATaskBehindHungIoWhileOtherWorkOfItsWorkerWaitsForMemory` is an expected failure, and passes without the requests for memory.

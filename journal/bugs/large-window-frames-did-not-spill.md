@@ -12,3 +12,4 @@ so the searches for `RANGE` and `GROUPS` bounds need no index. An aggregate merg
 Each end reads the partition about once. A partition whose frames fit takes the former path. A window with a function that is not mergeable, such as `string_agg`, still needs its frames in memory.
 
 **Test.** `WindowOperatorTest.spillsFramesAndPeerGroupsThatExceedMemory` and `WorkerLimitsTest.spillsWindowWhoseBoundedFrameExceedsMemory`.
+`LargeWindowFrameTest` has an expected failure for `string_agg`.

@@ -18,6 +18,7 @@ leaves the file `displaced` in its data directory, and its next start keeps its 
 A local cluster deletes that file when it starts a worker, because it waits for a new incarnation.
 
 **Limits.** Two processes that reach no common master both run until they do. Each master then has one worker of that name, at its own address.
-A supervisor that gives each start an empty data directory still makes the two alternate.
+A supervisor that gives each start an empty data directory still makes the two alternate. Only its address distinguishes such a start from a replacement.
+A master could remember the displaced address, but one that has restarted would then stop the other process, and both would exit.
 
-**Test.** `DuplicateWorkerTest`.
+**Test.** `DuplicateWorkerTest`, with an expected failure for each limit.

@@ -10,6 +10,7 @@
 outer rows that the conditions between them drop.
 
 **Still open.** Such rows could make a partial function fail. Subqueries that have one therefore share a source only above 5,000 nodes. Without that bound, 9 of them
-took 18 s; with it, 16 take 1.5 s. Nested subqueries still copy the plan before them.
+took 18 s; with it, 16 take 1.5 s. Nested subqueries still copy the plan before them. With an inequality at each level, 4, 8 and 20 levels have 94, 314 and 1,742 plan nodes.
 
 **Test.** The last record of `subquery_guards.slt`. `SqlFileTest.plansManyCorrelatedConditions` and `plansManyCorrelatedConditionsThatCanFail`.
+`LargeStatementTest.planOfNestedCorrelatedSubqueriesGrowsLinearly` is an expected failure.

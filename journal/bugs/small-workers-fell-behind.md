@@ -15,4 +15,7 @@ The original runs had far more machines and data, and were not repeated.
 
 **Fix.** None beyond that of the starvation. The bugs stay open.
 
-**Test.** None, because nothing reproduces them.
+One event also took [31.1 s](../scenario-runs.md) on 100 workers that shared 14 saturated CPUs. [Later runs](../wide-run.md) on 200 separate machines with Garage held every check,
+but the saturated run was not repeated.
+
+**Test.** None, because nothing reproduces them. `RunQueueTest` covers the starvation.

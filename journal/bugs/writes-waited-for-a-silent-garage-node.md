@@ -25,4 +25,5 @@ for a reason that we did not find, and kept the throttle on for most of the faul
 workers have two batch slots each. A commit then makes one or two writes in its table's queue, and up to five requests for a renewal.
 
 **Tests.** `StreamLagMonitorTest.releasesWhenSlowCheckpointsCommitTheWholeBacklog` and
-`WarehouseOwnershipTest.confirmsCommitsWhileSupersededGenerationsAreDeleted`.
+`WarehouseOwnershipTest.confirmsCommitsWhileSupersededGenerationsAreDeleted`. `BlobStoreOutageTest.writerTasksWaitForASlowStoreAtTheSameTime` is an expected failure:
+while all uploads are blocked, two of four writer tasks start. More slots would need memory for more open files. No test counts the requests of the commit.

@@ -34,6 +34,11 @@ The workers see the same partition either way. Corrupt replicas with a kill dest
 indeterminate rows must then fail. A cut link is outside the promise for one lost node. In all of these the rules on data apply, and every client must succeed again.
 One weakness remains: the clients' timeout counts as an error there, which hid [starvation](../bugs/shorter-jobs-starved-older-ones.md) in those intervals.
 
+## A cut link between workers costs time
+
+**Kept.** A partial partition may cost time, and [the measured delays](../failure-targets.md) break no limit. A task behind the link gets a second attempt after 5 s, and the slowest query
+took 16 s. A stream tries the link again every 5 minutes. Each try costs a restart, and the largest lag with a cut link was 21.5 s, against the 30 s of a healthy cluster.
+
 ## The slower writers, and closed connections
 
 **Kept.** The record gives the scenario's duration as the reason for the delay of 2 s, and no violation. The writers still overlap: the scenarios

@@ -5,11 +5,13 @@ import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.session.Session;
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.worker.WorkerServer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,45 @@ class DuplicateWorkerTest {
         List<String> expectedAddresses =
             List.of(restarted.getContext().transport().getLocalAddress().toString());
         waitUntil(() -> listAddresses(cluster, "master-1").equals(expectedAddresses));
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("a worker is displaced")
+  void oneWorkerLeavesIfBothReachNoCommonMaster() throws IOException {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 2, 0);
+        WorkerServer first =
+            cluster.createWorker("worker-1", List.of("master-1"), directory.resolve("first"));
+        WorkerServer second =
+            cluster.createWorker("worker-1", List.of("master-2"), directory.resolve("second"))) {
+      waitUntil(() -> !listAddresses(cluster, "master-1").isEmpty());
+      waitUntil(() -> !listAddresses(cluster, "master-2").isEmpty());
+      assertThat(
+              CompletableFuture.anyOf(
+                  first.getDisplacementFuture(), second.getDisplacementFuture()))
+          .as("a worker is displaced")
+          .succeedsWithin(Duration.ofSeconds(3));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the displacement of the successor")
+  void displacedWorkerDoesNotDisplaceItsSuccessorAfterARestartWithAnEmptyDirectory()
+      throws IOException {
+    List<String> masterNames = List.of("master-1");
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1);
+        WorkerServer later =
+            cluster.createWorker("worker-1", masterNames, directory.resolve("later"))) {
+      cluster.getWorker("worker-1").getDisplacementFuture().join();
+      cluster.stopWorker("worker-1");
+      try (WorkerServer restarted =
+          cluster.createWorker("worker-1", masterNames, directory.resolve("empty"))) {
+        CompletableFuture.anyOf(restarted.getDisplacementFuture(), later.getDisplacementFuture())
+            .join();
+        assertThat(later.getDisplacementFuture())
+            .as("the displacement of the successor")
+            .isNotDone();
       }
     }
   }

@@ -5,6 +5,7 @@ import static io.crossdock.metadata.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.master.session.Session;
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.memory.MemoryClass;
 import io.crossdock.vector.memory.MemoryReservation;
 import io.crossdock.worker.context.WorkerContext;
@@ -55,19 +56,7 @@ class StalledTaskTest {
             runSql(observer, "SELECT job_id FROM system.jobs").stream()
                 .anyMatch(jobId ->
                     worker.ioScheduler().hasOverdueOperation(jobId, Duration.ofSeconds(1))));
-        holder.forceResize(128 << 20);
-        var _ =
-            executor.scheduleWithFixedDelay(
-                () -> {
-                  var _ =
-                      worker
-                          .memoryPool()
-                          .createReservation(MemoryClass.BATCH)
-                          .resizeAsync(129 << 20);
-                },
-                0,
-                1,
-                TimeUnit.SECONDS);
+        keepMemoryRequestsWaiting(worker, holder, executor);
         Files.move(savedFile, dataFile, StandardCopyOption.ATOMIC_MOVE);
         cluster.startWorker("worker-2");
 
@@ -107,6 +96,46 @@ class StalledTaskTest {
       }
       waitUntil(result::isDone);
     }
+  }
+
+  /** The operations that occupy the I/O threads name no job, like those of the exchange store. */
+  @Test
+  @ExpectedFailure("statement timeout")
+  void retriesATaskBehindHungIoWhileOtherWorkOfItsWorkerWaitsForMemory() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1);
+        Session session = cluster.openSession("master-1");
+        Session observer = cluster.openSession("master-1");
+        ScheduledExecutorService executor = Executors.newScheduledThreadPool(2)) {
+      WorkerContext worker = cluster.getWorker("worker-1").getContext();
+      CompletableFuture<Boolean> release = cluster.blockWorkerIo("worker-1");
+      try (MemoryReservation holder = worker.memoryPool().createReservation(MemoryClass.BATCH)) {
+        keepMemoryRequestsWaiting(worker, holder, executor);
+        runSql(session, "SET workload_class = 'interactive'; SET statement_timeout = '10s'");
+        Future<List<String>> result =
+            executor.submit(() ->
+                runSql(session, "CREATE TABLE numbers AS SELECT * FROM generate_series(1, 100)"));
+        waitUntil(() -> result.isDone() || !runSql(observer, "TABLE system.tasks").isEmpty());
+        cluster.startWorker("worker-2");
+
+        assertThat(result.get()).containsExactly("SELECT 100");
+      } finally {
+        release.complete(true);
+      }
+    }
+  }
+
+  private static void keepMemoryRequestsWaiting(
+      WorkerContext worker, MemoryReservation holder, ScheduledExecutorService executor) {
+    holder.forceResize(128 << 20);
+    var _ =
+        executor.scheduleWithFixedDelay(
+            () -> {
+              var _ =
+                  worker.memoryPool().createReservation(MemoryClass.BATCH).resizeAsync(129 << 20);
+            },
+            0,
+            1,
+            TimeUnit.SECONDS);
   }
 
   /** Links {@code file} to the returned FIFO, whose opening blocks until it has a writer. */

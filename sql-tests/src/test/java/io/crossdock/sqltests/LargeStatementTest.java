@@ -2,6 +2,7 @@ package io.crossdock.sqltests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -99,6 +100,26 @@ class LargeStatementTest {
             + "id < 3"
             + ")".repeat(30),
         "2");
+  }
+
+  @Test
+  @ExpectedFailure("the plan lines for 10 levels")
+  void planOfNestedCorrelatedSubqueriesGrowsLinearly() {
+    assertThat(countPlanLines(10))
+        .as("the plan lines for 10 levels")
+        .isLessThan(countPlanLines(5) * 5 / 2);
+  }
+
+  private int countPlanLines(int subqueryDepth) {
+    String value = "1000";
+    for (int level = subqueryDepth; level > 0; level--) {
+      value =
+          "(SELECT max(id) FROM t t%d WHERE id > t%d.id AND id <= %s)"
+              .formatted(level, level - 1, value);
+    }
+    return Outcome.requireSuccess(connection, "EXPLAIN SELECT " + value + " FROM t t0")
+        .getLines(false)
+        .size();
   }
 
   @Test
