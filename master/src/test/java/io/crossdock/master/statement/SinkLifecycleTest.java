@@ -507,12 +507,12 @@ class SinkLifecycleTest {
         """
         CREATE SOURCE other_events (id int, note text, ts timestamp, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND)
         WITH (%s, checkpoint_interval = '100 milliseconds');
-        CREATE TABLE notes (id int, note varchar(2), ts timestamp)\
+        CREATE TABLE notes (id int, note varchar(2), ts timestamp, event_count int)\
         """
             .formatted(broker.formatSourceOptions()));
     runSql(
         session,
-        "CREATE SINK ingest INTO notes WITH (allowed_lateness = '1 second') AS SELECT id, max(note), window_start FROM TABLE(TUMBLE(TABLE other_events, DESCRIPTOR(ts), INTERVAL '1' DAY)) GROUP BY id, window_start");
+        "CREATE SINK ingest INTO notes WITH (allowed_lateness = '1 second') AS SELECT id, max(note), window_start, count(*) FROM TABLE(TUMBLE(TABLE other_events, DESCRIPTOR(ts), INTERVAL '1' DAY)) GROUP BY id, window_start");
     String event = "{\"id\": %d, \"note\": \"%s\", \"ts\": \"2026-01-0%d\"}";
     broker.appendEvent(event.formatted(1, "a", 1));
     waitUntil(() ->
@@ -522,7 +522,8 @@ class SinkLifecycleTest {
     broker.appendEvent(event.formatted(2, "too long", 1));
     broker.appendEvent(event.formatted(3, "c", 3));
     waitUntil(() -> !runSql(session, "TABLE notes").isEmpty());
-    assertThat(runSql(session, "SELECT id FROM notes")).containsExactlyInAnyOrder("1", "2");
+    assertThat(runSql(session, "SELECT id, event_count FROM notes"))
+        .containsExactlyInAnyOrder("1|2", "2|1");
   }
 
   /** The event at offset 0 overflows the table's column. */

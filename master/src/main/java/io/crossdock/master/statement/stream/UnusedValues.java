@@ -64,7 +64,8 @@ final class UnusedValues {
                 ? value
                 : new Expression.Call(
                     FunctionRegistry.TRY_CAST,
-                    List.of(value, Expression.Literal.ofNull(value.type())),
+                    // No error of an operand is raised. A NULL would fold the whole call to NULL.
+                    List.of(value, Expression.Literal.ofBoolean(true)),
                     value.type()));
   }
 
