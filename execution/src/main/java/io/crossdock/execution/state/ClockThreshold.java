@@ -2,65 +2,101 @@ package io.crossdock.execution.state;
 
 import io.crossdock.execution.expression.Evaluator;
 import io.crossdock.execution.expression.ExpressionCompiler;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Evaluates the threshold of a {@link KeyedFunction.TimeFilter}. One in local time or in months can
- * fall, by more than the interval of the samples. Not thread-safe.
+ * Evaluates the threshold of a {@link KeyedFunction.TimeFilter}, which is a chain of operations on
+ * the clock. One in local time or in months can fall, by more than the interval of the samples. A
+ * later truncation can hide that from the samples, so each operation is examined. Not thread-safe.
  */
 public final class ClockThreshold {
-  static final long SAMPLE_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(15);
+  private static final long SAMPLE_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(15);
 
-  private final Evaluator evaluator;
+  /** Each takes the result of the previous one. */
+  private final List<Evaluator> operations = new ArrayList<>();
+
   private final LongVector clocks = new LongVector(DataType.TIMESTAMPTZ);
 
+  /** The values of the threshold just before a fall, and at it. */
+  public record Fall(long highMicros, long lowMicros) {}
+
   public ClockThreshold(Expression threshold, EvaluationContext context) {
-    evaluator =
-        new ExpressionCompiler(List.of(KeyedFunction.TimeFilter.CLOCK), context).compile(threshold);
+    Column clock = KeyedFunction.TimeFilter.CLOCK;
+    Expression operation = threshold;
+    while (!operation.equals(clock)) {
+      Expression operand =
+          operation.getChildren().stream()
+              .filter(child -> Expressions.containsMatch(child, clock::equals))
+              .findFirst()
+              .orElseThrow();
+      Column input = new Column(clock.id(), clock.name(), operand.type());
+      operations.addFirst(
+          new ExpressionCompiler(List.of(input), context)
+              .compile(operation.mapChildren(child -> child.equals(operand) ? input : child)));
+      operation = operand;
+    }
   }
 
   long computeMicros(long nowMicros) {
-    return evaluateSamples(nowMicros, 1).getLong(0);
+    return evaluateSamples(nowMicros, 0, 1).getLast().getLong(0);
   }
 
-  /**
-   * Returns a lower bound of the values to which the threshold falls within {@code duration}, or
-   * {@link Long#MAX_VALUE} if it does not fall.
-   */
-  public long findLowestFall(long nowMicros, Duration duration) {
-    long lowestMicros = Long.MAX_VALUE;
-    long previousMicros = Long.MIN_VALUE;
-    long clockMicros = nowMicros - nowMicros % SAMPLE_INTERVAL_MICROS;
+  /** Returns the falls after {@code startMicros}, within {@code duration}. */
+  public List<Fall> listFalls(long startMicros, Duration duration) {
+    List<Fall> falls = new ArrayList<>();
+    long clockMicros = startMicros;
     long remainingCount = TimeUnit.MICROSECONDS.convert(duration) / SAMPLE_INTERVAL_MICROS;
     while (remainingCount > 0) {
-      int count = (int) Math.min(remainingCount, RowBatch.MAX_ROW_COUNT);
-      ColumnVector samples = evaluateSamples(clockMicros, count);
-      for (int i = 0; i < count; i++) {
-        if (samples.getLong(i) < previousMicros) {
-          lowestMicros = Math.min(lowestMicros, samples.getLong(i) - SAMPLE_INTERVAL_MICROS);
-        }
-        previousMicros = samples.getLong(i);
-      }
+      int count = (int) Math.min(remainingCount, RowBatch.MAX_ROW_COUNT - 1);
+      addFalls(clockMicros, SAMPLE_INTERVAL_MICROS, count, falls);
       clockMicros += count * SAMPLE_INTERVAL_MICROS;
       remainingCount -= count;
     }
-    return lowestMicros;
+    return falls;
   }
 
-  private ColumnVector evaluateSamples(long firstMicros, int count) {
+  /** Bisects each of {@code count} consecutive intervals in which an operation's result falls. */
+  private void addFalls(long startMicros, long intervalMicros, int count, List<Fall> falls) {
+    boolean[] hasFall = new boolean[count];
+    for (ColumnVector samples : evaluateSamples(startMicros, intervalMicros, count + 1)) {
+      for (int i = 0; i < count; i++) {
+        hasFall[i] |= samples.getLong(i + 1) < samples.getLong(i);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      long clockMicros = startMicros + i * intervalMicros;
+      if (hasFall[i] && intervalMicros > 1) {
+        long halfMicros = intervalMicros / 2;
+        addFalls(clockMicros, halfMicros, 1, falls);
+        addFalls(clockMicros + halfMicros, intervalMicros - halfMicros, 1, falls);
+      } else if (hasFall[i] && computeMicros(clockMicros + 1) < computeMicros(clockMicros)) {
+        falls.add(new Fall(computeMicros(clockMicros), computeMicros(clockMicros + 1)));
+      }
+    }
+  }
+
+  /** Returns the clocks, and the results of each operation. */
+  private List<ColumnVector> evaluateSamples(long firstMicros, long intervalMicros, int count) {
     clocks.clear();
     for (int i = 0; i < count; i++) {
-      clocks.appendLong(firstMicros + i * SAMPLE_INTERVAL_MICROS);
+      clocks.appendLong(firstMicros + i * intervalMicros);
     }
-    return evaluator.evaluate(RowBatch.of(count, clocks), null, count);
+    List<ColumnVector> results = new ArrayList<>(List.of(clocks));
+    for (Evaluator operation : operations) {
+      results.add(operation.evaluate(RowBatch.of(count, results.getLast()), null, count));
+    }
+    return results;
   }
 }

@@ -52,6 +52,8 @@ public final class KeyedOperators {
               context, function, operatorContext, manifests, checkpointId, nowMicros);
       case KeyedFunction.Join function ->
           new KeyedJoin(context, function, operatorContext, manifests, checkpointId, nowMicros);
+      case KeyedFunction.RetractionFilter function ->
+          new KeyedRetractionFilter(context, function, manifests, checkpointId, nowMicros);
       case KeyedFunction.TimeFilter function ->
           new KeyedTimeFilter(
               context, function, operatorContext, manifests, checkpointId, nowMicros);

@@ -54,17 +54,12 @@ final class KeyedTimeFilter extends BufferedOperator {
     RowLayout layout =
         createLayout(function.columns(), function.columns().indexOf(function.time()));
     store = addStore(new RowStore(shared, layout, manifests));
-    passedStore =
-        addStore(
-            new RowStore(
-                shared,
-                new RowLayout(1, layout.types(), layout.keyIndexes(), layout.timeIndex(), null),
-                manifests));
-    if (!function.followsFalls()) {
-      for (long micros = nowMicros - nowMicros % ClockThreshold.SAMPLE_INTERVAL_MICROS;
-          micros > nowMicros - TimeUnit.MICROSECONDS.convert(MAX_FALLBACK);
-          micros -= ClockThreshold.SAMPLE_INTERVAL_MICROS) {
-        advanceThreshold(micros - 1, Long.MIN_VALUE);
+    passedStore = addStore(new RowStore(shared, layout.withStoreIndex(1), manifests));
+    if (threshold != null && !function.followsFalls()) {
+      for (ClockThreshold.Fall fall :
+          threshold.listFalls(
+              nowMicros - TimeUnit.MICROSECONDS.convert(MAX_FALLBACK), MAX_FALLBACK)) {
+        firstReturningMicros = Math.max(firstReturningMicros, getEndMicros(fall.highMicros()));
       }
     }
     advanceThreshold(nowMicros, Long.MIN_VALUE);
@@ -137,11 +132,19 @@ final class KeyedTimeFilter extends BufferedOperator {
       firstReturningMicros = endMicros;
       return;
     }
-    long micros = threshold.computeMicros(nowMicros);
+    endMicros = Math.max(firstReturningMicros, getEndMicros(threshold.computeMicros(nowMicros)));
+    long fallMicros = endMicros;
+    if (function.followsFalls()) {
+      for (ClockThreshold.Fall fall : threshold.listFalls(nowMicros, MAX_FALLBACK)) {
+        fallMicros = Math.min(fallMicros, fall.lowMicros());
+      }
+    }
+    firstReturningMicros = Math.max(fallMicros, firstReturningMicros);
+  }
+
+  /** Returns the first time that the threshold {@code micros} has not passed. */
+  private long getEndMicros(long micros) {
     boolean isEqualPast = function.operator().matchesOrder(0) == function.keepsPastRows();
-    endMicros = Math.max(firstReturningMicros, isEqualPast ? micros + 1 : micros);
-    long fallMicros =
-        function.followsFalls() ? threshold.findLowestFall(nowMicros, MAX_FALLBACK) : endMicros;
-    firstReturningMicros = Math.clamp(fallMicros, firstReturningMicros, endMicros);
+    return isEqualPast ? micros + 1 : micros;
   }
 }

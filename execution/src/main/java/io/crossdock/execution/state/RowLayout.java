@@ -41,6 +41,10 @@ record RowLayout(
     return new RowLayout(0, types, KeyedInput.listHashableIndexes(types), -1, null);
   }
 
+  RowLayout withStoreIndex(int index) {
+    return new RowLayout(index, types, keyIndexes, timeIndex, order);
+  }
+
   /** Returns the least hash of the key that has {@code hash}. */
   static long getKeyHash(long hash) {
     return hash & ~ROW_HASH_MASK;

@@ -24,6 +24,13 @@ public sealed interface KeyedFunction {
   /** Keeps weighted rows in the files of a view. */
   record Materialization(List<Column> columns) implements KeyedFunction {}
 
+  /**
+   * Turns the changes of a view that {@linkplain StreamPlan#retractsOnlyAtFalls retracts only at
+   * falls} into appended rows, by omitting each retraction and the return of its row. Since cluster
+   * version 5.
+   */
+  record RetractionFilter(List<Column> columns) implements KeyedFunction {}
+
   /** The rows of its input that a {@link Recomputation} keeps. */
   enum StoredRows {
     ALL,

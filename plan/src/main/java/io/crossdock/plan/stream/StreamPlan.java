@@ -16,11 +16,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stages each follows its inputs. The final stages, which no other reads, produce the
  *     output. A view's either all append, or it has one, whose keyed function maintains the table
+ * @param retractsOnlyAtFalls whether the output would only append if no threshold of a {@link
+ *     KeyedFunction.TimeFilter} fell, so that each retracted row returns; since cluster version 5
  */
-public record StreamPlan(List<StreamStage> stages, EvaluationContext context) {
+public record StreamPlan(
+    List<StreamStage> stages, EvaluationContext context, boolean retractsOnlyAtFalls) {
   /** Its id is outside every plan's ids. */
   private static final Column AGGREGATION_WEIGHT =
       new Column(Integer.MAX_VALUE - 2, "weight", DataType.BIGINT);
+
+  public StreamPlan(List<StreamStage> stages, EvaluationContext context) {
+    this(stages, context, false);
+  }
 
   /**
    * Returns the plan that has {@code input} over one source as stage 0, and any aggregation as
@@ -90,6 +97,11 @@ public record StreamPlan(List<StreamStage> stages, EvaluationContext context) {
   /** Returns true if the output never retracts a row. */
   public boolean isAppendOnly() {
     return listFinalStages().stream().allMatch(stage -> stage.weight() == null);
+  }
+
+  /** Returns true if a row can leave the output and never return. */
+  public boolean canRemoveRows() {
+    return !isAppendOnly() && !retractsOnlyAtFalls;
   }
 
   /** Returns the aggregation of the last stage, if it has one. */

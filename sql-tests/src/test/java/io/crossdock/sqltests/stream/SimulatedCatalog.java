@@ -90,10 +90,7 @@ final class SimulatedCatalog implements RelationResolver, ScanPlanner {
     addTable(name, logical.fields());
     views.put(
         name,
-        new ViewInput(
-            name,
-            logical.fields().stream().map(DataType.Field::name).toList(),
-            plan.isAppendOnly()));
+        ViewInput.ofPlan(name, logical.fields().stream().map(DataType.Field::name).toList(), plan));
     return plan;
   }
 

@@ -152,13 +152,6 @@ final class ClockConditions {
     return conjuncts.stream().filter(conjunct -> !readsClock(conjunct)).toList();
   }
 
-  /** Returns true if a row that passes {@code predicate} can fail it at a later time. */
-  static boolean retractsRows(@Nullable Expression predicate) {
-    return Expressions.splitConjuncts(predicate).stream()
-        .map(ClockConditions::findCondition)
-        .anyMatch(condition -> condition != null && !condition.operator().matchesOrder(-1));
-  }
-
   /** Returns the condition that {@code time}, in UTC, is at most {@code ageMicros} in the past. */
   static Expression createAgeLimit(Column time, long ageMicros) {
     Expression now = PLACEHOLDER;

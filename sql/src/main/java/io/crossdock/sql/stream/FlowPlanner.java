@@ -156,10 +156,17 @@ final class FlowPlanner {
           scan.columns().stream()
               .map(column -> view.columnNames().indexOf(column.source().name()))
               .toList();
-      return Flow.ofHead(
-          new StageHead.ViewChanges(view.outputId(), indexes),
-          scan.columns().stream().map(PlanNode.ScanColumn::column).toList(),
-          !view.isAppendOnly());
+      List<Column> columns = scan.columns().stream().map(PlanNode.ScanColumn::column).toList();
+      Flow changes =
+          Flow.ofHead(
+              new StageHead.ViewChanges(view.outputId(), indexes), columns, !view.isAppendOnly());
+      return changes.isWeighted() && !thresholds.readsRetractions(view)
+          ? Flow.ofFunction(
+              List.of(graph.partitionByRow(changes)),
+              new KeyedFunction.RetractionFilter(columns),
+              columns,
+              false)
+          : changes;
     }
     PlanNode leaf = PlanNode.TableScan.of(scan.scanId(), scan.source(), scan.columns());
     String timeName = ((ScanSource.Kafka) scan.source()).definition().eventTimeColumn();

@@ -56,7 +56,10 @@ public final class StreamPlanner {
     if (target.retentionMicros() > 0 && !expiresByWindow(plan)) {
       RetentionFilters retention =
           new RetentionFilters(
-              new TableReads(written, target, views), target.retentionMicros(), ids);
+              new TableReads(
+                  written, target, views, FallingThresholds.keepAppending(target, context)),
+              target.retentionMicros(),
+              ids);
       PlanNode retained = retention.addFilters(written);
       plan =
           planStages(retained, optimizer, context, ids, target, views, retention.getTimeColumns());
@@ -95,7 +98,7 @@ public final class StreamPlanner {
       Function<PlanNode.TableScan, @Nullable ViewInput> views,
       Set<Column> retentionTimes,
       FallingThresholds thresholds) {
-    TableReads reads = new TableReads(query, target, views);
+    TableReads reads = new TableReads(query, target, views, thresholds);
     PlanNode root =
         OptimizerMarkers.removeMarkers(
             optimizer.apply(inlineDomainSources(reads.protectLookups(query))));

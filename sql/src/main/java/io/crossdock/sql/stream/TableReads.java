@@ -61,6 +61,7 @@ final class TableReads {
   private final StreamTarget.Kind targetKind;
   private final boolean hasAllowedLateness;
   private final Function<PlanNode.TableScan, @Nullable ViewInput> views;
+  private final FallingThresholds thresholds;
   private final Set<Integer> revisingScanIds = new HashSet<>();
 
   /** The lookups that follow a domain, and so can get rows that their checkpoint retracts again. */
@@ -79,10 +80,12 @@ final class TableReads {
   TableReads(
       PlanNode query,
       StreamTarget target,
-      Function<PlanNode.TableScan, @Nullable ViewInput> views) {
+      Function<PlanNode.TableScan, @Nullable ViewInput> views,
+      FallingThresholds thresholds) {
     targetKind = target.kind();
     hasAllowedLateness = target.allowedLatenessMicros() != null;
     this.views = views;
+    this.thresholds = thresholds;
     if (!looksUpTables(query)) {
       enableChanges(query);
     }
@@ -179,7 +182,7 @@ final class TableReads {
     return switch (node) {
       case PlanNode.TableScan scan -> inferScanChanges(scan);
       case PlanNode.Filter filter ->
-          input.applyOperator(ClockConditions.retractsRows(filter.predicate()));
+          input.applyOperator(thresholds.retractsRows(filter.predicate()));
       case PlanNode.Aggregate aggregate -> input.applyOperator(!isAppendingDistinct(aggregate));
       case PlanNode.Window _, PlanNode.Limit _ -> input.applyOperator(true);
       case PlanNode.UnionAll union when input.isStream() -> {
@@ -195,7 +198,7 @@ final class TableReads {
       return scan.source() instanceof ScanSource.Kafka ? Changes.ofStream(false) : Changes.NONE;
     }
     ViewInput view = views.apply(scan);
-    return Changes.ofStream(view == null || !view.isAppendOnly());
+    return Changes.ofStream(view == null || thresholds.readsRetractions(view));
   }
 
   private boolean isAppendingDistinct(PlanNode.Aggregate aggregate) {
@@ -218,7 +221,7 @@ final class TableReads {
       fencedNodes.add(join);
       fencedNodes.add(join.left());
       if (right.isCheckpointLocal()) {
-        return left.applyOperator(ClockConditions.retractsRows(join.filter()));
+        return left.applyOperator(thresholds.retractsRows(join.filter()));
       }
     }
     Changes result = left.combine(right);
@@ -241,7 +244,7 @@ final class TableReads {
     } else if (result.isStream()) {
       decideLookup(join, left.isStream(), result);
     }
-    return result.applyOperator(ClockConditions.retractsRows(join.filter()));
+    return result.applyOperator(thresholds.retractsRows(join.filter()));
   }
 
   /**

@@ -42,7 +42,7 @@ public final class StoppedReaders {
     // The earlier versions of a view that only appends have no other rows.
     String viewId =
         StreamCatalog.findView(view, table.id())
-            .filter(output -> !output.spec().plan().isAppendOnly())
+            .filter(output -> output.spec().plan().canRemoveRows())
             .map(StreamOutput::getId)
             .orElse("");
     Set<String> directories =
@@ -82,7 +82,7 @@ public final class StoppedReaders {
         && plan.listSources().isEmpty()
         && plan.getTableScans().stream()
             .noneMatch(scan -> scan.source() instanceof ScanSource.IcebergTable)
-        && !plan.isAppendOnly();
+        && plan.canRemoveRows();
   }
 
   /** Advances the epoch of each reset reader's job. */

@@ -45,10 +45,10 @@ public record OutputPlanner(ScanPlanner scanPlanner, EvaluationContext context, 
   }
 
   public static ViewInput createViewInput(StreamOutput view) {
-    return new ViewInput(
+    return ViewInput.ofPlan(
         view.getId(),
         view.spec().table().columns().stream().map(TableColumn::name).toList(),
-        view.spec().plan().isAppendOnly());
+        view.spec().plan());
   }
 
   /**
