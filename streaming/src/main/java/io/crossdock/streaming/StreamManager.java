@@ -1,5 +1,6 @@
 package io.crossdock.streaming;
 
+import com.google.common.base.Ticker;
 import io.crossdock.metadata.MasterThreads;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metadata.PeriodicTask;
@@ -26,6 +27,7 @@ import io.crossdock.storage.FilePack;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator;
 import io.crossdock.streaming.checkpoint.CheckpointCoordinator.Event;
 import io.crossdock.streaming.checkpoint.IcebergStreamTables;
+import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.streaming.checkpoint.StreamTables;
 import io.crossdock.streaming.offset.AdminClients;
 import io.crossdock.streaming.offset.GroupOffsetPublisher;
@@ -73,6 +75,7 @@ public final class StreamManager implements StreamService {
   private final TopicInspector periodicInspector;
   private final StreamSystemTables systemTables;
   private final GroupOffsetPublisher publisher;
+  private final RestartThrottle restartThrottle;
 
   private final Map<JobEpoch, BlockingQueue<Event>> eventQueues = new ConcurrentHashMap<>();
   private final Map<String, JobHistory> histories = new ConcurrentHashMap<>();
@@ -97,6 +100,7 @@ public final class StreamManager implements StreamService {
         new StreamSystemTables(
             context.log(), context.tableStore(), periodicInspector, this::getOwnedJobs);
     publisher = new GroupOffsetPublisher(periodicInspector);
+    restartThrottle = new RestartThrottle(context.log(), Ticker.systemTicker());
     tables =
         new IcebergStreamTables(
             context.tableStore(),
@@ -144,6 +148,11 @@ public final class StreamManager implements StreamService {
   @Override
   public TopicInspector getTopicInspector() {
     return topics;
+  }
+
+  @Override
+  public RestartThrottle getRestartThrottle() {
+    return restartThrottle;
   }
 
   @Override

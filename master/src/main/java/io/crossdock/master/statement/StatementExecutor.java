@@ -802,8 +802,7 @@ public final class StatementExecutor {
           Statement.ResumeJob _ -> {
         AtomicReference<String> commandTag = new AtomicReference<>();
         StagedStatement stager =
-            new StagedStatement(
-                services.context(), services.streams().getTopicInspector(), copiedTables);
+            new StagedStatement(services.context(), services.streams(), copiedTables);
         stager.stageChange(
             transaction,
             view ->

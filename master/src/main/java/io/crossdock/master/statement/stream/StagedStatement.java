@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.crossdock.master.statement.query.StatementContext;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.lease.JobLease;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.plan.SourceDefinition;
@@ -14,6 +15,8 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.QualifiedName;
+import io.crossdock.streaming.StreamService;
+import io.crossdock.streaming.checkpoint.RestartThrottle;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.streaming.offset.TopicInspector;
 import io.crossdock.vector.QueryException;
@@ -39,6 +42,7 @@ public final class StagedStatement {
 
   private final MasterContext master;
   private final TopicInspector topics;
+  private final RestartThrottle restartThrottle;
   private final CopiedTables copiedTables;
   private final String newObjectId;
   private final PublicationWait publicationWait;
@@ -46,13 +50,15 @@ public final class StagedStatement {
   private final Map<TableRequest, CreatedTable> createdTables = new HashMap<>();
   private final Map<SourceDefinition, SourceOffsets> startOffsets = new HashMap<>();
   private final Map<SourceOffsets, SourceOffsets> offsetsAfterSkip = new HashMap<>();
+  private List<String> restartedJobIds = List.of();
   private @Nullable Map<String, String> startupOptions;
   private @Nullable String sinkClusterId;
   private @Nullable Boolean isUnusedTopic;
 
-  public StagedStatement(MasterContext master, TopicInspector topics, CopiedTables copiedTables) {
+  public StagedStatement(MasterContext master, StreamService streams, CopiedTables copiedTables) {
     this.master = master;
-    this.topics = topics;
+    topics = streams.getTopicInspector();
+    restartThrottle = streams.getRestartThrottle();
     this.copiedTables = copiedTables;
     newObjectId = master.ownership().generateJobId();
     publicationWait = new PublicationWait(master.log());
@@ -60,7 +66,8 @@ public final class StagedStatement {
 
   /**
    * Stages {@code change}, which calls {@link #stageStatement}. If it drops a Kafka sink that is
-   * still publishing, it is staged again after the publication.
+   * still publishing, it is staged again after the publication. It can then wait for a checkpoint
+   * of each job that its commit restarts.
    */
   public void stageChange(
       SqlTransaction transaction, Consumer<MetadataTransaction> change, Cancellation cancellation) {
@@ -68,7 +75,7 @@ public final class StagedStatement {
     while (true) {
       try {
         transaction.stageChange(change);
-        return;
+        break;
       } catch (QueryException e) {
         if (!publicationWait.waitForPublication(cancellation)) {
           throw e;
@@ -77,6 +84,7 @@ public final class StagedStatement {
         transaction.refreshView();
       }
     }
+    restartedJobIds.forEach(jobId -> restartThrottle.waitForRestart(jobId, cancellation));
   }
 
   /**
@@ -90,6 +98,7 @@ public final class StagedStatement {
   public String stageStatement(ParsedStatement statement, StatementContext context) {
     String commandTag = new StreamStatements(master, this, context).stageStatement(statement);
     StreamCatalog.trackInputNames(context.getTransaction());
+    restartedJobIds = context.getTransaction().listWrittenKeys(JobLease.KEYSPACE);
     return commandTag;
   }
 
