@@ -11,6 +11,7 @@ and the final stages are replaced if the state stays the same. If the query has 
 notice of `DROP SINK` and the 55000 name steps that work.
 
 **Test.** `SinkLifecycleTest.sinkThatCannotBeResumedFollowsAWiderType` and `sinkWithPendingRowsFollowsTheChangesThatItsStateAllows`.
+The pending rows of `allowed_lateness` have the table's types, and no migration rewrites them, so `sinkWhoseStateHasTheNarrowerTypeFollowsAWiderType` is expected to fail.
 
 ## `DROP COLUMN`
 

@@ -27,8 +27,9 @@ Some rows cannot be attributed to events: the join key itself fails, or the row 
 The last is how a view treats a failing row of a revised table. Below an ordered limit or a window function the row also reaches the join, so its own events are not discarded silently.
 Separate queries find the messages, because an expression has no side effects. Each restart of the job records them again.
 
-The output still stops where the omission would discard or change every event, and stopping loses nothing: in a subquery of one row, and if no valid row remains. It also stops in
-another role's view, whose condition must see all of its rows, and for an invalid argument of a percentile, `ntile` or `nth_value`.
+The output still stops where the omission would discard or change every event, and stopping loses nothing: in a subquery of one row, and if no valid row remains. It also stops
+for an invalid argument of a percentile, `ntile` or `nth_value`. `SinkLifecycleTest.invalidLookedUpRowDoesNotStopASink` has these three cases, and is expected to fail.
+Another role's view was listed as a fourth, but a stream does not redact a view's errors, so it does not stop there (`invalidRowOfAnotherRolesViewDoesNotStopASink`).
 
 **Test.** `StreamIsolationTest.rejectsOnlyTheEventsThatMatchAnInvalidJoinedRow`.
 `resumesSinkAfterItsJoinedRowIsCorrectedUnlessItHasASuccessor` now fails its sinks with a join key.

@@ -9,6 +9,6 @@ The filters `~` and `!~`, or `= ANY` and `<> ALL`, were refused, although 5caccb
 
 **Fix.** A variable includes the table and the whole join condition of a joined column, and each cast that can round. A negated operator is the negation of its counterpart. The fingerprints are unchanged.
 A first version had only the left keys, and kept every cast between kinds of types. An independent test showed that it still confused lookups, and refused `w IS NULL` beside `w > 5` for a `REAL`.
-A comparison of two columns now also excludes their NULLs. `=` beside `LIKE` on a `BPCHAR`, and filters that the planner moves into a lookup, are still refused.
+A comparison of two columns now also excludes their NULLs. A [later fix](overlap-check-equated-different-values.md) replaced the rules for casts and lookups.
 
 **Test.** `SinkLifecycleTest.overlapCheckDistinguishesJoinedColumnsOfOneName`, `overlapCheckDistinguishesLookups` and `refusesSinksWhoseFiltersCanOverlap`.

@@ -325,11 +325,24 @@ class SinkLifecycleTest {
           id IS NULL | id::float8 > 1.5 | false
           day IS NULL | day::timestamp < '2026-01-01 10:00' | false
           day < '2026-01-01' | day >= '2026-01-01' | false
+          kind::jsonb ->> '1' = 'a' | kind::jsonb ->> 1 IS NULL | true
+          kind::jsonb ->> 1 = 'a' | kind::jsonb ->> 1 IS NULL | false
+          kind::jsonb::int IS NULL | kind IS NOT NULL | true
+          (id / 2)::float8 = 1 | id / 2::float8 > 1 | true
+          kind::int::text = '1' | kind = '01' | true
+          kind::real > 0.1 | kind::float8 <= 0.1 | true
+          kind::numeric(5, 0) >= 1 | kind::numeric < 1 | true
+          kind::int > 1 | kind::int <= 1 OR kind IS NULL | false
+          code = 'a' | code LIKE 'b%' | false
+          code = 'a' | code = 'b' | false
+          code = 'b ' | code LIKE 'b%' | true
+          code = 'b' | code LIKE 'b %' | true
+          code = 'b' | code = 'b ' | true
           """)
   void refusesSinksWhoseFiltersCanOverlap(String filter, String otherFilter, boolean canOverlap) {
     runSql(
         session,
-        "CREATE SOURCE other_events (id int, kind text, weight float8, is_late boolean, day date) WITH (%s)"
+        "CREATE SOURCE other_events (id int, kind text, weight float8, is_late boolean, day date, code bpchar) WITH (%s)"
             .formatted(broker.formatSourceOptions()));
     String sink = "CREATE SINK %s INTO history AS SELECT id FROM other_events WHERE %s";
     String sinks = sink.formatted("first", filter) + "; " + sink.formatted("second", otherFilter);
@@ -368,9 +381,13 @@ class SinkLifecycleTest {
       textBlock =
           """
           WHERE e.id IN (SELECT id FROM hubs) OR e.id < 0 | WHERE NOT (e.id IN (SELECT old_id FROM hubs) OR e.id < 0) | true
-          WHERE e.id IN (SELECT id FROM hubs) OR e.id < 0 | WHERE NOT (e.id IN (SELECT id FROM hubs) OR e.id < 0) | false
+          WHERE e.id IN (SELECT id FROM hubs) OR e.id < 0 | WHERE NOT (e.id IN (SELECT id FROM hubs) OR e.id < 0) | true
           LEFT JOIN hubs h ON h.id = e.id WHERE coalesce(zone, 0) = 1 | LEFT JOIN hubs h ON old_id = e.id WHERE coalesce(zone, 0) = 2 | true
-          LEFT JOIN hubs h ON h.id = e.id WHERE coalesce(zone, 0) = 1 | LEFT JOIN hubs h ON h.id = e.id WHERE coalesce(zone, 0) = 2 | false
+          LEFT JOIN hubs h ON h.id = e.id WHERE coalesce(zone, 0) = 1 | LEFT JOIN hubs h ON h.id = e.id WHERE coalesce(zone, 0) = 2 | true
+          JOIN hubs h USING (id) WHERE zone = 1 | JOIN hubs h USING (id) WHERE zone = 2 | true
+          WHERE EXISTS (SELECT FROM hubs WHERE id = e.id) | WHERE NOT EXISTS (SELECT FROM hubs WHERE id = e.id) | true
+          LEFT JOIN (SELECT id, 1 AS one FROM hubs) h USING (id) WHERE one IS NULL | LEFT JOIN (SELECT old_id, 1 AS one FROM hubs) h ON old_id = id WHERE coalesce(one, 0) > 0 OR one IS NOT NULL | true
+          JOIN hubs h USING (id) WHERE zone = 1 AND e.id % 2 = 0 | LEFT JOIN hubs h USING (id) WHERE zone IS NULL AND e.id % 2 = 1 | false
           LEFT JOIN hubs h ON h.id = e.id AND zone = 1 WHERE coalesce(h.id, 0) = 0 | LEFT JOIN hubs h ON h.id = e.id AND zone = 2 WHERE coalesce(h.id, 0) > 0 | true
           """)
   void overlapCheckDistinguishesLookups(String clauses, String otherClauses, boolean canOverlap) {
@@ -385,12 +402,47 @@ class SinkLifecycleTest {
   }
 
   @Test
-  @ExpectedFailure("would get the events of sink")
-  void acceptsExclusiveFiltersOnALookedUpTable() {
-    runSql(session, "CREATE TABLE hubs (id bigint, country text)");
+  void filtersOnALookedUpRowOverlapBecauseTheRowCanChange() {
+    runSql(session, "CREATE TABLE hubs (id bigint)");
     String sink =
-        "CREATE SINK %1$s INTO history AS SELECT id FROM events JOIN hubs USING (id) WHERE country = '%1$s'";
-    runSql(session, sink.formatted("de") + "; " + sink.formatted("fr"));
+        "CREATE SINK %s INTO history %s AS SELECT e.id FROM events e LEFT JOIN hubs h ON h.id = e.id WHERE coalesce(h.id, 0) %s";
+    runSql(session, sink.formatted("unknown", "", "= 0"));
+    appendAndAssertHistory(1, "1");
+    runSql(session, "INSERT INTO hubs VALUES (1)");
+    assertSqlState(session, sink.formatted("known", "", "<> 0"), "55000");
+    runSql(session, sink.formatted("known", "WITH (allow_duplicates = true)", "<> 0"));
+    waitUntil(() -> runSql(session, "TABLE history").equals(List.of("1", "1")));
+  }
+
+  @Test
+  void overlapCheckDistinguishesAViewsColumnFromTheSources() {
+    runSql(session, "CREATE MATERIALIZED VIEW shifted AS SELECT id + 100 AS id FROM events");
+    String sink = "CREATE SINK %s INTO history AS SELECT id FROM %s";
+    runSql(session, sink.formatted("high", "shifted WHERE id > 50"));
+    assertSqlState(session, sink.formatted("low", "events WHERE id <= 50"), "55000");
+    runSql(session, sink.formatted("low", "shifted WHERE id <= 50"));
+  }
+
+  @Test
+  void overlapCheckDistinguishesTimeZones() {
+    String sink =
+        "CREATE SINK %s INTO history AS SELECT id FROM events WHERE extract(hour FROM to_timestamp(id)) %s";
+    runSql(session, "SET timezone = 'UTC'; " + sink.formatted("early", "< 12"));
+    runSql(session, "SET timezone = 'Asia/Tokyo'");
+    assertSqlState(session, sink.formatted("late", ">= 12"), "55000");
+    runSql(session, "SET timezone = 'UTC'");
+    runSql(session, sink.formatted("late", ">= 12"));
+  }
+
+  @Test
+  void replacedSinkReleasesATableThatItNoLongerJoins() {
+    runSql(session, "CREATE TABLE hubs (id bigint)");
+    runSql(
+        session, "CREATE SINK ingest INTO history AS SELECT id FROM events JOIN hubs USING (id)");
+    assertSqlState(session, "DROP TABLE hubs RESTRICT", "2BP01");
+    runSql(session, "CREATE OR REPLACE SINK ingest INTO history AS TABLE events");
+    runSql(session, "DROP TABLE hubs RESTRICT");
+    appendAndAssertHistory(1, "1");
   }
 
   @Test
@@ -422,6 +474,25 @@ class SinkLifecycleTest {
     runSql(session, "ALTER TABLE history ALTER id TYPE bigint");
     broker.appendEvents(1);
     appendAndAssertHistory(3_000_000_000L, "1", "3000000000");
+  }
+
+  @Test
+  @ExpectedFailure("create a second table and sink")
+  void sinkWhoseStateHasTheNarrowerTypeFollowsAWiderType() {
+    runSql(
+        session,
+        """
+        CREATE SOURCE other_events (id bigint, ts timestamp, WATERMARK FOR ts AS ts - INTERVAL '1' SECOND) WITH (%s);
+        CREATE TABLE totals (day timestamp, total int)\
+        """
+            .formatted(broker.formatSourceOptions()));
+    runSql(
+        session,
+        "CREATE SINK ingest INTO totals WITH (allowed_lateness = '1 second') AS SELECT window_start, max(id) FROM TABLE(TUMBLE(TABLE other_events, DESCRIPTOR(ts), INTERVAL '1' DAY)) GROUP BY 1");
+    runSql(session, "ALTER TABLE totals ALTER total TYPE bigint");
+    broker.appendEvent("{\"id\": 3000000000, \"ts\": \"2026-01-01\"}");
+    broker.appendEvent("{\"id\": 1, \"ts\": \"2026-01-03\"}");
+    waitUntil(() -> runSql(session, "SELECT total FROM totals").equals(List.of("3000000000")));
   }
 
   @Test
@@ -524,6 +595,47 @@ class SinkLifecycleTest {
     waitUntil(() -> !runSql(session, "TABLE notes").isEmpty());
     assertThat(runSql(session, "SELECT id, event_count FROM notes"))
         .containsExactlyInAnyOrder("1|2", "2|1");
+  }
+
+  @Test
+  void invalidRowOfAnotherRolesViewDoesNotStopASink() {
+    invalidLookedUpRowDoesNotStopASink("JOIN shared_codes USING (id)");
+    assertThat(runSql(session, "TABLE history")).containsExactly("3");
+  }
+
+  /** The event can be written or rejected, but must not wait for the correction of the row. */
+  @ParameterizedTest
+  @ExpectedFailure("the sink has failed")
+  @ValueSource(
+      strings = {
+        "WHERE id <= (SELECT max(code::int) FROM codes)",
+        "JOIN (SELECT id, ntile(id - 2) OVER (PARTITION BY id) AS tile FROM codes) c USING (id) WHERE tile IS NULL",
+        "JOIN codes c ON e.id = (c.code || 'x')::int"
+      })
+  void invalidLookedUpRowDoesNotStopASink(String clauses) {
+    runSql(
+        session,
+        """
+        CREATE TABLE codes AS SELECT * FROM (VALUES (3, '1'), (2, 'x')) t(id, code);
+        CREATE TABLE hidden_codes AS TABLE codes;
+        CREATE VIEW shared_codes AS SELECT id FROM hidden_codes WHERE code::int > 0;
+        CREATE USER reader%1$d PASSWORD 'x';
+        GRANT USAGE, CREATE ON SCHEMA s%1$d TO reader%1$d;
+        GRANT SELECT ON events, codes, shared_codes TO reader%1$d;
+        GRANT INSERT ON history TO reader%1$d\
+        """
+            .formatted(schemaCount));
+    broker.appendEvent("{\"id\": 3}");
+    try (Session reader = cluster.openSession("master-1", "reader" + schemaCount)) {
+      runSql(reader, "SET search_path = s" + schemaCount);
+      runSql(reader, "CREATE SINK ingest INTO history AS SELECT e.id FROM events e " + clauses);
+    }
+    String selectFailure = "SELECT error FROM system.streams WHERE state = 'failed'";
+    waitUntil(() ->
+        !runSql(session, selectFailure).isEmpty()
+            || runSql(session, "SELECT committed_offset FROM system.source_offsets")
+                .equals(List.of("1")));
+    assertThat(runSql(session, selectFailure)).as("the sink has failed").isEmpty();
   }
 
   /** The event at offset 0 overflows the table's column. */

@@ -121,7 +121,7 @@ public final class DependencyChecks {
     RelationIndex relations = RelationIndex.of(metadata);
     return metadata.list(StreamCatalog.OUTPUTS).values().stream()
         .filter(output ->
-            output.joinedTableIds().containsKey(relation.getQualifiedName())
+            output.scansTable(relation.getQualifiedName())
                 || output.dependencies().stream()
                     .anyMatch(dependency ->
                         isSameRelation(

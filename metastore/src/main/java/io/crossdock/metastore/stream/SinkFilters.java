@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -34,35 +35,54 @@ import java.util.stream.Stream;
  * order of operands. Fingerprints are stored in {@link DroppedSink}, so they must not change.
  */
 public final class SinkFilters {
+  /**
+   * In an exact digest, it follows that of the value which is NULL exactly if the expression is. No
+   * name has this character.
+   */
+  private static final char CAST_SEPARATOR = '\0';
+
+  private final StreamPlan plan;
   private final Map<Column, Expression> definitions = new HashMap<>();
   private final Map<Column, String> columnDigests = new HashMap<>();
 
   /** Whether equal digests must mean equal values, which those of a fingerprint do not. */
   private final boolean isExact;
 
-  /** The digest of the join by which each column of a joined relation is looked up. */
+  /** What distinguishes each column of a joined relation from that of another join. */
   private final Map<Column, String> lookupDigests = new HashMap<>();
 
   private final Map<Column, String> qualifiedNames = new HashMap<>();
 
   private SinkFilters(StreamPlan plan, boolean isExact) {
+    this.plan = plan;
     this.isExact = isExact;
     plan.stages().forEach(stage -> addDefinitions(stage.transform()));
     if (isExact) {
-      qualifyJoinedColumns(plan);
+      qualifyJoinedColumns();
     }
   }
 
-  /** Returns digests that differ for the columns of joined relations, and for casts that round. */
+  /** Returns digests that are equal in two plans only if an event has one value in both. */
   static SinkFilters createExactDigests(StreamPlan plan) {
     return new SinkFilters(plan, true);
   }
 
-  private void qualifyJoinedColumns(StreamPlan plan) {
+  /** Returns a digest that is equal for values that are NULL for the same events. */
+  static String getNullDigest(String exactDigest) {
+    int index = exactDigest.indexOf(CAST_SEPARATOR);
+    return index < 0 ? exactDigest : exactDigest.substring(0, index);
+  }
+
+  private void qualifyJoinedColumns() {
     for (StreamStage stage : plan.stages()) {
-      stage.transform().findNodes(PlanNode.TableScan.class).forEach(this::qualifyTableColumns);
+      stage.transform().findNodes(PlanNode.Join.class).forEach(this::isolateLookup);
       if (stage.head() instanceof StageHead.TableChanges changes) {
         qualifyTableColumns(changes.scan());
+      } else if (stage.head() instanceof StageHead.ViewChanges view) {
+        List<Column> columns = StreamPlan.findLeaf(stage.transform()).getOutputColumns();
+        for (int i = 0; i < view.columnIndexes().size(); i++) {
+          qualifiedNames.put(columns.get(i), view.outputId() + "." + view.columnIndexes().get(i));
+        }
       }
     }
     for (StreamStage stage : plan.stages()) {
@@ -75,10 +95,13 @@ public final class SinkFilters {
             inputs.getLast().stageIds().stream().map(id -> plan.getStage(id).transform()).toList(),
             column -> qualifiedNames.containsKey(column) || leftNames.contains(column.name()));
       }
-      for (PlanNode.Join join : stage.transform().findNodes(PlanNode.Join.class).reversed()) {
-        addLookup(join, List.of(join.right()), _ -> true);
-      }
     }
+  }
+
+  /** A row can change between the lookups of two sinks, so no other plan has its digests. */
+  private void isolateLookup(PlanNode.Join join) {
+    Stream.concat(join.right().getOutputColumns().stream(), Stream.ofNullable(join.markColumn()))
+        .forEach(column -> lookupDigests.put(column, UUID.randomUUID().toString()));
   }
 
   private void addLookup(
@@ -152,12 +175,20 @@ public final class SinkFilters {
     List<String> operands = expression.getChildren().stream().map(this::computeDigest).toList();
     return switch (expression) {
       case Column column -> qualifyDigest(column);
-      case Expression.Cast cast ->
-          isExact && canRound(cast.operand().type(), cast.type())
-              ? hashText("cast " + cast.type() + operands)
-              : operands.getFirst();
+      case Expression.Cast cast -> {
+        String operand = operands.getFirst();
+        if (!isExact || preservesValue(cast.operand().type(), cast.type())) {
+          yield operand;
+        }
+        String digest = hashText("cast" + operands + describeSignature(cast));
+        yield cast.operand().type().isJson()
+            ? digest
+            : getNullDigest(operand) + CAST_SEPARATOR + digest;
+      }
       case Expression.Literal literal -> hashValue(literal.type(), literal.value());
-      case Expression.Call call -> hashText(call.name() + operands);
+      case Expression.Call call when isExact && isRepeatedTrim(call) -> operands.getFirst();
+      case Expression.Call call ->
+          hashText(call.name() + operands + (isExact ? describeSignature(call) : ""));
       case Expression.Comparison comparison ->
           hashUnordered(
               "comparison",
@@ -179,15 +210,37 @@ public final class SinkFilters {
     };
   }
 
-  private static boolean canRound(DataType from, DataType to) {
-    if (to.kind() == TypeKind.DATE || to.kind() == TypeKind.TIME) {
-      return from.kind() != TypeKind.TEXT;
-    } else if (!from.isNumber() || to.isUnconstrainedNumeric()) {
-      return false;
-    } else if (to.isInteger() || to.kind() == TypeKind.NUMERIC) {
-      return from.isFloatingPoint() || from.isUnconstrainedNumeric() || to.scale() < from.scale();
+  private static boolean preservesValue(DataType from, DataType to) {
+    if (from.equals(to)) {
+      return true;
+    } else if (from.isFloatingPoint()) {
+      return to.kind() == TypeKind.DOUBLE;
+    } else if (from.isNumber() && to.isNumber() && !to.isFloatingPoint()) {
+      return to.isUnconstrainedNumeric()
+          || (!from.isUnconstrainedNumeric() && to.scale() >= from.scale());
     }
-    return to.kind() == TypeKind.REAL && from.kind() != TypeKind.REAL;
+    // Such a cast removes the trailing spaces, which comparisons ignore too.
+    return from.isBlankPadded() && to.kind() == TypeKind.TEXT && !to.hasCharLength();
+  }
+
+  /** The conversion of a BPCHAR for a comparison trims it twice. */
+  private static boolean isRepeatedTrim(Expression.Call call) {
+    return call.name().equals("rtrim")
+        && call.arguments().size() == 1
+        && call.arguments().getFirst() instanceof Expression.Cast cast
+        && cast.operand().type().isBpchar();
+  }
+
+  /** Returns what a call or cast depends on besides the values of its operands. */
+  private String describeSignature(Expression expression) {
+    List<DataType> types =
+        Stream.concat(Stream.of(expression), expression.getChildren().stream())
+            .map(Expression::type)
+            .toList();
+    boolean usesTimeZone =
+        types.stream().anyMatch(type -> type.containsType(DataType.TIMESTAMPTZ::equals));
+    return types.stream().map(type -> type + " " + type.textVariant()).toList()
+        + (usesTimeZone ? plan.context().timeZone() : "");
   }
 
   private String qualifyDigest(Column column) {

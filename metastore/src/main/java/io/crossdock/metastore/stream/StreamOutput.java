@@ -73,6 +73,14 @@ public record StreamOutput(
     return relations.findInput(name, requireNonNull(joinedTableIds.get(name)));
   }
 
+  /** Returns false for a table that only an earlier query of a replaced sink has joined. */
+  public boolean scansTable(String qualifiedName) {
+    return spec.plan().listAllTableScans().stream()
+        .anyMatch(scan ->
+            scan.source() instanceof ScanSource.IcebergTable table
+                && table.name().equals(qualifiedName));
+  }
+
   public boolean isTableSink() {
     return sinkName != null && spec.topic() == null;
   }

@@ -183,7 +183,7 @@ record ValueRanges(Map<String, ImmutableRangeSet<Point>> rangesByVariable) {
   private static ValueRanges restrictNull(Column column, boolean isNull) {
     return new ValueRanges(
         Map.of(
-            column.name() + " is null",
+            SinkFilters.getNullDigest(column.name()) + " is null",
             ImmutableRangeSet.of(Range.singleton(isNull ? TRUE : FALSE))));
   }
 
