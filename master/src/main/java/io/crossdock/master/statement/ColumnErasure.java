@@ -5,6 +5,7 @@ import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.catalog.IcebergTable;
 import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.plan.table.TableColumn;
@@ -34,12 +35,28 @@ record ColumnErasure(QualifiedName tableName) {
         : List.of();
   }
 
-  /** Returns false if the transaction has created or renamed the table, or changed its columns. */
-  boolean hasCommittedColumns(StatementScope scope) {
-    List<TableColumn> columns = scope.loadTable(scope.getWritableTable(tableName)).getColumns();
-    return findCommittedVersion(scope)
-        .filter(version -> version.getColumns().equals(columns))
-        .isPresent();
+  /**
+   * Returns the erasure of the table under its committed name. Returns none if separate commits
+   * cannot replace this one: the transaction has created the table, dropped one of its columns, or
+   * rolled it back, which restores the files again at the commit.
+   */
+  Optional<ColumnErasure> findSeparateErasure(StatementScope scope) {
+    Relation table = scope.getWritableTable(tableName);
+    MetadataTransaction view = scope.transaction();
+    if (!view.get(Relations.LAST_ROLLBACKS, table.id())
+        .equals(view.getSnapshot().get(Relations.LAST_ROLLBACKS, table.id()))) {
+      return Optional.empty();
+    }
+    return findCommittedTable(scope)
+        .filter(committed -> listFieldIds(table, scope).containsAll(listFieldIds(committed, scope)))
+        .map(committed ->
+            committed.getQualifiedName().equals(table.getQualifiedName())
+                ? this
+                : new ColumnErasure(new QualifiedName(committed.schemaName(), committed.name())));
+  }
+
+  private static List<Integer> listFieldIds(Relation table, StatementScope scope) {
+    return scope.loadTable(table).getColumns().stream().map(TableColumn::fieldId).toList();
   }
 
   /** Returns those of {@code locations} that the transaction has not added. */
@@ -64,11 +81,14 @@ record ColumnErasure(QualifiedName tableName) {
   }
 
   private Optional<IcebergTable> findCommittedVersion(StatementScope scope) {
-    Relation table = scope.getWritableTable(tableName);
-    return Relations.findRelation(
-            scope.transaction().getSnapshot(), table.schemaName(), table.name())
-        .filter(committed -> committed.id().equals(table.id()))
-        .map(scope::loadTable);
+    return findCommittedTable(scope).map(scope::loadTable);
+  }
+
+  private Optional<Relation> findCommittedTable(StatementScope scope) {
+    String tableId = scope.getWritableTable(tableName).id();
+    return scope.transaction().getSnapshot().list(Relations.KEYSPACE).values().stream()
+        .filter(committed -> committed.id().equals(tableId))
+        .findAny();
   }
 
   /** Returns an UPDATE that rewrites every file. */

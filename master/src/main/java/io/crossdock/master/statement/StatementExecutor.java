@@ -463,12 +463,13 @@ public final class StatementExecutor {
       String sql, ColumnErasure erasure, StatementScope firstScope, Cancellation cancellation) {
     StatementScope scope = firstScope;
     List<String> locations = erasure.findFiles(scope);
-
-    if (!locations.isEmpty() && erasure.hasCommittedColumns(scope)) {
+    ColumnErasure separate =
+        locations.isEmpty() ? null : erasure.findSeparateErasure(scope).orElse(null);
+    if (separate != null) {
       Set<String> committedLocations = erasure.selectCommittedFiles(locations, scope);
       Set<String> removedLocations = erasure.listRemovedFiles(scope);
       transaction.getStatementPin().narrowTo(List.of());
-      new RewriteCommitter(erasure.tableName(), false)
+      new RewriteCommitter(separate.tableName(), false)
           .commitRewrites(sql, List.copyOf(committedLocations), scope, cancellation);
       transaction.getStatementPin().widen();
       transaction.getReads().discardStatementReads();
@@ -476,7 +477,7 @@ public final class StatementExecutor {
       // The view of a REPEATABLE READ transaction lacks the separate commits.
       if (committedLocations.containsAll(locations)) {
         locations =
-            erasure
+            separate
                 .findFiles(
                     scope.withTransaction(
                         new MetadataTransaction(services.context().log().getLocalSnapshot())))

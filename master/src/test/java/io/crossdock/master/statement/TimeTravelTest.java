@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table has one history of committed versions, also across CREATE OR REPLACE TABLE. */
@@ -251,6 +252,65 @@ class TimeTravelTest {
     runSql("DELETE FROM t WHERE id = 1; CALL system.expire_snapshots('t')");
     runSql("UPDATE t SET id = 4 WHERE id = 2; COMMIT");
     assertThat(readRows("")).containsExactly("3", "4");
+    waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "READ COMMITTED, ADD COLUMN note text, t",
+    "READ COMMITTED, RENAME TO renamed, renamed",
+    "REPEATABLE READ, ALTER id TYPE bigint, t",
+    "REPEATABLE READ, RENAME id TO code, t",
+    "REPEATABLE READ, RENAME TO renamed, renamed"
+  })
+  void erasesADroppedColumnBesideARowChangeAfterItsOwnAlteration(
+      String isolation, String action, String tableName) throws IOException {
+    List<Path> erasedFiles =
+        writeFiles(".parquet", "CREATE TABLE t AS SELECT generate_series(1, 2) AS id, 7 AS pin");
+    runSql("ALTER TABLE t DROP COLUMN pin");
+    runSql("BEGIN ISOLATION LEVEL %s; ALTER TABLE t %s".formatted(isolation, action));
+    runSql("CALL system.expire_snapshots('%s')".formatted(tableName));
+    try (Session other = cluster.openSession("master-1")) {
+      InProcessCluster.runSql(other, "UPDATE t SET id = 3 WHERE id = 2");
+    }
+    runSql("COMMIT");
+    assertThat(runSql("SELECT a FROM %s r(a)".formatted(tableName)))
+        .containsExactlyInAnyOrder("1", "3");
+    waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
+    runSql("DROP TABLE " + tableName);
+  }
+
+  @Test
+  void erasesADroppedColumnOfATemporaryTableThatItHasRenamed() throws IOException {
+    List<Path> erasedFiles =
+        writeFiles(".parquet", "CREATE TEMPORARY TABLE t AS SELECT 1 AS id, 7 AS pin");
+    runSql("ALTER TABLE t DROP COLUMN pin");
+    runSql("ALTER TABLE t RENAME TO renamed; CALL system.expire_snapshots('renamed')");
+    assertThat(runSql("TABLE renamed")).containsExactly("1");
+    waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
+  }
+
+  /** The row change writes the values of the column to a file that the erasure has not seen. */
+  @Test
+  void erasureOfItsOwnDroppedColumnConflictsWithARowChange() {
+    runSql("CREATE TABLE t AS SELECT generate_series(1, 2) AS id, 7 AS pin");
+    runSql("BEGIN; ALTER TABLE t DROP COLUMN pin; CALL system.expire_snapshots('t')");
+    try (Session other = cluster.openSession("master-1")) {
+      InProcessCluster.runSql(other, "UPDATE t SET id = 3 WHERE id = 2");
+    }
+    assertSqlState(session, "COMMIT", "40001");
+    assertThat(runSql("TABLE t")).containsExactlyInAnyOrder("1|7", "3|7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void erasesADroppedColumnInTheFilesOfItsOwnRollback(String isolation) throws IOException {
+    List<Path> erasedFiles = writeFiles(".parquet", "CREATE TABLE t AS SELECT 1 AS id, 7 AS pin");
+    Commit narrowed = commitSql("ALTER TABLE t DROP COLUMN pin");
+    runSql("INSERT INTO t VALUES (2)");
+    runSql("BEGIN ISOLATION LEVEL %s; %s".formatted(isolation, formatRollback(narrowed)));
+    runSql("CALL system.expire_snapshots('t'); COMMIT");
+    assertThat(readRows("")).containsExactly("1");
     waitUntil(() -> erasedFiles.stream().noneMatch(Files::exists));
   }
 
