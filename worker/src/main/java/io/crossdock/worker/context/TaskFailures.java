@@ -31,6 +31,8 @@ public final class TaskFailures {
           SqlState.ADMIN_SHUTDOWN,
           SqlState.SYSTEM_ERROR,
           SqlState.IO_ERROR,
+          // This worker can lack the mount of a file system that the others have.
+          SqlState.UNDEFINED_FILE,
           SqlState.INTERNAL_ERROR);
 
   private TaskFailures() {}
