@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileStream;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class PortableBounds {
   private static final List<String> BOUND_FIELDS = List.of("lower_bounds", "upper_bounds");
   private static final String NULL_COUNTS_FIELD = "null_value_counts";
+
+  /** The types whose partition ranges can exclude a value that a reader's order includes. */
+  private static final Set<TypeID> UNORDERED_TYPES =
+      Set.of(TypeID.UUID, TypeID.FLOAT, TypeID.DOUBLE);
 
   private final TableMetadata metadata;
   private final StagedFileIo fileIo;
@@ -90,7 +95,7 @@ final class PortableBounds {
     if (editsEntries()
         || metadata.specs().stream()
             .flatMap(spec -> spec.partitionType().fields().stream())
-            .anyMatch(field -> field.type().typeId() == TypeID.UUID)) {
+            .anyMatch(field -> UNORDERED_TYPES.contains(field.type().typeId()))) {
       editRecords(metadata.currentSnapshot().manifestListLocation(), this::editManifest);
     }
   }
@@ -116,6 +121,9 @@ final class PortableBounds {
       // No range is valid in both orders, and one without bounds means that all values are NULL.
       if (type.typeId() == TypeID.UUID
           && !Objects.equals(range.get("lower_bound"), range.get("upper_bound"))) {
+        manifest.put("partitions", null);
+      } else if (Boolean.TRUE.equals(range.get("contains_nan"))) {
+        // The upper bound excludes NaN, which Spark orders above all numbers.
         manifest.put("partitions", null);
       }
     }

@@ -21,6 +21,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,6 +65,39 @@ class PortableBoundsTest {
     }
   }
 
+  private String registerTable(PartitionSpec spec) throws IOException {
+    TableMetadata metadata =
+        TableMetadata.newTableMetadata(spec.schema(), spec, directory.toString(), Map.of());
+    return store.registerTable(
+        directory.toString(),
+        Files.writeString(
+                directory.resolve("v1.metadata.json"), TableMetadataParser.toJson(metadata))
+            .toString());
+  }
+
+  @Test
+  void manifestWithANanPartitionCanMatchAnyLowerLimit() throws IOException {
+    Schema schema =
+        IcebergTypes.createSchema(
+            List.of(TableColumn.of("ratio", DataType.DOUBLE)), new HashMap<>());
+    PartitionSpec spec = PartitionSpec.builderFor(schema).identity("ratio").build();
+    String location = registerTable(spec);
+    for (double ratio : new double[] {1, Double.NaN}) {
+      List<ScalarValue> partition = List.of(new ScalarValue.DoubleValue(ratio));
+      WrittenFile file =
+          new WrittenFile(directory + "/data/" + ratio, 1, 1, partition, List.of(), List.of());
+      location =
+          store
+              .prepareCommitAndExpire(location, TableChange.ofAppend(List.of(file)), 1)
+              .metadataLocation();
+    }
+    ManifestEvaluator evaluator =
+        ManifestEvaluator.forRowFilter(Expressions.greaterThan("ratio", 100.0), spec, true);
+    assertThat(new TableStore(BlobStores.create(null)).loadTable(location).getDataManifests())
+        .extracting(manifest -> evaluator.eval(manifest.getFile()))
+        .containsExactlyInAnyOrder(true, false);
+  }
+
   @Test
   void omitsUuidRangeThatDependsOnTheOrder() throws IOException {
     // Only registered tables and those of earlier releases have such a partition field.
@@ -71,18 +105,8 @@ class PortableBoundsTest {
         IcebergTypes.createSchema(
             List.of(TableColumn.of("hub", DataType.INTEGER), TableColumn.of("id", DataType.UUID)),
             new HashMap<>());
-    TableMetadata metadata =
-        TableMetadata.newTableMetadata(
-            schema,
-            PartitionSpec.builderFor(schema).identity("hub").identity("id").build(),
-            directory.toString(),
-            Map.of());
     String location =
-        store.registerTable(
-            directory.toString(),
-            Files.writeString(
-                    directory.resolve("v1.metadata.json"), TableMetadataParser.toJson(metadata))
-                .toString());
+        registerTable(PartitionSpec.builderFor(schema).identity("hub").identity("id").build());
     for (List<WrittenFile> files :
         List.of(List.of(createFile(1), createFile(-1)), List.of(createFile(-1)))) {
       location =
