@@ -16,6 +16,7 @@ import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.TableStatistics.ColumnStatistics;
 import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.StoredNumerics;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.vector.DataType;
@@ -77,9 +78,37 @@ public final class ParquetFileSet {
     fields.forEach(field ->
         columns.add(TableColumn.of(field.name(), ParquetTypes.resolveUnknown(field.type()))));
     files.forEach(this::checkColumns);
+    columns.replaceAll(this::bindExactCopy);
     columns.addAll(
         PartitionDirectories.inferColumns(
             files.getFirst().pattern(), files.stream().map(File::info).toList(), columns));
+  }
+
+  /**
+   * Returns {@code column} with the field id of its exact copy's decimal, if that id selects the
+   * same field as the name in every file. A worker of cluster version 4 finds the copy only by id.
+   */
+  private TableColumn bindExactCopy(TableColumn column) {
+    if (!StoredNumerics.needsExactCopy(column.type())) {
+      return column;
+    }
+    List<List<ParquetField>> schemas = files.stream().map(File::fields).distinct().toList();
+    return schemas.stream()
+        .flatMap(fields ->
+            fields.stream()
+                .filter(field ->
+                    field.name().equals(column.name())
+                        && ParquetFooter.findExactCopy(fields, field.fieldId()) != null))
+        .findFirst()
+        .map(field ->
+            new TableColumn(field.fieldId(), column.name(), column.type(), true, column.children()))
+        .filter(bound ->
+            schemas.stream()
+                .allMatch(fields ->
+                    Objects.equals(
+                        ParquetFooter.findField(fields, bound),
+                        ParquetFooter.findField(fields, column))))
+        .orElse(column);
   }
 
   /**

@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossdock.catalog.TableStore;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.session.Session;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.storage.BlobStores;
 import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -243,6 +246,30 @@ final class FileLoadTest {
         .containsExactly("0.000033333333333333333333");
     assertThat(Files.readString(exportDirectory.resolve("b.parquet"), ISO_8859_1))
         .doesNotContain("_exact_");
+  }
+
+  /** A worker of 5caccb41 reads the rounded decimal of a column without a field id. */
+  @Test
+  void exactCopyIsReadByFieldIdIfAllFilesAgree() throws IOException {
+    Path exportDirectory = Files.createDirectory(directory.resolve("shares"));
+    String copy = "COPY (SELECT %s) TO '%s' (FORMAT parquet)";
+    runSql(
+        session,
+        copy.formatted("1 AS id, 1 / 30000.0 AS share", exportDirectory.resolve("a.parquet")));
+    assertThat(
+            new TableStore(BlobStores.create(null))
+                .openParquetFiles(exportDirectory.toString())
+                .getColumns())
+        .extracting(TableColumn::fieldId)
+        .containsExactly(TableColumn.NO_FIELD_ID, 2);
+    runSql(
+        session,
+        copy.formatted("2 / 30000.0 AS share, 2 AS id", exportDirectory.resolve("b.parquet")));
+    assertThat(
+            runSql(
+                session,
+                "SELECT share = id / 30000.0 FROM read_parquet('%s')".formatted(exportDirectory)))
+        .containsExactly("t", "t");
   }
 
   /** A table's data file has the layout of an export of 5caccb41, which records no SQL type. */
