@@ -109,6 +109,15 @@ public final class Relations {
     transaction.put(KEYSPACE, buildKey(relation.schemaName(), relation.name()), relation);
   }
 
+  /**
+   * Also stores the unchanged grants, whose version tells snapshot pins that access has changed.
+   */
+  public static void changeOwner(
+      MetadataTransaction transaction, Relation relation, String ownerName) {
+    putRelation(transaction, relation.withOwnerName(ownerName));
+    transaction.put(Grants.KEYSPACE, relation.id(), Grants.getGrants(transaction, relation.id()));
+  }
+
   /** Removes a relation that {@code transaction} has read, and schedules its files for deletion. */
   public static void dropRelation(MetadataTransaction transaction, Relation relation) {
     removeRelation(transaction, relation);

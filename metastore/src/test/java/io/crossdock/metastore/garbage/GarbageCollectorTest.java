@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableStore;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.InMemoryMetadataLog;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metastore.DurablePin;
@@ -342,6 +343,37 @@ class GarbageCollectorTest {
     try (SnapshotPins.Pin _ = pins.acquirePin(role, true)) {
       log.update(transaction -> Garbage.addFiles(transaction, List.of("version")));
       assertThat(pins.getPinnedFiles().metadataLocations()).containsExactly("version");
+    }
+  }
+
+  @Test
+  void pinsATableOnceTheRoleOfATransactionOwnsIt() {
+    Role role = new Role("id", "reader", false, true, null, List.of());
+    String version = "/warehouse/t/metadata/1.metadata.json";
+    Relation table =
+        new Relation(
+            "table",
+            "public",
+            "t",
+            Relation.Kind.TABLE,
+            "admin",
+            "/warehouse/t",
+            version,
+            null,
+            null,
+            null,
+            null);
+    log.update(transaction -> {
+      ClusterVersion.raiseVersion(transaction);
+      transaction.put(Role.KEYSPACE, role.name(), role);
+      Relations.putRelation(transaction, table);
+    });
+    try (SnapshotPins.Pin _ = pins.acquirePin(role, true)) {
+      log.update(transaction -> Garbage.addFiles(transaction, List.of("other")));
+      assertThat(pins.getPinnedFiles().indexesByTable()).isEmpty();
+      log.update(transaction -> Relations.changeOwner(transaction, table, role.name()));
+      assertThat(pins.getPinnedFiles().indexesByTable())
+          .containsOnlyKeys(TablePins.getKey(version));
     }
   }
 

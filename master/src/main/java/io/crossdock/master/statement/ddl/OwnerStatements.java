@@ -52,7 +52,7 @@ public final class OwnerStatements {
                 .formatted(streamNames, name));
       }
     }
-    Relations.putRelation(transaction, relation.withOwnerName(ownerName));
+    Relations.changeOwner(transaction, relation, ownerName);
   }
 
   public static void changeDefaults(Statement.AlterDefaultPrivileges change, StatementScope scope) {

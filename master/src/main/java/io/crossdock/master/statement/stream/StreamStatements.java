@@ -467,7 +467,7 @@ final class StreamStatements {
 
   private void changeTableOwners(StreamOutput output, String ownerName) {
     for (String tableId : List.of(output.tableId(), output.errorTableId())) {
-      Relations.putRelation(transaction, getTable(tableId).withOwnerName(ownerName));
+      Relations.changeOwner(transaction, getTable(tableId), ownerName);
     }
   }
 
