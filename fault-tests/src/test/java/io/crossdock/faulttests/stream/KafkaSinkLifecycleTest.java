@@ -271,6 +271,31 @@ class KafkaSinkLifecycleTest {
         .containsExactly("null {'v':1}", "null {'v':2}", "null {'v':3}");
   }
 
+  @Test
+  void eachSourceOfOneTopicCanHaveItsOwnSuccessor() throws Exception {
+    fixture.createSource("arrivals", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "both_signs", 1);
+    String positives = "SELECT v FROM arrivals";
+    String negatives = "SELECT -v AS v FROM arrivals_copy";
+    fixture.sendValues("arrivals", 1);
+    fixture.executeSql(
+        fixture.formatCreateSource("arrivals_copy", "arrivals", "v INTEGER"),
+        topic.formatCreateSink(positives + " UNION ALL " + negatives));
+    assertThat(topic.readMessages()).hasSize(2);
+    String resumeNegatives = topic.formatCreateSink(negatives, RESUME);
+    fixture.executeSql(
+        "DROP SINK both_signs",
+        resumeNegatives.replace("SINK both_signs", "SINK negatives"),
+        topic.formatCreateSink(positives, RESUME));
+    fixture.assertRefused(resumeNegatives.replace("SINK both_signs", "SINK repeated"), "55000");
+    fixture.sendValues("arrivals", 2);
+    fixture.waitUntilCommitted("negatives");
+    fixture.executeSql("DROP SINK negatives");
+    assertThat(topic.readMessages())
+        .containsExactlyInAnyOrder(
+            "null {'v':1}", "null {'v':-1}", "null {'v':2}", "null {'v':-2}");
+  }
+
   /** The test repeats the records of one successor, as the original of a restored cluster would. */
   @Test
   void successorOfOneSourceFailsIfAnotherClusterHasContinuedThatSource() throws Exception {
@@ -310,6 +335,8 @@ class KafkaSinkLifecycleTest {
         topic.formatCreateSink(query + " WHERE v >= 10").replace("SINK merged", "SINK large"));
     fixture.sendValues("kinds", 1, 11);
     fixture.waitUntilCommitted("large");
+    fixture.waitForRows(
+        "SELECT unpublished_checkpoints FROM system.streams WHERE name = 'large'", "0");
     assertThat(topic.readMessages()).hasSize(2);
     fixture.executeSql("DROP SINK merged");
     fixture.sendValues("kinds", 2, 12);

@@ -25,6 +25,7 @@ import io.crossdock.scheduler.MasterContext;
 import io.crossdock.streaming.offset.StartupOffsets;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -370,7 +371,10 @@ final class StartOffsetValidator {
         .toList();
   }
 
-  /** Of a dropped sink that also read {@code input}, omits the ranges of the other inputs. */
+  /**
+   * Of a dropped sink that also read {@code input}, omits the ranges of the writer's other inputs.
+   * Those of {@code input} come first, so that it continues its own among ranges with equal ends.
+   */
   private List<DroppedSink> listDroppedSinks(Writer writer, SourceInput input) {
     List<DroppedSink> ranges = listDroppedSinks(writer);
     List<DroppedSink> ownRanges =
@@ -382,6 +386,7 @@ final class StartOffsetValidator {
             ownRanges.contains(range)
                 || range.findInput(writer.inputs()).isEmpty()
                 || ownRanges.stream().noneMatch(range::isSiblingOf))
+        .sorted(Comparator.comparing(range -> !ownRanges.contains(range)))
         .toList();
   }
 
