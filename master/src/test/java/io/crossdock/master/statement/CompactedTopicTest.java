@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossdock.master.InProcessCluster;
 import io.crossdock.master.StubKafkaBroker;
 import io.crossdock.master.session.Session;
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.metastore.stream.Watermark;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -182,6 +185,28 @@ class CompactedTopicTest {
   }
 
   @Test
+  void viewFailsAtAGapIfItsSyncTimeIsInTheFuture() {
+    createPausedView();
+    storeFutureSyncTimes();
+    broker.appendChange("1", null);
+    appendRow(3, 30);
+    broker.compactRecords(0, 2);
+    runSql(session, "RESUME JOB item_values");
+    waitForValue("30");
+    assertThat(listErrors()).singleElement().asString().contains("delete.retention.ms");
+  }
+
+  @Test
+  void currentViewReplacesASyncTimeInTheFuture() {
+    createPausedView();
+    long futureMicros = storeFutureSyncTimes();
+    runSql(session, "RESUME JOB item_values");
+    waitUntil(() ->
+        cluster.getLog("master-1").readSnapshot().list(StreamCatalog.WATERMARKS).values().stream()
+            .allMatch(time -> time.micros() < futureMicros));
+  }
+
+  @Test
   void viewWithoutAPrimaryKeyFailsIfAnUnreadEventIsCompacted() {
     removePrimaryKey();
     createPausedView();
@@ -209,6 +234,23 @@ class CompactedTopicTest {
     waitForValue("21");
     assertThat(runSql(session, "TABLE item_values")).containsExactlyInAnyOrder("20", "11", "21");
     assertThat(runSql(session, "SELECT v FROM items")).containsExactlyInAnyOrder("11", "21");
+  }
+
+  /** Stores and returns the time of a worker whose clock is 30 days ahead. */
+  private static long storeFutureSyncTimes() {
+    long micros = (System.currentTimeMillis() + Duration.ofDays(30).toMillis()) * 1000;
+    cluster
+        .getLog("master-1")
+        .update(transaction -> {
+          for (String outputId : transaction.list(StreamCatalog.OUTPUTS).keySet()) {
+            Stream.of(
+                    StreamCatalog.buildSyncTimeKey(outputId),
+                    StreamCatalog.buildTombstoneDeadlineKey(outputId))
+                .forEach(
+                    key -> transaction.put(StreamCatalog.WATERMARKS, key, new Watermark(micros)));
+          }
+        });
+    return micros;
   }
 
   private void removePrimaryKey() {

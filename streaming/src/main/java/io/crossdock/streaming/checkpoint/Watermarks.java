@@ -23,9 +23,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The logged times of each output, none of which decreases: its watermark, its highest event time,
- * its sync time, and the clock of an output with a time filter, which has discarded the rows that
- * its threshold has passed.
+ * The logged times of each output: its watermark, its highest event time, its sync time, and the
+ * clock of an output with a time filter, which has discarded the rows that its threshold has
+ * passed. Only the sync time can decrease, after a worker's clock was ahead.
  */
 final class Watermarks {
   private Watermarks() {}
@@ -90,7 +90,9 @@ final class Watermarks {
       MetadataTransaction transaction, List<StreamOutput> outputs, PendingCheckpoint checkpoint) {
     Map<String, Long> watermarks = checkpoint.getWatermarks();
     Map<String, Long> timesByKey = new HashMap<>();
-    Map<String, Long> deadlinesByKey = new HashMap<>();
+    Map<String, Long> tombstoneTimesByKey = new HashMap<>();
+    boolean storesDeadlines =
+        ClusterVersion.getVersion(transaction.getSnapshot()) >= VersionRange.VERSION_5;
     for (StreamReport.SourceCheckpointed source : checkpoint.getSources()) {
       for (StreamReport.OutputProgress progress : source.outputs()) {
         if (progress.highestEventMicros() != null) {
@@ -100,24 +102,21 @@ final class Watermarks {
               Math::max);
         }
         if (progress.syncMillis() != null) {
-          timesByKey.merge(
+          tombstoneTimesByKey.merge(
               StreamCatalog.buildSyncTimeKey(progress.outputId()),
               TimeUnit.MILLISECONDS.toMicros(progress.syncMillis()),
               Math::min);
         }
-        if (progress.tombstoneDeadlineMillis() != null) {
-          deadlinesByKey.merge(
+        if (storesDeadlines && progress.tombstoneDeadlineMillis() != null) {
+          tombstoneTimesByKey.merge(
               StreamCatalog.buildTombstoneDeadlineKey(progress.outputId()),
               TimeUnit.MILLISECONDS.toMicros(progress.tombstoneDeadlineMillis()),
               Math::min);
         }
       }
     }
-    // A deadline decreases with the topic's retention.
-    if (ClusterVersion.getVersion(transaction.getSnapshot()) >= VersionRange.VERSION_5) {
-      deadlinesByKey.forEach(
-          (key, micros) -> transaction.put(StreamCatalog.WATERMARKS, key, new Watermark(micros)));
-    }
+    tombstoneTimesByKey.forEach(
+        (key, micros) -> transaction.put(StreamCatalog.WATERMARKS, key, new Watermark(micros)));
     timesByKey.forEach(
         (key, micros) -> advanceTime(transaction, StreamCatalog.WATERMARKS, key, micros));
     for (StreamOutput output : outputs) {

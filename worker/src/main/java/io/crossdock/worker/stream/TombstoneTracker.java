@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class TombstoneTracker {
+  /** A sync time that is further in the future is from a wrong clock, so its age is unknown. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = TimeUnit.MINUTES.toMillis(1);
+
   /** The partition ended at {@code offset} at the time {@code epochMillis}. */
   private record End(long offset, long epochMillis, long retentionMillis) {}
 
@@ -60,8 +63,10 @@ final class TombstoneTracker {
     if (syncMillis != null
         && compacted != null
         && compacted.endOffset() > nextOffsets.applyAsLong(partitionId)) {
+      long nowMillis = System.currentTimeMillis();
       boolean isExpired =
-          System.currentTimeMillis() > deadlines.getOrDefault(partitionId, Long.MAX_VALUE);
+          nowMillis > deadlines.getOrDefault(partitionId, Long.MAX_VALUE)
+              || syncMillis > nowMillis + MAX_CLOCK_SKEW_MILLIS;
       compacted.checkTombstones(
           topic, partitionId, isExpired ? SourceOffsets.EXPIRED_SYNC_MILLIS : syncMillis);
     }
@@ -101,9 +106,9 @@ final class TombstoneTracker {
     if (nextOffsets.applyAsLong(partitionId) < end.offset()) {
       return false;
     }
-    syncTimes.merge(partitionId, end.epochMillis(), Math::max);
-    deadlines.merge(
-        partitionId, LongMath.saturatedAdd(end.epochMillis(), end.retentionMillis()), Math::max);
+    // The ends arrive in order, so a lower time corrects one from a clock that was ahead.
+    syncTimes.put(partitionId, end.epochMillis());
+    deadlines.put(partitionId, LongMath.saturatedAdd(end.epochMillis(), end.retentionMillis()));
     return true;
   }
 }

@@ -1,0 +1,13 @@
+# A step of a worker's clock hid an expired tombstone
+
+**Who found it.** An independent model-run test of operations at 03cb1ed1. No release had the [sync time](view-kept-key-of-expired-tombstone.md).
+
+**How it showed.** A worker's clock was 30 days ahead for 8 s. A view was later paused for longer than `delete.retention.ms`, and kept a deleted key without an error.
+
+**Cause.** Neither the worker nor the log ever lowered a sync time, so the view counted as current for 30 days.
+
+**Fix.** Each confirmed end that an output reaches replaces its sync time and its deadline. If the output stops before that, a sync time that is over a minute in the future counts as expired.
+
+**Cost.** An output that restarts on a worker whose clock is over a minute behind fails at a gap in its unread records.
+
+**Test.** `CompactedTopicTest.currentViewReplacesASyncTimeInTheFuture` and `viewFailsAtAGapIfItsSyncTimeIsInTheFuture`.
