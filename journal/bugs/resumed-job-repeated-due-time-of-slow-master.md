@@ -8,4 +8,7 @@
 
 **Fix.** A schedule starts after the last due time that has a run, and no earlier than the time that both the master's wall clock and the workers have reached.
 
-**Test.** `DurableJobTest.resumptionByASlowClockRepeatsNoDueTime` and `ScheduleClockTest.definesSchedulesByTheCorrectedClockOfAMasterThatStartedBehind`.
+A later independent test kept the master a day behind. `CREATE JOB` and `RESUME JOB` then started the schedule in the past, and its due times ran after the correction. The date of table versions, which most clocks decide,
+now counts like the wall clock. Cost: if most clocks are ahead, a schedule starts at their time.
+
+**Test.** `DurableJobTest.resumptionByASlowClockRepeatsNoDueTime` and `ScheduleClockTest.definesSchedulesByTheCorrectedClockOfAMasterThatStartedBehind` and `definesSchedulesByTheCommitTimeAsFarAsTheWorkersHaveReachedIt`.

@@ -159,10 +159,7 @@ final class JobDefinitions {
                 trigger.schedule(), Objects.requireNonNullElse(trigger.timeZone(), "UTC"));
     // The due times of the previous schedule run the previous definition.
     return job.withTrigger(
-            schedule,
-            trigger.predecessorName(),
-            job.isPaused(),
-            scope.services().scheduleClock().getDefinitionTime())
+            schedule, trigger.predecessorName(), job.isPaused(), getDefinitionTime(scope))
         .withDefinition(
             sql,
             trigger.timeZone() == null
@@ -196,9 +193,13 @@ final class JobDefinitions {
             DurableJob.KEYSPACE,
             name,
             job.withTrigger(
-                job.schedule(),
-                job.predecessorName(),
-                isPaused,
-                scope.services().scheduleClock().getDefinitionTime()));
+                job.schedule(), job.predecessorName(), isPaused, getDefinitionTime(scope)));
+  }
+
+  private static Instant getDefinitionTime(StatementScope scope) {
+    return scope
+        .services()
+        .scheduleClock()
+        .getDefinitionTime(scope.services().context().tableStore().getCommitTime());
   }
 }

@@ -53,10 +53,12 @@ public final class ScheduleClock {
 
   /**
    * Returns the start of a schedule that a statement defines: the confirmed time, or a later one
-   * that both the wall clock and the workers have reached.
+   * that the workers and either the wall clock or {@code commitTime} have reached.
+   *
+   * @param commitTime the date of table versions, which corrects a master that is behind
    */
-  public synchronized Instant getDefinitionTime() {
-    Instant now = wallClock.instant();
+  public synchronized Instant getDefinitionTime(Instant commitTime) {
+    Instant now = Comparators.max(wallClock.instant(), commitTime);
     Instant confirmed = findConfirmedTime().orElse(now);
     List<Long> sortedMillis = lastWorkerMillis.stream().sorted().toList();
     return sortedMillis.isEmpty()

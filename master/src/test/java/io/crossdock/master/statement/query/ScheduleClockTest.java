@@ -43,7 +43,15 @@ class ScheduleClockTest {
     step = Duration.ofMinutes(-10);
     assertThat(clock.findConfirmedTime()).contains(START_TIME.plus(step));
     step = Duration.ZERO;
-    assertThat(clock.getDefinitionTime()).isEqualTo(START_TIME);
+    assertThat(clock.getDefinitionTime(START_TIME.minusSeconds(600))).isEqualTo(START_TIME);
+  }
+
+  @Test
+  void definesSchedulesByTheCommitTimeAsFarAsTheWorkersHaveReachedIt() {
+    workerClocks = List.of(START_TIME.toEpochMilli(), START_TIME.toEpochMilli());
+    step = Duration.ofDays(-1);
+    assertThat(clock.getDefinitionTime(START_TIME)).isEqualTo(START_TIME);
+    assertThat(clock.getDefinitionTime(START_TIME.plusSeconds(600))).isEqualTo(START_TIME);
   }
 
   @Test
