@@ -174,7 +174,9 @@ public final class MasterServer implements AutoCloseable {
         new ScheduleClock(InstantSource.system(), Ticker.systemTicker(), workers::listWorkerClocks);
     CommitClock commitClock =
         new CommitClock(
-            InstantSource.system(), Ticker.systemTicker(), workers::estimateWorkerClocks);
+            InstantSource.system(),
+            Ticker.systemTicker(),
+            () -> clockQuorum.selectEstimates(workers.estimateWorkerClocks()));
     TableStore tableStore =
         TableMetadataBroadcast.createTableStore(
             blobStore,

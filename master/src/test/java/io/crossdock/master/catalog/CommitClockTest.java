@@ -3,6 +3,7 @@ package io.crossdock.master.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import io.crossdock.testing.ExpectedFailure;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -63,6 +64,12 @@ class CommitClockTest {
   void ignoresItsOnlyWorkerIfThatStartsAhead() {
     assertThat(measureError(0, 3600)).isZero();
     assertThat(measureError(0, 3600)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("the error of the date")
+  void correctsAMasterAndItsFirstWorkerThatStartBehind() {
+    assertThat(measureError(-400_000, -400_000)).as("the error of the date").isBetween(-5L, 0L);
   }
 
   @Test

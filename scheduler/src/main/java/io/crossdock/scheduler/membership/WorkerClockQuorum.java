@@ -69,6 +69,11 @@ public final class WorkerClockQuorum implements AutoCloseable {
     return selectClocks().workerMillis();
   }
 
+  /** Omits as many of the latest {@code estimatedMillis} as {@link #listClocks} omits reports. */
+  public List<Long> selectEstimates(List<Long> estimatedMillis) {
+    return estimatedMillis.stream().sorted().limit(listClocks().size()).toList();
+  }
+
   private synchronized Selection selectClocks() {
     long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(ticker.read());
     List<Long> reported = reportedClocks.get().stream().sorted().toList();

@@ -72,6 +72,12 @@ class WorkerClockQuorumTest {
   }
 
   @Test
+  void omitsTheEstimateOfAnUnconfirmedClock() {
+    assertThat(reportClocks(AHEAD, CORRECT)).hasSize(1);
+    assertThat(quorum.selectEstimates(List.of(AHEAD.toMillis(), 1L))).containsExactly(1L);
+  }
+
+  @Test
   void oneWorkerSufficesAfterAShortDowntime() {
     elapsedTime = Duration.ofHours(1);
     assertThat(reportClocks(CORRECT, CORRECT, CORRECT)).hasSize(3);
