@@ -22,4 +22,4 @@ A table of an earlier release keeps its identity partition, so the REST catalog 
 which no reader prunes. That needs no rewrite. It excludes tables with added files, which can take the column from the partition.
 
 **Test.** `PortableBoundsTest` and `IcebergCatalogTest.pyIcebergFindsTheRowOfAUuidPartition`. Its
-`pyIcebergFindsTheRowOfAnExistingIdentityPartitionOfUuids` covers the older tables.
+`pyIcebergFindsTheRowOfAnExistingIdentityPartitionOfUuids` covers the older tables, and `pyIcebergFindsTheAddedRowOfAnExistingIdentityPartitionOfUuids` is an expected failure.

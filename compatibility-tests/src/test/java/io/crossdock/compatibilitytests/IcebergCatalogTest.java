@@ -265,14 +265,18 @@ class IcebergCatalogTest {
 
   private static void createTableWithDirectoryValue(String tableName, int value, Path directory)
       throws Exception {
-    Path file = Files.createDirectory(directory.resolve("value=" + value)).resolve("a.parquet");
+    fixture.executeSql("CREATE TABLE %s (id int, value int)".formatted(tableName));
+    addFileWithDirectoryValue(tableName, Integer.toString(value), directory);
+  }
+
+  private static void addFileWithDirectoryValue(String tableName, String value, Path directory)
+      throws Exception {
+    Path file = Files.createDirectories(directory.resolve("value=" + value)).resolve("a.parquet");
     try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = duckDb.createStatement()) {
       statement.execute("COPY (SELECT 5 AS id) TO '%s'".formatted(file));
     }
-    fixture.executeSql(
-        "CREATE TABLE %s (id int, value int)".formatted(tableName),
-        "CALL system.add_files('%s', '%s')".formatted(tableName, directory));
+    fixture.executeSql("CALL system.add_files('%s', '%s')".formatted(tableName, directory));
   }
 
   @Test
@@ -287,6 +291,25 @@ class IcebergCatalogTest {
         directory);
     fixture.executeSql("INSERT INTO old_tenants VALUES ('%s')".formatted(value));
     assertThat(readWithPyIceberg("public.old_tenants", "value = '%s'".formatted(value)))
+        .containsExactly(value);
+  }
+
+  @Test
+  @ExpectedFailure("Expecting actual:\\s+\\[]")
+  void pyIcebergFindsTheAddedRowOfAnExistingIdentityPartitionOfUuids(@TempDir Path directory)
+      throws Exception {
+    String value = "079c3e09-677c-4bbd-a479-3f349cb785e7";
+    Schema schema =
+        new Schema(
+            Types.NestedField.optional(1, "id", Types.IntegerType.get()),
+            Types.NestedField.optional(2, "value", Types.UUIDType.get()));
+    EmptyTables.registerTable(
+        fixture.getCluster(),
+        "added_tenants",
+        PartitionSpec.builderFor(schema).identity("value").build(),
+        Files.createDirectory(directory.resolve("table")));
+    addFileWithDirectoryValue("added_tenants", value, directory.resolve("files"));
+    assertThat(readWithPyIceberg("public.added_tenants", "value = '%s'".formatted(value)))
         .containsExactly(value);
   }
 }
