@@ -83,7 +83,7 @@ class RandomViewTest {
             "stored", "(SELECT * FROM %s WHERE ts > now() - INTERVAL '99' YEAR)".formatted(source));
     Map<String, String> queries = new LinkedHashMap<>();
     while (queries.size() < VIEW_COUNT / 2) {
-      String view = "view_" + queries.size();
+      String view = "view_%d_%d".formatted(seed, queries.size());
       queries.put(view, generator.generateSubqueries(inputs, 1));
       fixture.executeSql("CREATE MATERIALIZED VIEW %s AS %s".formatted(view, queries.get(view)));
     }
