@@ -17,9 +17,10 @@ A cluster that starts without workers queues its due runs only once one joins.
 | Log the number of workers, and wait for half of them | A restart beside failed workers stalls for no reason |
 | **Log the number and the time** | Only a time far beyond the logged one needs half of the workers |
 
-From cluster version 5, the leader logs both once a minute. `WorkerClockQuorum` ignores a clock that is over 3 minutes ahead of the last known time until half of that number are, or until the others have been absent for 5 minutes.
+From cluster version 5, the leader logs both once a minute. `WorkerClockQuorum` ignores a clock that is over 3 minutes ahead of the last known time until half of that number are, or until the others have been absent for 2 minutes.
 It also covers a restart of the workers with the right clocks. Backups omit the record, because a restored cluster can be smaller.
-Cost: after a downtime of over 2 minutes, due times, expiry and streams wait up to 5 minutes if fewer than half of the workers return.
+Cost: after a downtime of over 2 minutes, due times, expiry and streams wait up to 2 minutes if fewer than half of the workers return.
+The first timeout was 5 minutes. An independent model-run test showed that it broke the 3 minutes in which streams must resume, and that the master logged no reason.
 If the master and half of the workers have the same wrong time, most clocks agree, and nothing distinguishes that from a downtime.
 
 **Test.** `ScheduleClockTest.startsUnconfirmedAndKeepsTheTimeOfWorkersThatHaveLeft` and `WorkerClockQuorumTest`.

@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Selects the workers' clocks that may confirm a master's time. A clock that is far ahead of the
@@ -20,6 +22,8 @@ import java.util.function.Supplier;
  * have not registered since a start. Thread-safe.
  */
 public final class WorkerClockQuorum implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerClockQuorum.class);
+
   private static final Keyspace<WorkerClocks> KEYSPACE =
       new Keyspace<>("worker_clocks", WorkerClocks.class);
   private static final String KEY = "clocks";
@@ -30,8 +34,8 @@ public final class WorkerClockQuorum implements AutoCloseable {
   /** Exceeds the renewal interval, so that a restart without a long downtime needs no quorum. */
   private static final long MAX_ADVANCE_MILLIS = Duration.ofMinutes(3).toMillis();
 
-  /** After this time, absent workers no longer count. */
-  private static final long ABSENCE_TIMEOUT_MILLIS = Duration.ofMinutes(5).toMillis();
+  /** Absent workers count for this time. docs/guarantees.md allows streams 3 minutes to resume. */
+  private static final long ABSENCE_TIMEOUT_MILLIS = Duration.ofMinutes(2).toMillis();
 
   /** The number of workers and the median of their selected clocks, as a leader last saw them. */
   record WorkerClocks(int workerCount, long epochMillis) {}
@@ -53,6 +57,8 @@ public final class WorkerClockQuorum implements AutoCloseable {
 
   /** The monotonic time since which some of the logged workers, but not all, are absent. */
   private OptionalLong absenceStartMillis = OptionalLong.empty();
+
+  private boolean wasUnconfirmed;
 
   public WorkerClockQuorum(MetadataLog log, Ticker ticker, Supplier<List<Long>> reportedClocks) {
     this.log = log;
@@ -93,6 +99,15 @@ public final class WorkerClockQuorum implements AutoCloseable {
     Selection selection =
         new Selection(
             hasQuorum || reported.size() == expectedCount ? reported : unstepped, expectedCount);
+    boolean isUnconfirmed = selection.workerMillis().isEmpty() && !reported.isEmpty();
+    if (isUnconfirmed && !wasUnconfirmed) {
+      LOGGER.info(
+          "The clocks of {} of {} workers are far ahead of the last known time. Schedules, expiry and streams wait up to {} s for half of the workers",
+          reported.size(),
+          expectedCount,
+          TimeUnit.MILLISECONDS.toSeconds(ABSENCE_TIMEOUT_MILLIS));
+    }
+    wasUnconfirmed = isUnconfirmed;
     if (selection.getMedianMillis() > 0) {
       originMillis = OptionalLong.of(selection.getMedianMillis() - monotonicMillis);
     }

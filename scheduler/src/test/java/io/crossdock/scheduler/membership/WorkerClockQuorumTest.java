@@ -83,7 +83,7 @@ class WorkerClockQuorumTest {
     assertThat(reportClocks(CORRECT, CORRECT, CORRECT)).hasSize(3);
     restartMaster(Duration.ofMinutes(2));
     assertThat(reportClocks(CORRECT)).containsExactly(CORRECT);
-    elapsedTime = elapsedTime.plusMinutes(4);
+    elapsedTime = elapsedTime.plusSeconds(90);
     assertThat(reportClocks(CORRECT)).containsExactly(CORRECT);
   }
 
@@ -95,12 +95,14 @@ class WorkerClockQuorumTest {
   }
 
   @Test
-  void absentWorkersCountForFiveMinutesAfterTheFirstReport() {
+  void absentWorkersCountForTwoMinutesAfterTheFirstReport() {
     restartMaster(Duration.ofDays(4));
     assertThat(reportClocks()).isEmpty();
     elapsedTime = elapsedTime.plusHours(1);
     assertThat(reportClocks(CORRECT)).isEmpty();
-    elapsedTime = elapsedTime.plusMinutes(5);
+    elapsedTime = elapsedTime.plusSeconds(119);
+    assertThat(reportClocks(CORRECT)).isEmpty();
+    elapsedTime = elapsedTime.plusSeconds(1);
     assertThat(reportClocks(CORRECT)).containsExactly(CORRECT);
     restartMaster(Duration.ofDays(4));
     assertThat(reportClocks(CORRECT)).containsExactly(CORRECT);
