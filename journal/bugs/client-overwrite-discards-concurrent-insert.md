@@ -19,5 +19,6 @@ A report has no file names, and its filter no literals. So a query that read the
 those of an overwrite that read its own partition, so no rule accepts only that one. Both now get 409: `FileTotals` searches the scanned version for a set of files with the reported totals that includes a deleted file.
 Comparing only whole partitions was rejected, because a filter can select any files. Cost: an overwrite that reads its own rows must be repeated if such a set exists, or if the search exceeds 500,000 steps, as for many files.
 That needs a concurrent deletion of a whole partition, or a row change in a table without partitions.
+A partition that was deleted and then filled again does not count: a filter that selects it removes the new file, which is a conflict, and any other overwrite is ordered before the deletion.
 
 **Test.** `ExternalCommitTest.overwriteDiscardsNoChangeThatItsClientHasNotLoaded` and `overwriteWithoutPartitionsOrResultFailsAfterAChangeOfWhatItRead`. `overwriteDoesNotMoveTheRowsOfADeletedPartition` and `rowChangeCommitsBesideTheDeletionOfAnotherFile` cover the later fix, and `overwriteDoesNotMoveADeletedPartitionOfTheSizeOfTheOverwrittenOne` and `FileTotalsTest` the last one. `compactionOfAPartitionCommitsInSteps` covers a client's compaction, which the first fix refused.
