@@ -22,6 +22,6 @@ A tombstone has no envelope, and takes the time of its partition's last deletion
 
 **A mirror with `CreateTime`.** One that sets new timestamps lost the row too. A change under a record key with a field outside the primary key is now no later than its envelope's time, in a source of cluster version 5. It misses the fast path.
 The first version moved only deletions, so a row outlasted its deletion in a new partition if the mirror lagged, as an independent model-run test showed.
-After compaction has removed that deletion, the tombstone has only the mirror's time: backdating it would restore deleted rows in the topics of exact producers. `ChangeSourceTest.rowOutlastsTheTombstoneThatAMirrorCopiesLater` is expected to fail.
+After compaction has removed that deletion, the tombstone has [only its record's time](compacted-tombstone-deleted-moved-row.md).
 
 **Test.** `ChangeSourceTest.rowOutlastsTheDeletionUnderItsEarlierRecordKey`, `changesThatAreAppendedLaterKeepTheirOrder` and `rowOutlastsTheDeletionThatAMirrorCopiesLater`.

@@ -9,6 +9,6 @@
 **Fix.** Only a record key with a field outside the primary key can move, so no other is backdated. The tombstone also has its own rank in the hidden timestamp, and a view keeps its stored deletion instead.
 Starting each reader one record earlier was rejected, because Kafka can have deleted that record. Each Debezium record now decodes its key twice.
 
-**Limit.** With `LogAppendTime` and such a key, a row that is deleted in a new partition within a minute of its last change returns for a reader that finds only the tombstone. Its records equal those of a row that has moved, except for the old record key, which no change stores.
+**Limit.** With such a key, a row that is deleted in a new partition within a minute of its last change returns for a reader that finds only the tombstone. Its records equal those of a row that has moved, except for the old record key, which no change stores.
 
 **Test.** `ChangeSourceTest.tombstoneThatIsReadWithoutItsDeletionRestoresNoRow`.

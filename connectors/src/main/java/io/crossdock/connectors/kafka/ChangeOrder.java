@@ -33,7 +33,7 @@ final class ChangeOrder {
                       new DataType.Field("lsn", DataType.BIGINT),
                       new DataType.Field("pos", DataType.BIGINT)))));
 
-  /** The assumed bound on how much later than its change a broker appends a deletion. */
+  /** The assumed bound on how much the timestamp of a deletion follows its change. */
   private static final long MAX_APPEND_DELAY_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
   private static final long NO_TIME = -1;
@@ -90,8 +90,10 @@ final class ChangeOrder {
 
   /** Follows {@link #readChange} for a deletion. */
   void readDeletion(RecordChunk chunk, int recordIndex, Map<?, ?> envelope, boolean hasMutableKey) {
-    if (hasMutableKey && readTimeMillis(envelope) == NO_TIME) {
-      backdateDeletion(chunk, recordIndex);
+    if (hasMutableKey
+        && chunk.hasLogAppendTime(recordIndex)
+        && readTimeMillis(envelope) == NO_TIME) {
+      backdateDeletion(recordIndex);
     }
     if (hasMutableKey || chunk.hasLogAppendTime(recordIndex)) {
       lastDeletionsByPartition.put(
@@ -113,8 +115,9 @@ final class ChangeOrder {
       return;
     }
     unpairedTombstones.set(recordIndex, hasMutableKey || chunk.hasLogAppendTime(recordIndex));
-    if (hasMutableKey) {
-      backdateDeletion(chunk, recordIndex);
+    // The row's insertion under its next record key then has the time of its envelope.
+    if (hasMutableKey && needsEnvelope(chunk, recordIndex, true)) {
+      backdateDeletion(recordIndex);
     }
   }
 
@@ -156,8 +159,8 @@ final class ChangeOrder {
   }
 
   /** Lets the insertion of a row that moves to another record key follow its deletion. */
-  private void backdateDeletion(RecordChunk chunk, int recordIndex) {
-    if (chunk.hasLogAppendTime(recordIndex) && timesMillis[recordIndex] > MAX_APPEND_DELAY_MILLIS) {
+  private void backdateDeletion(int recordIndex) {
+    if (timesMillis[recordIndex] > MAX_APPEND_DELAY_MILLIS) {
       timesMillis[recordIndex] -= MAX_APPEND_DELAY_MILLIS;
     }
   }

@@ -277,20 +277,41 @@ class ChangeSourceTest {
     source.assertRows("*");
   }
 
-  /** Compaction has removed the deletion, whose envelope has the time of the change. */
+  /** Debezium sends its records some time after it has set the time of their envelopes. */
+  @Test
+  void rowOutlastsTheTombstoneOfItsEarlierRecordKey() throws Exception {
+    MirroredSource source = sendCompactedMove("compacted_moves", 500);
+    source.assertRows("*", "1");
+
+    // The topic has gained a partition, in which compaction has left only a later tombstone.
+    long millis = System.currentTimeMillis() - 120_000;
+    String key = "{'id': 2, 'hub': 1}";
+    source.sendChange(
+        1, millis, key, "{'op': 'c', 'after': {'id': 2}, 'ts_ms': %d}".formatted(millis));
+    source.sendChange(key, null);
+    source.assertRows("*", "1");
+  }
+
   @Test
   @ExpectedFailure("compacted_copies, with the errors")
   void rowOutlastsTheTombstoneThatAMirrorCopiesLater() throws Exception {
-    MirroredSource source =
-        new MirroredSource(fixture, "compacted_copies", "id INTEGER PRIMARY KEY", DEBEZIUM);
-    long millis = System.currentTimeMillis() - 1000;
+    sendCompactedMove("compacted_copies", 120_000).assertRows("*", "1");
+  }
+
+  /**
+   * Sends what compaction leaves of a row that has moved to another record key: the row, and a
+   * tombstone whose timestamp follows the change by {@code delayMillis}.
+   */
+  private static MirroredSource sendCompactedMove(String name, long delayMillis) throws Exception {
+    MirroredSource source = new MirroredSource(fixture, name, "id INTEGER PRIMARY KEY", DEBEZIUM);
+    long millis = System.currentTimeMillis();
+    source.sendChange(0, millis, "{'id': 1, 'hub': 0}", null);
     source.sendChange(
         1,
         millis,
         "{'id': 1, 'hub': 1}",
-        "{'op': 'c', 'after': {'id': 1}, 'ts_ms': %d}".formatted(millis));
-    source.sendChange("{'id': 1, 'hub': 0}", null);
-    source.assertRows("*", "1");
+        "{'op': 'c', 'after': {'id': 1}, 'ts_ms': %d}".formatted(millis - delayMillis));
+    return source;
   }
 
   /** Appends a change in a later millisecond than the previous one. The hub is the partition. */

@@ -32,7 +32,7 @@ final class MirroredSource {
   }
 
   /** {@code key} and {@code value} have single quotes. */
-  void sendChange(int partition, long timestampMillis, @Nullable String key, String value)
+  void sendChange(int partition, long timestampMillis, @Nullable String key, @Nullable String value)
       throws Exception {
     fixture.sendRecord(
         new ProducerRecord<>(
