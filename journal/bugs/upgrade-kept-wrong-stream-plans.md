@@ -13,3 +13,7 @@ The inputs get their recorded names for that, so a rename hides nothing. It miss
 
 Of 107 views of 5caccb41 with ordinary queries, the check stopped 6 without need: the planner guards `% 10`, `/ 10` and `||`, which fail for no event. Those no longer count.
 Each start also stopped an output again after `RESUME JOB`, so the log now records the first stop.
+
+An independent model-run test of upgrades at 03cb1ed1 found wrong views that kept running because their query no longer planned: `ADD COLUMN` had made a name ambiguous, or a function was dropped.
+That counted as no defect. A start before the finalization now stops such an output, also a correct one, which `RESUME JOB` continues. A failure of the warehouse during the check stops none.
+The test is `InvalidStoredQueryTest`.

@@ -15,11 +15,14 @@ import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.stream.PlanDefects;
 import io.crossdock.streaming.migration.OutdatedColumns;
 import io.crossdock.streaming.migration.OutputUpgrade;
+import io.crossdock.vector.QueryException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Stops the outputs that have {@link PlanDefects}. They keep their rows, state and offsets. A
@@ -71,14 +74,39 @@ final class DefectivePlanUpgrade {
             .stream()
             .map(file -> file.segment().stageId())
             .collect(Collectors.toSet());
+    List<QueryException> errors = new ArrayList<>();
     Optional<StreamPlan> current =
         OutputUpgrade.listSearchPaths(transaction, output).stream()
             .flatMap(searchPath ->
-                OutputReplanner.planQuery(output, scopeFactory.apply(transaction, searchPath))
+                OutputReplanner.planQuery(
+                    output, scopeFactory.apply(transaction, searchPath), errors::add)
                     .stream())
             .findFirst();
     return PlanDefects.findDefect(output.spec().plan(), stageIdsWithState, () -> current)
-        .or(() -> current.flatMap(plan -> OutdatedColumns.findDefect(output, plan)));
+        .or(() -> current.flatMap(plan -> OutdatedColumns.findDefect(output, plan)))
+        .or(() -> current.isEmpty() ? describeInvalidQuery(snapshot, errors) : Optional.empty());
+  }
+
+  /**
+   * A plan whose query no longer plans can have any defect. The last master of an upgrade starts
+   * before the finalization and sees all earlier plans, so a later start stops no output for that.
+   */
+  private static Optional<String> describeInvalidQuery(
+      MetadataSnapshot snapshot, List<QueryException> errors) {
+    if (ClusterVersion.getVersion(snapshot) >= VersionRange.VERSION_5
+        || errors.stream().anyMatch(DefectivePlanUpgrade::isSystemFailure)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "may give wrong rows, which RESUME JOB accepts: it cannot be checked, because its query is now invalid"
+            + (errors.isEmpty()
+                ? ""
+                : " (SQLSTATE %s)".formatted(errors.getFirst().getSqlState().getCode())));
+  }
+
+  /** Such an error, as that of an unreachable warehouse, shows nothing about the query. */
+  private static boolean isSystemFailure(QueryException error) {
+    return Stream.of("53", "57", "58", "XX").anyMatch(error.getSqlState().getCode()::startsWith);
   }
 
   /** Returns the key that shows that the output has been stopped for its present query. */

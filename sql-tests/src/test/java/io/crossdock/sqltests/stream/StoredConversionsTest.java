@@ -30,6 +30,7 @@ class StoredConversionsTest {
           lag(rate, 1, 0.13) OVER (PARTITION BY code ORDER BY ts); lag(rate, 1, '0.125') OVER (PARTITION BY code ORDER BY ts); quoted number
           ARRAY[rate]; ARRAY[rate]::numeric(6,1)[]; array constructor
           ARRAY[0.125]; ARRAY[0.125]::numeric(6,1)[]; array constructor
+          ARRAY[rate, 1.00]; ARRAY[rate, 1]; scale of a column
           size::ROW(height int, width int); size; fields
           """)
   void findsWrongConversion(String stored, String query, String expectedCause) {
@@ -43,6 +44,7 @@ class StoredConversionsTest {
     assertThat(findDefect("code::char(5)::text IN ('A', 'B')", "code::char(5) IN ('A'::text, 'B')"))
         .isEmpty();
     assertThat(findDefect("nullif(rate, 0.50)", "nullif(rate, '0.5')")).isEmpty();
+    assertThat(findDefect("ARRAY[rate, 1.00]", "ARRAY[rate, 1]::numeric(6,2)[]")).isEmpty();
     // The stored plan of a sink also converts to the columns of its table.
     assertThat(
             findDefect("0.125::numeric(6,2), (rate * 0.125)::numeric(6,2)", "0.125, rate * 0.125"))

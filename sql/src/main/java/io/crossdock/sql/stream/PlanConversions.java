@@ -81,6 +81,9 @@ final class PlanConversions {
     if (current.roundsNumberOf(this) || !elementScales.containsAll(current.elementScales)) {
       return Optional.of("ignores the scale in the cast of an array constructor");
     }
+    if (padsArrayElementOf(current)) {
+      return Optional.of("gives a literal in an array the scale of a column, such as 1.00 for 1");
+    }
     return Optional.empty();
   }
 
@@ -91,6 +94,18 @@ final class PlanConversions {
             IntStream.range(0, exact.value().scale())
                 .mapToObj(scale -> exact.value().setScale(scale, RoundingMode.HALF_UP))
                 .anyMatch(value -> numbers.contains(new NumericConstant(exact.context(), value))));
+  }
+
+  /** Returns true if this plan has an array element of {@code other} only with trailing zeros. */
+  private boolean padsArrayElementOf(PlanConversions other) {
+    return Sets.difference(other.numbers, numbers).stream()
+        .filter(exact -> exact.context().equals("array"))
+        .anyMatch(exact ->
+            Sets.difference(numbers, other.numbers).stream()
+                .anyMatch(padded ->
+                    padded.context().equals(exact.context())
+                        && padded.value().compareTo(exact.value()) == 0
+                        && padded.value().scale() > exact.value().scale()));
   }
 
   private static Stream<PlanNode> listRoots(StreamStage stage) {

@@ -27,6 +27,7 @@ import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.sql.stream.StreamTarget;
+import io.crossdock.vector.QueryException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -99,10 +100,13 @@ public final class OutputReplanner {
 
   /**
    * Plans the output's query alone, without the conversion to its table or topic. Returns empty
-   * unless the query reads relations with the recorded names in {@code scope}.
+   * unless the query reads relations with the recorded names in {@code scope}, and passes an error
+   * of the planning to {@code errorListener}.
    */
-  public static Optional<StreamPlan> planQuery(StreamOutput output, StatementScope scope) {
-    return planStages(output, scope, (planner, query) -> planner.planQuery(query, List.of()))
+  public static Optional<StreamPlan> planQuery(
+      StreamOutput output, StatementScope scope, Consumer<QueryException> errorListener) {
+    return planStages(
+            output, scope, (planner, query) -> planner.planQuery(query, List.of()), errorListener)
         .map(Plans::stream);
   }
 
@@ -114,7 +118,8 @@ public final class OutputReplanner {
     return planStages(
         sink,
         scope,
-        (planner, query) -> planner.planInsert(query, columns, statement.columnNames(), List.of()));
+        (planner, query) -> planner.planInsert(query, columns, statement.columnNames(), List.of()),
+        _ -> {});
   }
 
   /**
@@ -174,7 +179,8 @@ public final class OutputReplanner {
   private static Optional<Plans> planStages(
       StreamOutput output,
       StatementScope scope,
-      BiFunction<SqlPlanner, ParsedQuery, LogicalPlan> conversion) {
+      BiFunction<SqlPlanner, ParsedQuery, LogicalPlan> conversion,
+      Consumer<QueryException> errorListener) {
     IdAllocator ids = new IdAllocator();
     Map<String, Relation> relations = new HashMap<>();
     try {
@@ -211,6 +217,7 @@ public final class OutputReplanner {
       return Optional.of(new Plans(logical, plan));
     } catch (RuntimeException | StackOverflowError e) {
       LOGGER.debug("The query of output {} is invalid with this search path", output.getId(), e);
+      errorListener.accept(QueryException.from(e));
       return Optional.empty();
     }
   }
