@@ -18,6 +18,9 @@
 **Fix.** The digest has the signature of each call and cast, and the time zone if one of these has a `TIMESTAMPTZ`. It omits only the casts that are known to keep the value, and so `=` and `LIKE` on a `BPCHAR` now have one variable.
 A view's column has the view's id. A looked-up column is unrelated to every column of another sink. The stored fingerprints are unchanged.
 
+That fix still named a source's column only by its name, as an independent model-run test of it showed with two sources of one topic: `numeric(10, 2)` beside `numeric(10, 0)`, or two values of `date_order`.
+The digest now has the column's type, its metadata field and, for a time, the options that decode it (`overlapCheckDistinguishesSourcesOfOneTopic`).
+
 **Cost.** Sinks that differ only in conditions on a looked-up table need `allow_duplicates`. A known issue had asked to accept `country = 'DE'` beside `country = 'FR'`, and `EXISTS` beside `NOT EXISTS`.
 That cannot be safe: a sink that starts later, pauses or has a backlog looks up another version of the table.
 

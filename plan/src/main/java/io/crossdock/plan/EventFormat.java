@@ -42,7 +42,7 @@ public record EventFormat(
   private static final String UNIT_CHECK = "timestamp_unit_check";
 
   /** An internal option: the zone of the creating session. A source without it has UTC. */
-  private static final String TIME_ZONE = "time_zone";
+  public static final String TIME_ZONE = "time_zone";
 
   /** A unit of time since 1970-01-01 00:00 UTC. */
   public enum EpochUnit {

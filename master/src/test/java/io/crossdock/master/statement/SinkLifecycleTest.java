@@ -423,6 +423,36 @@ class SinkLifecycleTest {
     runSql(session, sink.formatted("low", "shifted WHERE id <= 50"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          numeric(10, 2) | numeric(10, 0) | 5 | true
+          real | float8 | 4.6 | true
+          date | date | '2026-04-01' | true
+          bigint | bigint METADATA FROM 'offset' | 5 | true
+          int | bigint | 5 | false
+          text | text | 'a' | false
+          """)
+  void overlapCheckDistinguishesSourcesOfOneTopic(
+      String type, String otherType, String bound, boolean canOverlap) {
+    String source = "CREATE SOURCE %s (id int, v %s) WITH (%s, date_order = '%s')";
+    runSql(session, "DROP SOURCE events");
+    runSql(session, source.formatted("events", type, broker.formatSourceOptions(), "dmy"));
+    runSql(
+        session, source.formatted("other_events", otherType, broker.formatSourceOptions(), "mdy"));
+    runSql(session, "CREATE SINK low INTO history AS SELECT id FROM events WHERE v < " + bound);
+    String sink =
+        "CREATE SINK high INTO history AS SELECT id FROM other_events WHERE v >= " + bound;
+    if (canOverlap) {
+      assertSqlState(session, sink, "55000");
+    } else {
+      runSql(session, sink);
+    }
+  }
+
   @Test
   void overlapCheckDistinguishesTimeZones() {
     String sink =

@@ -6,10 +6,12 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.hash.Hashing;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.EventFormat;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.Expressions;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.SourceDefinition;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.StageHead;
 import io.crossdock.plan.stream.StreamPlan;
@@ -25,7 +27,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -40,6 +44,14 @@ public final class SinkFilters {
    * name has this character.
    */
   private static final char CAST_SEPARATOR = '\0';
+
+  private static final Set<TypeKind> TIME_KINDS =
+      Set.of(
+          TypeKind.DATE,
+          TypeKind.TIME,
+          TypeKind.TIMESTAMP,
+          TypeKind.TIMESTAMPTZ,
+          TypeKind.INTERVAL);
 
   private final StreamPlan plan;
   private final Map<Column, Expression> definitions = new HashMap<>();
@@ -76,7 +88,9 @@ public final class SinkFilters {
   private void qualifyJoinedColumns() {
     for (StreamStage stage : plan.stages()) {
       stage.transform().findNodes(PlanNode.Join.class).forEach(this::isolateLookup);
-      if (stage.head() instanceof StageHead.TableChanges changes) {
+      if (stage.head() instanceof StageHead.SourceEvents) {
+        qualifySourceColumns(stage);
+      } else if (stage.head() instanceof StageHead.TableChanges changes) {
         qualifyTableColumns(changes.scan());
       } else if (stage.head() instanceof StageHead.ViewChanges view) {
         List<Column> columns = StreamPlan.findLeaf(stage.transform()).getOutputColumns();
@@ -95,6 +109,34 @@ public final class SinkFilters {
             inputs.getLast().stageIds().stream().map(id -> plan.getStage(id).transform()).toList(),
             column -> qualifiedNames.containsKey(column) || leftNames.contains(column.name()));
       }
+    }
+  }
+
+  /** Two sources of one topic can decode a field differently. */
+  private void qualifySourceColumns(StreamStage stage) {
+    SourceDefinition source = StreamPlan.getSource(stage);
+    Map<String, String> timeOptions = new TreeMap<>(source.options());
+    timeOptions
+        .keySet()
+        .removeIf(name ->
+            !name.equals(EventFormat.DATE_ORDER)
+                && !name.equals(EventFormat.TIME_ZONE)
+                && !name.startsWith(EventFormat.TIMESTAMP_UNIT));
+    PlanNode.TableScan scan = (PlanNode.TableScan) StreamPlan.findLeaf(stage.transform());
+    for (PlanNode.ScanColumn scanned : scan.columns()) {
+      String name = scanned.source().name();
+      DataType type = scanned.column().type();
+      columnDigests.put(
+          scanned.column(),
+          hashText(
+              List.of(
+                      name,
+                      type.isInteger() ? "integer" : type + " " + type.textVariant(),
+                      Optional.ofNullable(source.metadataColumns().get(name)),
+                      type.containsType(part -> TIME_KINDS.contains(part.kind()))
+                          ? timeOptions
+                          : "")
+                  .toString()));
     }
   }
 
