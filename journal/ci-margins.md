@@ -39,6 +39,7 @@ We did not raise that share, because a runaway query would take it from all shor
 | --- | --- |
 | `TestPorts.takeBasePort` reuses a range on which a server still runs | Shown by `TestPortsTest`. It now skips such a range |
 | `SegmentStoreTest` once found 1,616 reserved bytes after a replica's deletion | A race in the test. The peer deletes the file on an I/O thread, and releases the index's reservation on the thread of the request. The test now waits for both, so a leak fails it by its timeout |
+| `FullWarehouseTest` once counted -1 data files | A race in the test. `InProcessCluster.countDataFiles` returned -1 if a file was deleted during its walk. It now walks again |
 | `PlanningCancellationTest` needs each call to outlast 500 ms | Each call was still running after 10 s, and load only slows it. A faster algorithm would fail the test in every run |
 | `HttpEndpointsTest` depends on the order of its tests | `@Order` fixes that order, and no module runs the tests of a class in parallel |
 | `.ci/run` installs other client versions on a new machine | The clients and oracles are pinned, but most of their dependencies are not. A complete lock would fail on a mirror that lacks one of those versions, so we added none |

@@ -25,6 +25,7 @@ import io.crossdock.worker.context.WorkerConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneOffset;
@@ -210,11 +211,17 @@ public final class InProcessCluster implements AutoCloseable {
 
   /** Returns the number of Parquet files in the warehouse. */
   public long countDataFiles() {
-    try (Stream<Path> paths = Files.walk(directory.resolve("warehouse"))) {
-      return paths.filter(path -> path.toString().endsWith(".parquet")).count();
-    } catch (IOException | UncheckedIOException _) {
-      // A directory was deleted during the walk.
-      return -1;
+    while (true) {
+      try (Stream<Path> paths = Files.walk(directory.resolve("warehouse"))) {
+        return paths.filter(path -> path.toString().endsWith(".parquet")).count();
+      } catch (UncheckedIOException e) {
+        // The walk starts again if a file or directory was deleted during it.
+        if (!(e.getCause() instanceof NoSuchFileException)) {
+          throw e;
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 
