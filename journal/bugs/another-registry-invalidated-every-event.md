@@ -15,9 +15,11 @@
 and must not return another one before a new id is accepted.
 
 **A restarted worker.** It had nothing to compare, so it decoded events with a wrong registry's schema. An output's offsets now have a fingerprint of its 16 highest schema ids, and a new reader loads the highest before any other.
-A digest of the text was rejected, because an upgraded registry can print a schema differently. The fingerprint hashes the parsed fields: Avro's Parsing Canonical Form, or the names, numbers and types of Protobuf. `SKIP MISSING OFFSETS` removes them.
+A digest of the text was rejected, because an upgraded registry can print a schema differently. The fingerprint hashes the parsed fields: Avro's Parsing Canonical Form with the logical types and scales, or the names, numbers, types and enums of Protobuf.
+The first version lacked the logical types, so an independent model-run test got 100.00 for 1.00. `SKIP MISSING OFFSETS` removes them.
 
-A subject of the topic no longer confirms a registry, because a staging registry has it too. So a damaged record stops a reader that knows no schema of the topic, until a valid one is fetched with it or the source has `on_unsupported_change = 'skip'`.
+A subject of the topic no longer confirms a registry, because a staging registry has it too. A damaged record that was alone in its partition then stopped a new view, as that test showed.
+So a reader without a schema also tries the ids of each partition's first records. If the registry has none of them, the reader stops until a valid record arrives or the source has `on_unsupported_change = 'skip'`.
 
 **Still open.** A query or a new output on a worker that has read no schema of the topic accepts any schema that the registry has for an id. A record has only the id, and its bytes can be valid under both schemas, so the replies equal those of the right registry.
 Comparing the id's subjects with the topic would refuse mirrored topics and `RecordNameStrategy`, and accept a staging registry. `SchemaRegistryTest.firstReaderOfATopicRefusesTheSchemaOfAnotherRegistry` is expected to fail.
@@ -25,4 +27,4 @@ Comparing the id's subjects with the topic would refuse mirrored topics and `Rec
 **Cost.** Stored offsets have one more component, from cluster version 5, and a reader sends one more request.
 
 **Test.** `SchemaRegistryTest.registryWithoutSchemasOfTheTopicInvalidatesNoRecord`, `repeatedUnknownIdStallsUntilTheRegistryHasIt`, `anotherSchemaWithAKnownIdFailsTheQuery`, `newReaderComparesTheRegistryWithAnEarlierSchema`,
-`anotherRegistryWithTheSubjectOfTheTopicInvalidatesNoRecord` and `restartedWorkerComparesTheRegistryWithTheCheckpoint`; `SchemaFingerprintTest`.
+`anotherRegistryWithTheSubjectOfTheTopicInvalidatesNoRecord`, `recordThatTheReaderOmitsConfirmsTheRegistry` and `restartedWorkerComparesTheRegistryWithTheCheckpoint`; `SchemaFingerprintTest`.

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -245,7 +246,9 @@ final class TopicFetcher implements AutoCloseable {
             schemaIds.add(SchemaRegistry.findSchemaId(record.getKey()));
           }
         });
-    Set<Integer> missingIds = registry.loadSchemas(topicId, schemaIds);
+    Supplier<Set<Integer>> sampler =
+        () -> SchemaIdSampler.sampleSchemaIds(source, knownPartitionCount);
+    Set<Integer> missingIds = registry.loadSchemas(topicId, schemaIds, sampler);
     if (missingIds.isEmpty()) {
       return true;
     }
@@ -265,7 +268,7 @@ final class TopicFetcher implements AutoCloseable {
             Math.max(0, System.currentTimeMillis() - newestMillis.get()));
     if (delay.isPositive()) {
       Thread.sleep(delay);
-      missingIds.retainAll(registry.loadSchemas(topicId, missingIds));
+      missingIds.retainAll(registry.loadSchemas(topicId, missingIds, sampler));
     }
     AtomicBoolean hasUnknownValue = new AtomicBoolean();
     visitRecords(

@@ -8,9 +8,11 @@ import io.crossdock.vector.text.JsonScanner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
@@ -54,7 +56,32 @@ final class AvroSchema implements MessageSchema {
 
   @Override
   public long computeFingerprint() {
-    return SchemaNormalization.parsingFingerprint64(rootSchema);
+    StringBuilder text = new StringBuilder(SchemaNormalization.toParsingForm(rootSchema));
+    appendLogicalTypes(rootSchema, new HashSet<>(), text);
+    return SchemaNormalization.fingerprint64(text.toString().getBytes(UTF_8));
+  }
+
+  /** The Parsing Canonical Form omits these, although they change the decoded values. */
+  private static void appendLogicalTypes(
+      Schema schema, Set<String> visitedRecords, StringBuilder output) {
+    output.append(';').append(findLogicalType(schema)).append(' ').append(Reader.getScale(schema));
+    List<Schema> children =
+        switch (schema.getType()) {
+          case UNION -> schema.getTypes();
+          case ARRAY -> List.of(schema.getElementType());
+          case MAP -> List.of(schema.getValueType());
+          case RECORD ->
+              visitedRecords.add(schema.getFullName())
+                  ? schema.getFields().stream().map(Schema.Field::schema).toList()
+                  : List.of();
+          default -> List.of();
+        };
+    children.forEach(child -> appendLogicalTypes(child, visitedRecords, output));
+  }
+
+  private static @Nullable String findLogicalType(Schema schema) {
+    String logicalType = schema.getProp("logicalType");
+    return logicalType == null ? schema.getProp("connect.name") : logicalType;
   }
 
   private static final class Reader {
@@ -97,11 +124,8 @@ final class AvroSchema implements MessageSchema {
       if (selection == null || !schema.hasProps()) {
         return value;
       }
-      String logicalType = schema.getProp("logicalType");
       return LogicalTypes.applyType(
-          logicalType == null ? schema.getProp("connect.name") : logicalType,
-          value instanceof byte[] ? getScale(schema) : 0,
-          value);
+          findLogicalType(schema), value instanceof byte[] ? getScale(schema) : 0, value);
     }
 
     private static int getScale(Schema schema) {

@@ -5,10 +5,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.EnumDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the messages of one .proto file. */
 final class ProtobufSchema implements MessageSchema {
+  private final List<FileDescriptor> registeredFiles = new ArrayList<>();
   private final FileDescriptor file;
 
   /**
@@ -24,11 +28,10 @@ final class ProtobufSchema implements MessageSchema {
    */
   ProtobufSchema(Map<String, String> textsByName) throws DescriptorValidationException {
     ProtoFiles files = new ProtoFiles();
-    List<FileDescriptor> descriptors = new ArrayList<>();
     for (Map.Entry<String, String> text : textsByName.entrySet()) {
-      descriptors.add(files.addFile(text.getKey(), text.getValue()));
+      registeredFiles.add(files.addFile(text.getKey(), text.getValue()));
     }
-    file = descriptors.getLast();
+    file = registeredFiles.getLast();
   }
 
   @Override
@@ -47,21 +50,52 @@ final class ProtobufSchema implements MessageSchema {
 
   @Override
   public long computeFingerprint() {
-    String fields =
-        describeFields(file.getMessageTypes()).sorted().collect(Collectors.joining(";"));
-    return Hashing.sha256().hashString(fields, StandardCharsets.UTF_8).asLong();
+    String members =
+        registeredFiles.stream()
+            .flatMap(registered ->
+                describeMembers(registered.getMessageTypes(), registered.getEnumTypes()))
+            .sorted()
+            .collect(Collectors.joining(";"));
+    // A message names its type by index.
+    List<String> typeNames = file.getMessageTypes().stream().map(Descriptor::getName).toList();
+    return Hashing.sha256().hashString(members + typeNames, StandardCharsets.UTF_8).asLong();
   }
 
   /** Omits the entry type of a map, whose name depends on how the map is printed. */
-  private static Stream<String> describeFields(List<Descriptor> types) {
-    return types.stream()
-        .filter(type -> !type.getOptions().getMapEntry())
-        .flatMap(type ->
-            Stream.concat(
-                type.getFields().stream()
-                    .map(field ->
-                        field.getFullName() + " " + field.getNumber() + " " + field.getType()),
-                describeFields(type.getNestedTypes())));
+  private static Stream<String> describeMembers(
+      List<Descriptor> types, List<EnumDescriptor> enums) {
+    return Stream.concat(
+        enums.stream()
+            .flatMap(enumeration -> enumeration.getValues().stream())
+            .map(value -> value.getFullName() + " " + value.getNumber()),
+        types.stream()
+            .filter(type -> !type.getOptions().getMapEntry())
+            .flatMap(type ->
+                Stream.concat(
+                    type.getFields().stream()
+                        .map(field ->
+                            field.getFullName()
+                                + " "
+                                + field.getNumber()
+                                + " "
+                                + describeType(field)),
+                    describeMembers(type.getNestedTypes(), type.getEnumTypes()))));
+  }
+
+  private static String describeType(FieldDescriptor field) {
+    if (field.isMapField()) {
+      return field.getMessageType().getFields().stream()
+          .sorted(Comparator.comparingInt(FieldDescriptor::getNumber))
+          .map(member -> member.getType().name())
+          .collect(Collectors.joining(",", "map<", ">"));
+    }
+    String name =
+        switch (field.getType()) {
+          case MESSAGE -> field.getMessageType().getFullName();
+          case ENUM -> field.getEnumType().getFullName();
+          default -> field.getType().name();
+        };
+    return field.isRepeated() ? name + "[]" : name;
   }
 
   /**

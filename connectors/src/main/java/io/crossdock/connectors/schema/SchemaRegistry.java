@@ -99,10 +99,12 @@ public final class SchemaRegistry {
   /**
    * Loads those of {@code schemaIds} that exist, and returns the others. Blocks.
    *
+   * @param sampler returns the ids of other records of the topic, which can confirm the registry
    * @throws QueryException with SQLSTATE 58000 unless the registry returns each schema, or is the
    *     topic's registry and has none
    */
-  public Set<Integer> loadSchemas(String topicId, Set<Integer> schemaIds)
+  public Set<Integer> loadSchemas(
+      String topicId, Set<Integer> schemaIds, Supplier<Set<Integer>> sampler)
       throws InterruptedException {
     Set<Integer> missingIds = new TreeSet<>();
     for (int schemaId : schemaIds) {
@@ -111,7 +113,17 @@ public final class SchemaRegistry {
       }
     }
     if (!missingIds.isEmpty()) {
-      checkIdentity(new SchemaHistory(url, topicId), missingIds.iterator().next());
+      SchemaHistory history = new SchemaHistory(url, topicId);
+      if (history.findLatestId() == null
+          && storedFingerprints.isEmpty()
+          && !skipsUnknownSchemas()) {
+        for (int sampledId : sampler.get()) {
+          if (!missingIds.contains(sampledId) && tryLoadSchema(topicId, sampledId)) {
+            break;
+          }
+        }
+      }
+      checkIdentity(history, missingIds.iterator().next());
     }
     return missingIds;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Checkpoints store these fingerprints, so no release may change them. */
@@ -15,9 +16,34 @@ class SchemaFingerprintTest {
     String reprinted =
         "{'name':'E','namespace':'a','doc':'','fields':[{'type':{'type':'long'},'name':'id'}],'type':'record'}";
     assertThat(computeAvroFingerprint(text))
-        .isEqualTo(2056668206076937083L)
+        .isEqualTo(9109514754572953717L)
         .isEqualTo(computeAvroFingerprint(reprinted))
         .isNotEqualTo(computeAvroFingerprint(text.replace("id", "total")));
+  }
+
+  @Test
+  void avroFingerprintDependsOnLogicalTypes() {
+    String text =
+        "{'type': 'record', 'name': 'E', 'fields': [{'name': 'next', 'type': ['null', 'E']}, {'name': 'v', 'type': {'type': 'array', 'items': ['null', {TYPE}]}}]}";
+    assertThat(
+            Stream.of(
+                    "'type': 'long'",
+                    "'type': 'long', 'logicalType': 'timestamp-millis'",
+                    "'type': 'long', 'logicalType': 'timestamp-micros'",
+                    "'type': 'long', 'connect.name': 'io.debezium.time.Timestamp'",
+                    "'type': 'bytes', 'logicalType': 'decimal', 'precision': 9, 'scale': 0",
+                    "'type': 'bytes', 'logicalType': 'decimal', 'precision': 9, 'scale': 2")
+                .map(type -> computeAvroFingerprint(text.replace("TYPE", type))))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void protobufFingerprintDependsOnEnumsAndTheOrderOfTypes() throws DescriptorValidationException {
+    String first = "message A { optional Kind kind = 1; optional missing.T t = 2; }";
+    String others = "message B {} enum Kind { NEW = 0; OLD = 1; }";
+    assertThat(computeProtobufFingerprint(first + others))
+        .isNotEqualTo(computeProtobufFingerprint(others + first))
+        .isNotEqualTo(computeProtobufFingerprint(first + others.replace("OLD", "USED")));
   }
 
   @Test
@@ -34,7 +60,7 @@ class SchemaFingerprintTest {
         }
         """;
     assertThat(computeProtobufFingerprint(text))
-        .isEqualTo(-6339560551450711869L)
+        .isEqualTo(-4978724160166619821L)
         .isEqualTo(computeProtobufFingerprint(reprinted))
         .isNotEqualTo(computeProtobufFingerprint(text.replace("int64 id", "int64 total")))
         .isNotEqualTo(computeProtobufFingerprint(text.replace("int64", "sint64")));

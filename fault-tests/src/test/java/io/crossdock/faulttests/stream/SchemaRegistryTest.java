@@ -309,6 +309,28 @@ class SchemaRegistryTest {
     fixture.executeSql("DROP SOURCE events CASCADE");
   }
 
+  @Test
+  void recordThatTheReaderOmitsConfirmsTheRegistry() throws Exception {
+    fixture.createTopic("sparse", 3);
+    int schemaId = registry.registerSchema("sparse-value", "AVRO", ID_RECORD);
+    fixture.sendRecord(
+        new ProducerRecord<>("sparse", 0, null, encodeAvro(schemaId, ID_RECORD, "{'id': 1}")));
+    fixture.executeSql(
+        fixture.formatCreateSource(
+            "sparse",
+            "sparse",
+            "id BIGINT",
+            "format = 'avro'",
+            "startup_mode = 'latest'",
+            "schema_registry_url = '%s'".formatted(registry.getUrl()),
+            "schema_registry_username = 'reader'",
+            "schema_registry_password = SECRET registry_password"));
+    long millis = System.currentTimeMillis() - 60_000;
+    fixture.sendRecord(
+        new ProducerRecord<>("sparse", 1, millis, null, addPrefix(999, new byte[1])));
+    fixture.assertRows("SELECT count(*) FROM sparse", "0");
+  }
+
   /** The same replies would be right for a producer whose field has the name "total". */
   @Test
   @ExpectedFailure("the error of a query through another registry")
