@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.plan.stream.StreamPlan;
 import io.crossdock.sql.stream.PlanDefects;
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import java.util.Optional;
@@ -49,6 +50,15 @@ class StoredConversionsTest {
     assertThat(
             findDefect("0.125::numeric(6,2), (rate * 0.125)::numeric(6,2)", "0.125, rate * 0.125"))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("the defect of the padded literal")
+  void findsALiteralOfASetOperationThatHasTheScaleOfAColumn() {
+    String items = "rate FROM scans UNION ALL SELECT ";
+    assertThat(findDefect(items + "1.00", items + "1"))
+        .as("the defect of the padded literal")
+        .isPresent();
   }
 
   private static Optional<String> findDefect(String storedItems, String currentItems) {
