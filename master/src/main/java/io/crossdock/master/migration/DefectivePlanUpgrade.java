@@ -16,6 +16,7 @@ import io.crossdock.sql.stream.PlanDefects;
 import io.crossdock.streaming.migration.OutdatedColumns;
 import io.crossdock.streaming.migration.OutputUpgrade;
 import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -94,7 +95,8 @@ final class DefectivePlanUpgrade {
   private static Optional<String> describeInvalidQuery(
       MetadataSnapshot snapshot, List<QueryException> errors) {
     if (ClusterVersion.getVersion(snapshot) >= VersionRange.VERSION_5
-        || errors.stream().anyMatch(DefectivePlanUpgrade::isSystemFailure)) {
+        || errors.stream()
+            .anyMatch(error -> isSystemFailure(error) || namesInternalFunction(error))) {
       return Optional.empty();
     }
     return Optional.of(
@@ -102,6 +104,12 @@ final class DefectivePlanUpgrade {
             + (errors.isEmpty()
                 ? ""
                 : " (SQLSTATE %s)".formatted(errors.getFirst().getSqlState().getCode())));
+  }
+
+  /** 20858241 accepted the internal names of four functions, which its plans can still call. */
+  private static boolean namesInternalFunction(QueryException error) {
+    return error.getSqlState() == SqlState.UNDEFINED_FUNCTION
+        && error.getMessage().contains("checked_");
   }
 
   /** Such an error, as that of an unreachable warehouse, shows nothing about the query. */
