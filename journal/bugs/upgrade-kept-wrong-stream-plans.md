@@ -16,4 +16,5 @@ Each start also stopped an output again after `RESUME JOB`, so the log now recor
 
 An independent model-run test of upgrades at 03cb1ed1 found wrong views that kept running because their query no longer planned: `ADD COLUMN` had made a name ambiguous, or a function was dropped.
 That counted as no defect. A start before the finalization now stops such an output, also a correct one, which `RESUME JOB` continues. A failure of the warehouse during the check stops none.
-The first version also stopped views of 20858241 that call a function by its internal name, which `UpgradedStreamTest` showed. Those keep running. The test is `InvalidStoredQueryTest`.
+The first version also stopped views of 20858241 that call a function by its internal name, which `UpgradedStreamTest` showed. It also stopped a valid view whose search path the check did not guess.
+So only an ambiguous column or an undefined function counts, and only if no guessed path plans. The test is `InvalidStoredQueryTest`.

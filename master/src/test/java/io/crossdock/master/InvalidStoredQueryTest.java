@@ -31,7 +31,11 @@ class InvalidStoredQueryTest {
           CREATE MATERIALIZED VIEW ambiguous AS SELECT note FROM scans JOIN hubs USING (hub_id);
           CREATE MATERIALIZED VIEW doubled AS SELECT twice(hub_id) FROM hubs;
           CREATE MATERIALIZED VIEW tripled AS SELECT thrice(hub_id) FROM hubs;
-          ALTER TABLE hubs ADD COLUMN note text; DROP FUNCTION twice
+          ALTER TABLE hubs ADD COLUMN note text; DROP FUNCTION twice;
+          CREATE SCHEMA dev_a; CREATE TABLE dev_a.a (i int); CREATE SCHEMA dev_b; CREATE TABLE dev_b.b (i int);
+          CREATE SCHEMA prod_a; CREATE TABLE prod_a.a (i int); CREATE SCHEMA prod_b; CREATE TABLE prod_b.b (i int);
+          SET search_path = prod_a, prod_b;
+          CREATE MATERIALIZED VIEW two_schemas AS SELECT i FROM a JOIN b USING (i)
           """);
       cluster
           .getLog("master-1")

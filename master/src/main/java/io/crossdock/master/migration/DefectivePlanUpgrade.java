@@ -76,8 +76,9 @@ final class DefectivePlanUpgrade {
             .map(file -> file.segment().stageId())
             .collect(Collectors.toSet());
     List<QueryException> errors = new ArrayList<>();
+    List<List<String>> searchPaths = OutputUpgrade.listSearchPaths(transaction, output);
     Optional<StreamPlan> current =
-        OutputUpgrade.listSearchPaths(transaction, output).stream()
+        searchPaths.stream()
             .flatMap(searchPath ->
                 OutputReplanner.planQuery(
                     output, scopeFactory.apply(transaction, searchPath), errors::add)
@@ -85,7 +86,11 @@ final class DefectivePlanUpgrade {
             .findFirst();
     return PlanDefects.findDefect(output.spec().plan(), stageIdsWithState, () -> current)
         .or(() -> current.flatMap(plan -> OutdatedColumns.findDefect(output, plan)))
-        .or(() -> current.isEmpty() ? describeInvalidQuery(snapshot, errors) : Optional.empty());
+        .or(() ->
+            // The search path is not stored, so a query that plans with any path can be valid.
+            errors.size() == searchPaths.size()
+                ? describeInvalidQuery(snapshot, errors)
+                : Optional.empty());
   }
 
   /**
@@ -99,11 +104,13 @@ final class DefectivePlanUpgrade {
             .anyMatch(error -> isSystemFailure(error) || namesInternalFunction(error))) {
       return Optional.empty();
     }
-    return Optional.of(
-        "may give wrong rows, which RESUME JOB accepts: it cannot be checked, because its query is now invalid"
-            + (errors.isEmpty()
-                ? ""
-                : " (SQLSTATE %s)".formatted(errors.getFirst().getSqlState().getCode())));
+    return errors.stream()
+        .map(QueryException::getSqlState)
+        .filter(Set.of(SqlState.AMBIGUOUS_COLUMN, SqlState.UNDEFINED_FUNCTION)::contains)
+        .findFirst()
+        .map(state ->
+            "may give wrong rows, which RESUME JOB accepts: it cannot be checked, because its query is now invalid (SQLSTATE %s)"
+                .formatted(state.getCode()));
   }
 
   /** 20858241 accepted the internal names of four functions, which its plans can still call. */
