@@ -2,6 +2,7 @@ package io.crossdock.faulttests.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.testing.ExpectedFailure;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
 import java.io.IOException;
@@ -269,6 +270,32 @@ class KafkaSinkLifecycleTest {
     fixture.sendValues("east", 3);
     assertThat(topic.readMessages())
         .containsExactly("null {'v':1}", "null {'v':2}", "null {'v':3}");
+  }
+
+  @Test
+  @ExpectedFailure("the messages of both successors.*could not find.*:-2")
+  void secondSuccessorResumesAtItsOwnOffsetsAfterTheDropOfTheFirst() throws Exception {
+    fixture.createSource("departures", 1, "v INTEGER");
+    SinkTopic topic = new SinkTopic(fixture, "split_signs", 1);
+    String positives = "SELECT v FROM departures";
+    String negatives = "SELECT -v AS v FROM departures_copy";
+    fixture.sendValues("departures", 1);
+    fixture.executeSql(
+        fixture.formatCreateSource("departures_copy", "departures", "v INTEGER"),
+        topic
+            .formatCreateSink(positives + " UNION ALL " + negatives)
+            .replace("SINK split_signs", "SINK first_signs"));
+    fixture.waitUntilCommitted("first_signs");
+    fixture.executeSql(
+        "DROP SINK first_signs",
+        topic.formatCreateSink(positives, RESUME).replace("SINK split_signs", "SINK first_signs"));
+    fixture.sendValues("departures", 2);
+    fixture.waitUntilCommitted("first_signs");
+    fixture.executeSql("DROP SINK first_signs", topic.formatCreateSink(negatives, RESUME));
+    assertThat(topic.readMessages())
+        .as("the messages of both successors")
+        .containsExactlyInAnyOrder(
+            "null {'v':1}", "null {'v':-1}", "null {'v':2}", "null {'v':-2}");
   }
 
   @Test
