@@ -101,16 +101,19 @@ final class Watermarks {
               progress.highestEventMicros(),
               Math::max);
         }
+        // A time in the future is from a worker's wrong clock, and would hide an expired tombstone.
+        long skewMillis = 0;
         if (progress.syncMillis() != null) {
+          skewMillis = Math.max(0, progress.syncMillis() - System.currentTimeMillis());
           tombstoneTimesByKey.merge(
               StreamCatalog.buildSyncTimeKey(progress.outputId()),
-              TimeUnit.MILLISECONDS.toMicros(progress.syncMillis()),
+              TimeUnit.MILLISECONDS.toMicros(progress.syncMillis() - skewMillis),
               Math::min);
         }
         if (storesDeadlines && progress.tombstoneDeadlineMillis() != null) {
           tombstoneTimesByKey.merge(
               StreamCatalog.buildTombstoneDeadlineKey(progress.outputId()),
-              TimeUnit.MILLISECONDS.toMicros(progress.tombstoneDeadlineMillis()),
+              TimeUnit.MILLISECONDS.toMicros(progress.tombstoneDeadlineMillis() - skewMillis),
               Math::min);
         }
       }
