@@ -35,3 +35,12 @@ All six runs passed their eight checks. No cost shows.
 | Query p95 | 0.257, 0.225, 0.211 | 0.179, 0.201, 0.194 |
 | Batch job beside the load, median | 1.066, 0.961, 1.001 | 0.918, 1.016, 0.932 |
 | Wait for the host's CPUs | 49, 1.3, 0.9 | 1.6, 16, 0.9 |
+
+## After the fixes of clocks and registries
+
+All six runs passed their eight checks. The query p95 is unknown, because a filter on the output discarded it. The other figures show no cost.
+
+| | `5caccb41` | `9f6a39b7` |
+| --- | --- | --- |
+| Event to visible, maximum in seconds | 3.0, 2.8, 2.8 | 2.8, 2.9, 3.0 |
+| Batch job beside the load, median relative to its time alone | 1.251, 1.184, 1.139 | 1.050, 1.325, 1.070 |
