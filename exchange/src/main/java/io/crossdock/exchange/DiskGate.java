@@ -1,6 +1,5 @@
 package io.crossdock.exchange;
 
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoScheduler.IoAction;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -47,10 +46,6 @@ final class DiskGate {
 
   /** Runs a direct write of about {@link #PIECE_BYTES} when the device has room for it. */
   void runBulkWrite(IoAction write) throws IOException {
-    if (!FeatureFlag.DISK_GATE.isEnabled()) {
-      write.run();
-      return;
-    }
     runLocked(() -> {
       waitWhile(() -> bulkWriteCount >= MAX_BULK_WRITE_COUNT, bulkWriteEnded, MAX_QUEUE_MILLIS);
       bulkWriteCount++;

@@ -5,7 +5,6 @@ import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;
 import io.crossdock.storage.DirectWriter;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.LocalFiles;
 import io.crossdock.storage.PageCacheFile;
@@ -141,8 +140,7 @@ final class SegmentDisk {
       sizeBytes += length;
       if (needsSync) {
         gate.runSyncedWrite(() -> DirectWriter.writeBuffered(path, position, chunks, true));
-      } else if (unsyncedBytes.get() + length <= maxUnsyncedBytes
-          || !FeatureFlag.DIRECT_IO.isEnabled()) {
+      } else if (unsyncedBytes.get() + length <= maxUnsyncedBytes) {
         unsyncedBytes.addAndGet(length);
         ownUnsyncedBytes += length;
         DirectWriter.writeBuffered(path, position, chunks, false);

@@ -1,6 +1,5 @@
 package io.crossdock.exchange;
 
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +35,7 @@ public record SegmentOptions(
   public static SegmentOptions forShuffle(
       IoClass ioClass, Replication replication, int inlineLimitBytes) {
     if (ioClass == IoClass.QUERY
-        && replication != Replication.AWAITED
-        && FeatureFlag.QUERY_REPLICA_DELAY.isEnabled()) {
+        && replication != Replication.AWAITED) {
       return new SegmentOptions(
           ioClass, replication, QUERY_COPY_DELAY, QUERY_COPY_DELAY, null, inlineLimitBytes);
     }

@@ -10,7 +10,6 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.RpcException;
 import io.crossdock.rpc.Transport;
 import io.crossdock.storage.Counter;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import java.nio.ByteBuffer;
@@ -201,8 +200,8 @@ final class SegmentReplicator {
         Math.min(MAX_PAUSE.toNanos(), (writeNanos - UNCONGESTED_WRITE.toNanos()) * PAUSE_FACTOR);
     long pauseNanos =
         Math.max(
-            FeatureFlag.REPLICA_PACING.isEnabled() ? congestionNanos : 0,
-            FeatureFlag.REPLICA_BUDGET.isEnabled() ? budget.chargeBytes(sentBytes) : 0);
+            congestionNanos,
+            budget.chargeBytes(sentBytes));
     return pauseNanos > 0
         ? CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS, Runnable::run)
         : Runnable::run;

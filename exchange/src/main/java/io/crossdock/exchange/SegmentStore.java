@@ -10,7 +10,6 @@ import io.crossdock.rpc.NodeAddress;
 import io.crossdock.rpc.Transport;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobWriter;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.vector.DataType;
@@ -214,7 +213,7 @@ public final class SegmentStore implements AutoCloseable {
   public SegmentWriter createWriter(
       SegmentId id, List<DataType> types, int partitionCount, SegmentOptions options) {
     boolean allowsCompression =
-        options.blobLocation() == null && FeatureFlag.SHUFFLE_COMPRESSION.isEnabled();
+        options.blobLocation() == null;
     return new SegmentWriter(
         this,
         addSegment(id, options, null),

@@ -4,7 +4,6 @@ import io.crossdock.exchange.SegmentMemory.Chunk;
 import io.crossdock.rpc.Failures;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobReader;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.storage.PageCacheFile;
@@ -311,8 +310,7 @@ final class StoredSegment extends SegmentContents {
     // Reading from the page cache costs less than the collector's copies of a cached chunk.
     boolean isCheapToRead =
         file.append(batchBytes, options.blobLocation() != null)
-            && options.ioClass() == IoClass.QUERY
-            && FeatureFlag.PAGE_CACHE_READS.isEnabled();
+            && options.ioClass() == IoClass.QUERY;
     lastWriteNanos = System.nanoTime() - startNanos;
 
     CompletableFuture<Void> finishedWrite;

@@ -6,7 +6,6 @@ import com.google.common.annotations.VisibleForTesting;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.EmptyRows;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
@@ -59,7 +58,7 @@ public final class DelimitedReader implements BatchReader {
         columns,
         zone,
         TextInput.MAX_SAMPLE_BYTES,
-        FeatureFlag.BYTE_PARSING.isEnabled());
+        true);
   }
 
   @VisibleForTesting

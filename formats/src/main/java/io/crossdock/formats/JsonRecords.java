@@ -2,7 +2,6 @@ package io.crossdock.formats;
 
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -62,7 +61,7 @@ public final class JsonRecords {
         format.header() == TextFormat.Header.MATCH,
         format.sample() == null ? List.of() : format.sample().emptyColumnNames());
     new RecordBoundaries(input, 0).selectJsonPart(part);
-    if (FeatureFlag.BYTE_PARSING.isEnabled() && typesByName.size() == columns.size()) {
+    if (typesByName.size() == columns.size()) {
       scanner = new PlainObjectScanner(columns, hasInferredColumns, emptyColumnNames);
     }
   }

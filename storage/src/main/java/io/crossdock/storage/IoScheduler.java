@@ -74,8 +74,7 @@ public final class IoScheduler implements AutoCloseable {
    * jobId}.
    */
   public synchronized <T extends @Nullable Object> CompletableFuture<T> submitLocal(
-      IoClass requestedClass, String jobId, Callable<T> action) {
-    IoClass ioClass = FeatureFlag.IO_PRIORITY.isEnabled() ? requestedClass : IoClass.QUERY;
+      IoClass ioClass, String jobId, Callable<T> action) {
     Operation<T> operation = new Operation<>(ioClass, jobId, action, new CompletableFuture<>());
     if (closed) {
       return CompletableFuture.failedFuture(new IOException("the I/O scheduler is closed"));

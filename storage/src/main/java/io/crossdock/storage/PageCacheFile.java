@@ -65,8 +65,7 @@ public final class PageCacheFile implements AutoCloseable {
   }
 
   private static @Nullable MethodHandle findSyscallFunction() {
-    if (!FeatureFlag.PAGE_CACHE_READS.isEnabled()
-        || !System.getProperty("os.name").equals("Linux")
+    if (!System.getProperty("os.name").equals("Linux")
         || !Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"))) {
       return null;
     }

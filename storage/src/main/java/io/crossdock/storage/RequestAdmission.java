@@ -42,9 +42,7 @@ final class RequestAdmission {
                     "store_%s_%s".formatted(priority, directionName).toLowerCase(Locale.ROOT),
                     new CongestionWindow(
                         batchDelay.toNanos() * priority.delayFactor,
-                        FeatureFlag.STORE_CONGESTION_CONTROL.isEnabled()
-                            ? priority.minWindowBytes
-                            : 4 * MAX_WINDOW_BYTES,
+                        priority.minWindowBytes,
                         MAX_WINDOW_BYTES),
                     baseLatencies))
             .toList();

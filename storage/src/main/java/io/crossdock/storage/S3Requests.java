@@ -69,9 +69,7 @@ final class S3Requests implements AutoCloseable {
 
   /** See {@link BlobStore#setWorkerCount}. */
   void setWorkerCount(int workerCount) {
-    if (FeatureFlag.STORE_CONGESTION_CONTROL.isEnabled()) {
-      writes.setExpectedBatchShare(serverCount * UPLOAD_BYTES_PER_SERVER / workerCount);
-    }
+    writes.setExpectedBatchShare(serverCount * UPLOAD_BYTES_PER_SERVER / workerCount);
   }
 
   /** Passes a range to {@code consumer}, or returns false if the object ends within it. */

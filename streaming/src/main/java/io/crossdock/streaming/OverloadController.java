@@ -8,7 +8,6 @@ import io.crossdock.scheduler.admission.ThrottleLevel;
 import io.crossdock.scheduler.membership.MasterGroup;
 import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.stage.QueryScheduler;
-import io.crossdock.storage.FeatureFlag;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -50,9 +49,7 @@ public final class OverloadController implements AutoCloseable {
 
   public void start() {
     updater.start("limit-updater", UPDATE_INTERVAL, this::updateLimits);
-    if (FeatureFlag.LAG_THROTTLING.isEnabled()) {
-      lagSampler.start("stream-lag-sampler", LAG_SAMPLE_INTERVAL, this::sampleLag);
-    }
+    lagSampler.start("stream-lag-sampler", LAG_SAMPLE_INTERVAL, this::sampleLag);
   }
 
   private void updateLimits() {

@@ -11,7 +11,6 @@ import io.crossdock.plan.PlanNode.ExchangeRead;
 import io.crossdock.protocol.TaskAssignment;
 import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.rpc.Lane;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.worker.context.TaskContext;
 import java.util.Collections;
@@ -73,8 +72,7 @@ final class ShuffleInputs implements AutoCloseable {
               Comparator.comparingInt(PartitionRange::first).thenComparingInt(PartitionRange::end));
       // A worker with smaller buffers has no memory for further ones.
       boolean readsAhead =
-          FeatureFlag.SHUFFLE_READ_AHEAD.isEnabled()
-              && prefetchBytes == MAX_PREFETCH_BYTES
+          prefetchBytes == MAX_PREFETCH_BYTES
               && !read.isReplicated()
               && morselIndex >= 0
               && morsels.getPartitions().size() > morsels.getDriverCount();

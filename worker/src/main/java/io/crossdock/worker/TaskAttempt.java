@@ -18,7 +18,6 @@ import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.storage.Counter;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.worker.context.TaskContext;
 import io.crossdock.worker.context.TaskFailures;
@@ -121,8 +120,7 @@ final class TaskAttempt {
                 stage.joinBuilds,
                 context);
       }
-      if (getWorkloadClass() == WorkloadClass.INTERACTIVE
-          && FeatureFlag.REPLICA_PACING.isEnabled()) {
+      if (getWorkloadClass() == WorkloadClass.INTERACTIVE) {
         worker.transport().recordQueryActivity();
       }
       return executor.runQuantum(deadlineNanos);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.crossdock.cli.command.ByteSizeConverter;
 import io.crossdock.execution.scheduler.CpuScheduler;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.worker.WorkerServer;
 import io.crossdock.worker.context.WorkerConfig;
 import java.io.IOException;
@@ -122,9 +121,7 @@ public final class WorkerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     long freeBytes = WorkerServer.reclaimDiskSpace(node.createDataDirectory());
-    if (FeatureFlag.INLINING_DIRECTIVES.isEnabled()) {
-      InliningDirectives.installDirectives(node.dataDirectory);
-    }
+    InliningDirectives.installDirectives(node.dataDirectory);
     WorkerServer worker =
         WorkerServer.start(
             new WorkerConfig(

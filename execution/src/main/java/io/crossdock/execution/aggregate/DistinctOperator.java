@@ -8,7 +8,6 @@ import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.execution.operator.Resources;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
 import io.crossdock.vector.RowSelector;
@@ -77,8 +76,7 @@ public final class DistinctOperator implements Operator {
   }
 
   public static boolean isSupported(PlanNode.Aggregate node) {
-    return FeatureFlag.PACKED_DISTINCT.isEnabled()
-        && node.calls().isEmpty()
+    return node.calls().isEmpty()
         && !node.groupKeys().isEmpty()
         && Set.copyOf(node.groupKeys()).containsAll(node.input().getOutputColumns())
         && node.input().getOutputTypes().stream().allMatch(KeyCodec::isSupported);

@@ -9,7 +9,6 @@ import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
@@ -77,8 +76,7 @@ final class NodeAggregator implements AutoCloseable {
     rowSelector = new RowSelector(node.input().getOutputTypes());
     stateSelector = new RowSelector(table.getStateTypes());
     boolean allowsDirectTable =
-        FeatureFlag.DIRECT_AGGREGATION.isEnabled()
-            && DirectAggregationTable.isSupported(
+        DirectAggregationTable.isSupported(
                 ColumnLayout.getTypes(node.groupKeys()), node.calls());
     nextDirectGroupCount = allowsDirectTable ? MIN_ORDERED_GROUP_COUNT : Long.MAX_VALUE;
     directMemory = new OperatorMemory(context);

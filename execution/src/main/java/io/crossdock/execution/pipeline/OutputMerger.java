@@ -12,7 +12,6 @@ import io.crossdock.execution.operator.SourceOperator;
 import io.crossdock.execution.operator.TransformOperator;
 import io.crossdock.execution.shuffle.RowPartitioner;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowBuffer;
@@ -75,7 +74,7 @@ public final class OutputMerger implements AutoCloseable {
   public SourceOperator mergeOutput(SourceOperator source) {
     PlanNode node = mergeNode;
     // The condition must be the same for all drivers, because the merge waits for each of them.
-    return node == null || !FeatureFlag.DRIVER_MERGE.isEnabled()
+    return node == null
         ? source
         : new DriverOutput(node, source);
   }

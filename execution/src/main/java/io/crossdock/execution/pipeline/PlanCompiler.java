@@ -21,7 +21,6 @@ import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.RankBound;
-import io.crossdock.storage.FeatureFlag;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -167,7 +166,7 @@ public final class PlanCompiler {
 
   private List<Supplier<@Nullable BroadcastJoinSource>> listEarlyBuilds(PlanNode probe) {
     return probe.findNodes(PlanNode.Join.class).stream()
-        .filter(join -> join.isBroadcast() && FeatureFlag.CONCURRENT_BUILDS.isEnabled())
+        .filter(PlanNode.Join::isBroadcast)
         .<Supplier<@Nullable BroadcastJoinSource>>map(join -> () -> createEarlyBuild(join))
         .toList();
   }
@@ -218,6 +217,6 @@ public final class PlanCompiler {
   private boolean measuresOperators() {
     EvaluationContext evaluation = context.getEvaluationContext();
     return evaluation.isProfiled()
-        || (!evaluation.isStream() && FeatureFlag.OPERATOR_TIMES.isEnabled());
+        || !evaluation.isStream();
   }
 }

@@ -3,7 +3,6 @@ package io.crossdock.execution.scheduler;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.plan.CpuShare;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -301,8 +300,7 @@ public final class CpuScheduler implements AutoCloseable {
 
   private void pauseBatchFor(RunQueue.Job job) {
     if (job.workloadClass == WorkloadClass.INTERACTIVE
-        && job.cpuNanos < SHORT_QUERY_NANOS
-        && FeatureFlag.BATCH_PAUSE.isEnabled()) {
+        && job.cpuNanos < SHORT_QUERY_NANOS) {
       batchPause.extendPause(System.nanoTime());
     }
   }

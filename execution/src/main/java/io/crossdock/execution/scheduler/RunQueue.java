@@ -1,7 +1,6 @@
 package io.crossdock.execution.scheduler;
 
 import io.crossdock.plan.CpuShare;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -323,7 +322,7 @@ final class RunQueue<T> {
   private void enqueueJob(Job job) {
     // Stream jobs rank by when they last ran: by total time, a new job would starve the old ones.
     job.rankNanos =
-        job.workloadClass == WorkloadClass.STREAM || !FeatureFlag.LEAST_ATTAINED_SERVICE.isEnabled()
+        job.workloadClass == WorkloadClass.STREAM
             ? classCpuNanos[job.workloadClass.ordinal()]
             : job.cpuNanos;
     jobsByClass.get(job.workloadClass.ordinal()).add(job);

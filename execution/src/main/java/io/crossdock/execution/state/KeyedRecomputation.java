@@ -11,7 +11,6 @@ import io.crossdock.plan.Column;
 import io.crossdock.plan.stream.KeyedFunction;
 import io.crossdock.plan.stream.StateFileManifest;
 import io.crossdock.plan.stream.StreamPlan;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
@@ -122,7 +121,7 @@ final class KeyedRecomputation extends BufferedOperator {
   @Override
   void addApplySteps(int inputIndex, WeightedRows changes, boolean endsStep) {
     Set<Long> largeHashes = wholeKeys == null ? new TreeSet<>() : oversizedHashes;
-    if (function.locality() != null && FeatureFlag.LARGE_KEY_RANGES.isEnabled()) {
+    if (function.locality() != null) {
       LargeKey.addSearchSteps(store, changes.listKeyHashes(changes.getSortedRows()), largeHashes);
     }
     if (firstRows != null) {

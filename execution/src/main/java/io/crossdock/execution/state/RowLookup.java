@@ -1,7 +1,6 @@
 package io.crossdock.execution.state;
 
 import io.crossdock.execution.stream.StepQueue;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
@@ -69,8 +68,7 @@ final class RowLookup {
       if (firstKey < endKey) {
         store.reader.addLoadSteps(List.of(file));
         // The filter is worth reading unless the blocks of the keys are smaller.
-        if (FeatureFlag.STATE_KEY_FILTER.isEnabled()
-            && (long) (endKey - firstKey) * store.layout.getTargetBlockBytes()
+        if ((long) (endKey - firstKey) * store.layout.getTargetBlockBytes()
                 > (long) file.getSegment().rowCount() * KeyFilter.BYTES_PER_KEY) {
           store.reader.addFilterLoadSteps(file);
         }
@@ -91,7 +89,7 @@ final class RowLookup {
   private void selectBlocks(StateFile file, int firstKey, int endKey) {
     KeyVector index = store.reader.getBlockIndex(file);
     KeyFilter filter =
-        FeatureFlag.STATE_KEY_FILTER.isEnabled() ? store.shared.cache().findKeyFilter(file) : null;
+        store.shared.cache().findKeyFilter(file);
     int blockCount = index.getSize();
     Blocks blocks =
         new Blocks(

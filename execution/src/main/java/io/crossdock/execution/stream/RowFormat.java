@@ -5,7 +5,6 @@ import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ public record RowFormat(List<Column> columns, List<Integer> keyIndexes, @Nullabl
     implements ChannelFormat {
   @Override
   public @Nullable Combiner createCombiner(OperatorContext context, long maxTableBytes) {
-    return rankPlan == null || !FeatureFlag.RANK_COMBINER.isEnabled()
+    return rankPlan == null
         ? null
         : new RankCombiner(rankPlan, context);
   }

@@ -18,7 +18,6 @@ import io.crossdock.metastore.garbage.SnapshotPins;
 import io.crossdock.metastore.settings.SessionSettings;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.sql.QualifiedName;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
@@ -53,9 +52,7 @@ public final class TableCompactor implements AutoCloseable {
   }
 
   public void start() {
-    if (FeatureFlag.TABLE_COMPACTION.isEnabled()) {
-      task.start("table-compactor", INTERVAL, this::runRound);
-    }
+    task.start("table-compactor", INTERVAL, this::runRound);
   }
 
   private void runRound() {

@@ -1,6 +1,5 @@
 package io.crossdock.master.result;
 
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Rows are written in order. Not thread-safe.
  */
 public final class ParallelRowWriter implements AutoCloseable {
-  private static final int MAX_SLOT_COUNT = FeatureFlag.PARALLEL_ENCODING.isEnabled() ? 8 : 0;
+  private static final int MAX_SLOT_COUNT = 8;
 
   /** The slots of all results. Each retains up to about 3 MB. */
   private static final Semaphore SLOT_PERMITS =

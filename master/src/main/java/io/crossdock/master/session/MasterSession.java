@@ -26,7 +26,6 @@ import io.crossdock.sql.ParsedStatement;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.AnalysisCache;
 import io.crossdock.sql.api.SqlParser;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
@@ -709,8 +708,7 @@ final class MasterSession implements Session {
         || open.changes.hasChanges()
         || open.changes.holdsResources()
         || temporaryTables.hasSchema()
-        || settings.findRoleName().isPresent()
-        || !FeatureFlag.GROUP_COMMIT.isEnabled()) {
+        || settings.findRoleName().isPresent()) {
       singleCommit.run();
       return;
     }

@@ -65,7 +65,6 @@ import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.sql.api.AnalysisCache;
 import io.crossdock.sql.api.SqlParser;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -557,7 +556,7 @@ public final class StatementExecutor {
     try {
       result = cancellation.waitFor(job.getCompletion());
     } catch (QueryException e) {
-      if (e.getSqlState() != SqlState.DISK_FULL || !FeatureFlag.DEMAND_ADMISSION.isEnabled()) {
+      if (e.getSqlState() != SqlState.DISK_FULL) {
         throw e;
       }
       job = tracked.restartAlone(job);

@@ -13,7 +13,6 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
 import io.crossdock.metastore.catalog.Role;
 import io.crossdock.rpc.VersionRange;
-import io.crossdock.storage.FeatureFlag;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -209,11 +208,9 @@ public final class SnapshotPins {
      * the deletion of other files. They must be protected at the time of the call.
      */
     public void narrowTo(List<String> readLocations) {
-      if (FeatureFlag.NARROW_PINS.isEnabled()) {
-        synchronized (SnapshotPins.this) {
-          metadataLocations.addAll(readLocations);
-          index = Long.MAX_VALUE;
-        }
+      synchronized (SnapshotPins.this) {
+        metadataLocations.addAll(readLocations);
+        index = Long.MAX_VALUE;
       }
     }
 

@@ -12,7 +12,6 @@ import io.crossdock.metastore.catalog.ResourceGroup;
 import io.crossdock.scheduler.membership.JobLoad;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
@@ -143,7 +142,7 @@ public final class AdmissionController implements Membership.Listener {
     ClassQueue queue = queues.computeIfAbsent(workloadClass, ClassQueue::new);
     Permit permit =
         new Permit(
-            queue, FeatureFlag.FAIR_QUEUES.isEnabled() ? userName : "*", canBeRefused, groupName);
+            queue, userName, canBeRefused, groupName);
     queue.addPermit(permit);
     queue.admitJobs();
     if (canBeRefused && !permit.admission.isDone() && queue.queuedCount > queue.getQueueLimit()) {
@@ -328,8 +327,7 @@ public final class AdmissionController implements Membership.Listener {
      */
     private Set<String> findSaturatedGroups() {
       if (workloadClass != WorkloadClass.INTERACTIVE
-          || lastRoundsByGroup.size() < 2
-          || !FeatureFlag.FLOOD_LIMIT.isEnabled()) {
+          || lastRoundsByGroup.size() < 2) {
         return Collections.emptySet();
       }
       Multiset<String> recentCounts = HashMultiset.create();

@@ -1,7 +1,6 @@
 package io.crossdock.scheduler.admission;
 
 import io.crossdock.scheduler.membership.JobDemand;
-import io.crossdock.storage.FeatureFlag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -146,9 +145,8 @@ public final class DemandQueue {
           isDiskAwaited ? budget.countDiskBytes(demand) == 0 : budget.fitsDisk(demand, demands);
       isDiskAwaited |= !fitsDisk && budget.fitsDiskAfterQueries(demand, demands);
       boolean fits =
-          !FeatureFlag.DEMAND_ADMISSION.isEnabled()
-              || (fitsDisk
-                  && budget.fitsMemoryAndBandwidth(demand, excludeLaterJobs(permit, demands)));
+          fitsDisk
+                  && budget.fitsMemoryAndBandwidth(demand, excludeLaterJobs(permit, demands));
       if (fits && (selected == null || countRunning(permit) < countRunning(selected))) {
         selected = permit;
       }

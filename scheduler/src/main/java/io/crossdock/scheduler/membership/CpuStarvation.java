@@ -1,7 +1,6 @@
 package io.crossdock.scheduler.membership;
 
 import io.crossdock.protocol.ClassUsage;
-import io.crossdock.storage.FeatureFlag;
 import java.util.List;
 
 /**
@@ -28,7 +27,7 @@ final class CpuStarvation {
 
   /** Returns the multiplier of each timeout that leads to repeated work: the median ratio, or 1. */
   static int computeFactor(List<CpuStarvation> workers) {
-    if (workers.size() < MIN_WORKER_COUNT || !FeatureFlag.ADAPTIVE_FAILURE_DETECTION.isEnabled()) {
+    if (workers.size() < MIN_WORKER_COUNT) {
       return 1;
     }
     double[] ratios = workers.stream().mapToDouble(CpuStarvation::getRatio).sorted().toArray();

@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.membership;
 
-import io.crossdock.storage.FeatureFlag;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -45,7 +44,6 @@ final class SilenceTimeout {
     int maxLateCount =
         Math.max(MAX_INDEPENDENT_FAILURES, workerCount / WORKERS_PER_INDEPENDENT_FAILURE);
     return lastLateChecks.size() > maxLateCount
-            && FeatureFlag.ADAPTIVE_FAILURE_DETECTION.isEnabled()
         ? EXTENDED_CHECK_COUNT
         : Math.min(EXTENDED_CHECK_COUNT, NORMAL_CHECK_COUNT * starvationFactor);
   }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.Split;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.util.List;
 
@@ -40,7 +39,7 @@ final class Hedging {
     this.workers = workers;
     this.stages = stages;
     this.budgets = budgets;
-    isEnabled = job.workloadClass() == WorkloadClass.INTERACTIVE && FeatureFlag.HEDGING.isEnabled();
+    isEnabled = job.workloadClass() == WorkloadClass.INTERACTIVE;
   }
 
   /** Returns whether tasks have become runnable. */
@@ -109,7 +108,7 @@ final class Hedging {
       // A reader that gets no new commit would wait until the worker is declared lost.
       taskCount +=
           stage.consumers.stream()
-              .filter(consumer -> !consumer.canAwaitReplacement())
+              .filter(consumer -> !consumer.receivesCommits())
               .mapToInt(StageRun::restartAttempts)
               .sum();
     }

@@ -21,7 +21,6 @@ import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
@@ -89,7 +88,7 @@ final class JobCoordinator {
   private long tickCount;
   private boolean mayHaveOrphanedReplicas;
   private boolean hasReleasedDiskSpace;
-  private boolean retainsOutputs = FeatureFlag.OUTPUT_RETENTION.isEnabled();
+  private boolean retainsOutputs = true;
 
   /** {@code eventSink} runs an action as an event of this job; any thread may call it. */
   JobCoordinator(
@@ -127,8 +126,7 @@ final class JobCoordinator {
   void startJob(Map<NodeAddress, WorkerSlots> liveWorkers) {
     workers.setLiveWorkers(liveWorkers);
     hasCheapEvents =
-        FeatureFlag.INLINE_REPORTS.isEnabled()
-            && spec.plan().encodedPlanBytes() <= MAX_PLAN_BYTES_FOR_CHEAP_EVENTS
+        spec.plan().encodedPlanBytes() <= MAX_PLAN_BYTES_FOR_CHEAP_EVENTS
             && liveWorkers.size() <= MAX_WORKERS_FOR_CHEAP_EVENTS
             && spec.plan().splitsByScanId().values().stream().mapToLong(List::size).sum()
                 <= MAX_SPLITS_FOR_CHEAP_EVENTS;
@@ -284,7 +282,7 @@ final class JobCoordinator {
     boolean causesRerun = stages.get(producerStageId).handleUnreadableSegment(report.segment());
     dispatcher.requestDispatch();
     if ((causesRerun && task.hasCausedRerun)
-        || !stages.get(report.attempt().stageId()).canAwaitReplacement()) {
+        || !stages.get(report.attempt().stageId()).receivesCommits()) {
       cancelAndFailAttempt(report.attempt(), sender, FailureKind.LOST_INPUT, report.message());
     }
     task.hasCausedRerun |= causesRerun;
@@ -387,7 +385,7 @@ final class JobCoordinator {
 
   /** {@code isDiskShort} is true if any worker needs the space of outputs that nothing reads. */
   void handleTick(boolean isDiskShort) {
-    retainsOutputs = !isDiskShort && FeatureFlag.OUTPUT_RETENTION.isEnabled();
+    retainsOutputs = !isDiskShort;
     if (++tickCount == FINISH_DELAY_TICKS) {
       stages.forEach(stage -> stage.deployment.sendFinishMessages());
     }

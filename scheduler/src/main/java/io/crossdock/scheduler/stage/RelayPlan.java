@@ -4,7 +4,6 @@ import com.google.common.math.IntMath;
 import io.crossdock.exchange.RelayRoute;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -51,8 +50,7 @@ final class RelayPlan {
 
   private static boolean isEnabled(JobSpec job, int workerCount) {
     return workerCount >= MIN_WORKER_COUNT
-        && job.workloadClass() == WorkloadClass.INTERACTIVE
-        && FeatureFlag.SHUFFLE_RELAYS.isEnabled();
+        && job.workloadClass() == WorkloadClass.INTERACTIVE;
   }
 
   private static int getRowSize(int workerCount) {

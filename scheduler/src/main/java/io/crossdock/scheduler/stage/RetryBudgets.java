@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.stage;
 
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -45,8 +44,7 @@ final class RetryBudgets {
   boolean allowsRerun(WorkloadClass workloadClass, int ownDriverCount) {
     int divisor =
         workloadClass == WorkloadClass.BATCH ? CORES_PER_BATCH_RERUN : CORES_PER_QUERY_RERUN;
-    return !FeatureFlag.RERUN_BUDGET.isEnabled()
-        || rerunDriverCount.get() - ownDriverCount
+    return rerunDriverCount.get() - ownDriverCount
             < Math.max(MIN_RERUN_DRIVER_COUNT, coreCount / divisor);
   }
 

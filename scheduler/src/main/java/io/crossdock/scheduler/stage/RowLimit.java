@@ -1,7 +1,6 @@
 package io.crossdock.scheduler.stage;
 
 import io.crossdock.plan.PlanNode;
-import io.crossdock.storage.FeatureFlag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +48,7 @@ final class RowLimit {
    * indeterminate, so its consumer is rolled back before a rerun can change the rows.
    */
   static @Nullable RowLimit findLimit(StageRun run) {
-    if (!FeatureFlag.EARLY_LIMIT.isEnabled()
-        || !(run.stage.root() instanceof PlanNode.Limit partial)
+    if (!(run.stage.root() instanceof PlanNode.Limit partial)
         || partial.input() instanceof PlanNode.Sort
         || partial.input() instanceof PlanNode.TopN
         || !run.stage.isIndeterminate()

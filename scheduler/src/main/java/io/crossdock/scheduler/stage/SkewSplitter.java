@@ -5,7 +5,6 @@ import io.crossdock.metastore.job.StageLayout.ProducerSlice;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.Stage;
-import io.crossdock.storage.FeatureFlag;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,9 +38,6 @@ final class SkewSplitter {
    * the stage's output, no operator may depend on which other rows of it the task has.
    */
   static Optional<Integer> findProbeStageId(Stage stage) {
-    if (!FeatureFlag.PARTITION_SPLITTING.isEnabled()) {
-      return Optional.empty();
-    }
     // The pieces of an indeterminate stage could compute different build sides.
     return findProbeRead(stage.root())
         .filter(read -> !read.isReplicated() && !stage.isIndeterminate())

@@ -10,7 +10,6 @@ import io.crossdock.protocol.MasterMessage.StartStage;
 import io.crossdock.protocol.TaskCommit;
 import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.rpc.EncodedMessage;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -231,7 +230,7 @@ final class StageDeployment {
     if (run.stage.isIndeterminate() || run.isRoot() || isLastCopyOfIndeterminateRows()) {
       return Replication.AWAITED;
     }
-    return FeatureFlag.SHUFFLE_REPLICATION.isEnabled() ? Replication.BACKGROUND : Replication.NONE;
+    return Replication.BACKGROUND;
   }
 
   /**

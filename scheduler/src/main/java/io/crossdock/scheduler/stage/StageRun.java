@@ -20,7 +20,6 @@ import io.crossdock.protocol.TaskAssignment.ProducerRange;
 import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.BlobStores;
-import io.crossdock.storage.FeatureFlag;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -174,18 +173,13 @@ final class StageRun {
 
   /** Returns whether every producer is committed or running, and this stage can wait for them. */
   boolean canOverlapInputs() {
-    return FeatureFlag.STAGE_OVERLAP.isEnabled()
-        && !hasFailedAttempt
+    return !hasFailedAttempt
         && receivesCommits()
         && inputs.stream().allMatch(input -> !input.tasks.isEmpty() && input.pending.isEmpty());
   }
 
-  boolean canAwaitReplacement() {
-    return FeatureFlag.INPUT_REPLACEMENT.isEnabled() && receivesCommits();
-  }
-
   /** An isolated task would keep its producer from running, and a cache miss changes the plan. */
-  private boolean receivesCommits() {
+  boolean receivesCommits() {
     return isolatedTasks.isEmpty() && copyInputs == null;
   }
 

@@ -2,7 +2,6 @@ package io.crossdock.scheduler.stage;
 
 import io.crossdock.metastore.job.StageLayout.SplitReference;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
-import io.crossdock.storage.FeatureFlag;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,8 +38,7 @@ final class TaskDivider {
   }
 
   private static boolean allowsNewTasks(JobSpec job, StageRun stage) {
-    return FeatureFlag.TASK_DIVISION.isEnabled()
-        && job.durability() == null
+    return job.durability() == null
         && !stage.isRoot()
         && stage.stage.ranges() == null
         && stage.rowLimit == null

@@ -12,7 +12,6 @@ import io.crossdock.plan.table.FileSplit;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.storage.CachePlacement;
 import io.crossdock.storage.CachePlacement.Owners;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -93,9 +92,7 @@ final class TaskSizer {
 
   /** Returns the largest driver count with which tasks fill the cores of every worker. */
   int getDriversPerTask() {
-    return FeatureFlag.WORKER_TASKS.isEnabled()
-        ? workers.stream().mapToInt(LiveWorker::coreCount).reduce(0, IntMath::gcd)
-        : 1;
+    return workers.stream().mapToInt(LiveWorker::coreCount).reduce(0, IntMath::gcd);
   }
 
   /**
@@ -170,9 +167,6 @@ final class TaskSizer {
 
   private List<TaskInput> cutShare(
       List<SizedSplit> share, int maxDriverCount, long maxDriverRows, boolean hasTail) {
-    if (!FeatureFlag.WORKER_TASKS.isEnabled()) {
-      return cutSingleDriverTasks(share, maxDriverCount);
-    }
     long maxRows = Math.min(MAX_TASK_ROWS, maxDriverCount * maxDriverRows);
     long maxLastRows =
         hasTail && (workers.size() > 1 || sizeFactor > 1)
@@ -240,9 +234,6 @@ final class TaskSizer {
 
   /** Returns the splits in the same order, some of them with their second owner as preference. */
   private List<SizedSplit> balanceSplits(List<SizedSplit> splits, boolean isRemote) {
-    if (!FeatureFlag.SCAN_BALANCING.isEnabled()) {
-      return splits;
-    }
     SplitBalancer balancer =
         new SplitBalancer(
             workers.stream().mapToInt(LiveWorker::coreCount).toArray(),

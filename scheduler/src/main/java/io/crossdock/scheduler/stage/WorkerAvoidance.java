@@ -3,7 +3,6 @@ package io.crossdock.scheduler.stage;
 import io.crossdock.protocol.MasterMessage;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.FeatureFlag;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -38,8 +37,7 @@ final class WorkerAvoidance {
   private static void reserveStreamWorkers(List<WorkerSlots> active) {
     long busyCount = active.stream().filter(worker -> worker.getStreamLoad().isBusy()).count();
     boolean reserves =
-        FeatureFlag.STREAM_WORKER_RESERVATION.isEnabled()
-            && busyCount * WORKERS_PER_RESERVED_WORKER <= active.size();
+        busyCount * WORKERS_PER_RESERVED_WORKER <= active.size();
     active.forEach(
         worker -> worker.setReservedForStreams(reserves && worker.getStreamLoad().isBusy()));
   }
@@ -48,7 +46,7 @@ final class WorkerAvoidance {
     if (2 * active.stream().filter(WorkerSlots::isInService).count() < active.size()) {
       // So many others have left that the slow workers are needed.
       active.forEach(worker -> worker.getCpuSlowdown().endAvoidance());
-    } else if (FeatureFlag.SLOW_WORKER_AVOIDANCE.isEnabled()) {
+    } else {
       CpuSlowdown.avoidSlowestWorker(active.stream().map(WorkerSlots::getCpuSlowdown).toList());
     }
   }

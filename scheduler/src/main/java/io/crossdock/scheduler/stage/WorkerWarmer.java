@@ -5,7 +5,6 @@ import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.scheduler.membership.LiveWorker;
 import io.crossdock.scheduler.membership.Membership;
 import io.crossdock.scheduler.stage.RecentQueries.Sample;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,8 +75,7 @@ public final class WorkerWarmer implements Membership.Listener {
     boolean isNewProcess = lastIncarnation == null || lastIncarnation != worker.incarnation();
     List<Sample> plans =
         recentQueries.listSamples(workers.stream().mapToLong(LiveWorker::coreCount).sum());
-    if (!FeatureFlag.WORKER_WARM_UP.isEnabled()
-        || !isNewProcess
+    if (!isNewProcess
         || plans.isEmpty()
         || scheduler.isStarved()
         || 2 * (replays.size() + 1) > workers.size()) {

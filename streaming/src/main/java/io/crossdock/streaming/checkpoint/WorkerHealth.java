@@ -1,7 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
 import io.crossdock.protocol.stream.JobEpoch;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.streaming.placement.JobHistory;
 import io.crossdock.streaming.placement.KafkaReachability;
 import io.crossdock.streaming.placement.SlowWorkerDetector;
@@ -28,7 +27,7 @@ final class WorkerHealth {
   void recordCheckpoint(PendingCheckpoint checkpoint, Deployment current, long nowMillis) {
     // The load of a rewrite distorts the times of the tasks.
     boolean hasRewrites = !current.rewrites().getOutputIds().isEmpty();
-    if (!hasRewrites && FeatureFlag.SLOW_WORKER_AVOIDANCE.isEnabled()) {
+    if (!hasRewrites) {
       for (int index :
           slowWorkers.findSlowWorkers(checkpoint.listKeyedTimes(), checkpoint.listSourceTimes())) {
         LOGGER.warn("Stream job {} avoids the slow worker {}", job, current.workers().get(index));

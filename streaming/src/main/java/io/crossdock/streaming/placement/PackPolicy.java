@@ -1,7 +1,6 @@
 package io.crossdock.streaming.placement;
 
 import io.crossdock.metadata.MetadataView;
-import io.crossdock.storage.FeatureFlag;
 import java.time.Duration;
 
 /**
@@ -23,7 +22,7 @@ public final class PackPolicy {
 
   /** Returns true if the workers and the master of every job should write packs. */
   public static boolean needsWorkerPacks(MetadataView view) {
-    return FeatureFlag.CHECKPOINT_PACKS.isEnabled() && SmallOutputs.hasManyOutputs(view);
+    return SmallOutputs.hasManyOutputs(view);
   }
 
   /**
@@ -31,7 +30,7 @@ public final class PackPolicy {
    * large files, and so add a round trip.
    */
   public synchronized boolean needsMetadataPack(long nowMillis) {
-    return FeatureFlag.CHECKPOINT_PACKS.isEnabled() && nowMillis < packingEndMillis;
+    return nowMillis < packingEndMillis;
   }
 
   /** Records a checkpoint on S3. {@code commitMillis} is the master's part of its duration. */

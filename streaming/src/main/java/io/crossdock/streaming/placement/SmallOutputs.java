@@ -4,7 +4,6 @@ import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.metastore.stream.StreamOutput;
 import io.crossdock.protocol.stream.StreamReport;
-import io.crossdock.storage.FeatureFlag;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +47,7 @@ public final class SmallOutputs {
       MetadataView view,
       List<StreamOutput> outputs,
       List<StreamReport.KeyGroupCheckpointed> tasks) {
-    boolean canMerge = FeatureFlag.KEY_GROUP_MERGING.isEnabled() && hasManyOutputs(view);
+    boolean canMerge = hasManyOutputs(view);
     Map<String, List<StreamReport.KeyGroupCheckpointed>> tasksByOutput =
         tasks.stream().collect(Collectors.groupingBy(report -> report.task().outputId()));
     boolean isChanged = false;

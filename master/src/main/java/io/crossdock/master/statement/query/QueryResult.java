@@ -16,7 +16,6 @@ import io.crossdock.protocol.AttemptId;
 import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.RunningJob;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.storage.IoClass;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
@@ -58,7 +57,7 @@ public final class QueryResult implements StatementResult {
 
   private boolean hasReadSegment;
   private boolean isFinished;
-  private boolean canRestart = FeatureFlag.DEMAND_ADMISSION.isEnabled();
+  private boolean canRestart = true;
   private int lostSegmentCount;
   private long rowCount;
 

@@ -12,7 +12,6 @@ import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.Relation;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.storage.BlobInfo;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -124,8 +123,7 @@ public final class TextFilePlanner {
       // Whether the directory value of a JSON column is an error depends on all objects of the
       // file.
       boolean isDivisible =
-          FeatureFlag.TEXT_FILE_SPLITS.isEnabled()
-              && source.columns().stream()
+          source.columns().stream()
                   .allMatch(column ->
                       directoryValues.getOrDefault(column.name(), ScalarValue.ofNull()).isNull());
       for (FilePart part :
