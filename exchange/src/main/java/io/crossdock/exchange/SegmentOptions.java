@@ -34,8 +34,7 @@ public record SegmentOptions(
 
   public static SegmentOptions forShuffle(
       IoClass ioClass, Replication replication, int inlineLimitBytes) {
-    if (ioClass == IoClass.QUERY
-        && replication != Replication.AWAITED) {
+    if (ioClass == IoClass.QUERY && replication != Replication.AWAITED) {
       return new SegmentOptions(
           ioClass, replication, QUERY_COPY_DELAY, QUERY_COPY_DELAY, null, inlineLimitBytes);
     }

@@ -198,10 +198,7 @@ final class SegmentReplicator {
     }
     long congestionNanos =
         Math.min(MAX_PAUSE.toNanos(), (writeNanos - UNCONGESTED_WRITE.toNanos()) * PAUSE_FACTOR);
-    long pauseNanos =
-        Math.max(
-            congestionNanos,
-            budget.chargeBytes(sentBytes));
+    long pauseNanos = Math.max(congestionNanos, budget.chargeBytes(sentBytes));
     return pauseNanos > 0
         ? CompletableFuture.delayedExecutor(pauseNanos, TimeUnit.NANOSECONDS, Runnable::run)
         : Runnable::run;

@@ -212,8 +212,7 @@ public final class SegmentStore implements AutoCloseable {
 
   public SegmentWriter createWriter(
       SegmentId id, List<DataType> types, int partitionCount, SegmentOptions options) {
-    boolean allowsCompression =
-        options.blobLocation() == null;
+    boolean allowsCompression = options.blobLocation() == null;
     return new SegmentWriter(
         this,
         addSegment(id, options, null),

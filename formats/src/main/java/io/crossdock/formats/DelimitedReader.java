@@ -51,14 +51,7 @@ public final class DelimitedReader implements BatchReader {
   public DelimitedReader(
       TextInput input, FilePart part, TextFormat format, List<TableColumn> columns, ZoneId zone)
       throws IOException {
-    this(
-        input,
-        part,
-        format,
-        columns,
-        zone,
-        TextInput.MAX_SAMPLE_BYTES,
-        true);
+    this(input, part, format, columns, zone, TextInput.MAX_SAMPLE_BYTES, true);
   }
 
   @VisibleForTesting

@@ -76,8 +76,7 @@ final class NodeAggregator implements AutoCloseable {
     rowSelector = new RowSelector(node.input().getOutputTypes());
     stateSelector = new RowSelector(table.getStateTypes());
     boolean allowsDirectTable =
-        DirectAggregationTable.isSupported(
-                ColumnLayout.getTypes(node.groupKeys()), node.calls());
+        DirectAggregationTable.isSupported(ColumnLayout.getTypes(node.groupKeys()), node.calls());
     nextDirectGroupCount = allowsDirectTable ? MIN_ORDERED_GROUP_COUNT : Long.MAX_VALUE;
     directMemory = new OperatorMemory(context);
   }

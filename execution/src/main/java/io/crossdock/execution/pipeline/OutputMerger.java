@@ -74,9 +74,7 @@ public final class OutputMerger implements AutoCloseable {
   public SourceOperator mergeOutput(SourceOperator source) {
     PlanNode node = mergeNode;
     // The condition must be the same for all drivers, because the merge waits for each of them.
-    return node == null
-        ? source
-        : new DriverOutput(node, source);
+    return node == null ? source : new DriverOutput(node, source);
   }
 
   private void finishDeposit(List<Chunk> deposit) {

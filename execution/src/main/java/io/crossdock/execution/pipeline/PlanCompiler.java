@@ -216,7 +216,6 @@ public final class PlanCompiler {
 
   private boolean measuresOperators() {
     EvaluationContext evaluation = context.getEvaluationContext();
-    return evaluation.isProfiled()
-        || !evaluation.isStream();
+    return evaluation.isProfiled() || !evaluation.isStream();
   }
 }

@@ -299,8 +299,7 @@ public final class CpuScheduler implements AutoCloseable {
   }
 
   private void pauseBatchFor(RunQueue.Job job) {
-    if (job.workloadClass == WorkloadClass.INTERACTIVE
-        && job.cpuNanos < SHORT_QUERY_NANOS) {
+    if (job.workloadClass == WorkloadClass.INTERACTIVE && job.cpuNanos < SHORT_QUERY_NANOS) {
       batchPause.extendPause(System.nanoTime());
     }
   }

@@ -69,7 +69,7 @@ final class RowLookup {
         store.reader.addLoadSteps(List.of(file));
         // The filter is worth reading unless the blocks of the keys are smaller.
         if ((long) (endKey - firstKey) * store.layout.getTargetBlockBytes()
-                > (long) file.getSegment().rowCount() * KeyFilter.BYTES_PER_KEY) {
+            > (long) file.getSegment().rowCount() * KeyFilter.BYTES_PER_KEY) {
           store.reader.addFilterLoadSteps(file);
         }
         steps.addAction(() -> selectBlocks(file, firstKey, endKey));
@@ -88,8 +88,7 @@ final class RowLookup {
 
   private void selectBlocks(StateFile file, int firstKey, int endKey) {
     KeyVector index = store.reader.getBlockIndex(file);
-    KeyFilter filter =
-        store.shared.cache().findKeyFilter(file);
+    KeyFilter filter = store.shared.cache().findKeyFilter(file);
     int blockCount = index.getSize();
     Blocks blocks =
         new Blocks(

@@ -19,9 +19,7 @@ public record RowFormat(List<Column> columns, List<Integer> keyIndexes, @Nullabl
     implements ChannelFormat {
   @Override
   public @Nullable Combiner createCombiner(OperatorContext context, long maxTableBytes) {
-    return rankPlan == null
-        ? null
-        : new RankCombiner(rankPlan, context);
+    return rankPlan == null ? null : new RankCombiner(rankPlan, context);
   }
 
   @Override

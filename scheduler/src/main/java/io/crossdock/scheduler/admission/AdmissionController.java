@@ -140,9 +140,7 @@ public final class AdmissionController implements Membership.Listener {
       boolean canBeRefused,
       @Nullable String groupName) {
     ClassQueue queue = queues.computeIfAbsent(workloadClass, ClassQueue::new);
-    Permit permit =
-        new Permit(
-            queue, userName, canBeRefused, groupName);
+    Permit permit = new Permit(queue, userName, canBeRefused, groupName);
     queue.addPermit(permit);
     queue.admitJobs();
     if (canBeRefused && !permit.admission.isDone() && queue.queuedCount > queue.getQueueLimit()) {
@@ -326,8 +324,7 @@ public final class AdmissionController implements Membership.Listener {
      * heaps. Older queries do not count, so long ones block no others.
      */
     private Set<String> findSaturatedGroups() {
-      if (workloadClass != WorkloadClass.INTERACTIVE
-          || lastRoundsByGroup.size() < 2) {
+      if (workloadClass != WorkloadClass.INTERACTIVE || lastRoundsByGroup.size() < 2) {
         return Collections.emptySet();
       }
       Multiset<String> recentCounts = HashMultiset.create();

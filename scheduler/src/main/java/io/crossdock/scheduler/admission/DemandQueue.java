@@ -145,8 +145,7 @@ public final class DemandQueue {
           isDiskAwaited ? budget.countDiskBytes(demand) == 0 : budget.fitsDisk(demand, demands);
       isDiskAwaited |= !fitsDisk && budget.fitsDiskAfterQueries(demand, demands);
       boolean fits =
-          fitsDisk
-                  && budget.fitsMemoryAndBandwidth(demand, excludeLaterJobs(permit, demands));
+          fitsDisk && budget.fitsMemoryAndBandwidth(demand, excludeLaterJobs(permit, demands));
       if (fits && (selected == null || countRunning(permit) < countRunning(selected))) {
         selected = permit;
       }

@@ -49,8 +49,7 @@ final class RelayPlan {
   }
 
   private static boolean isEnabled(JobSpec job, int workerCount) {
-    return workerCount >= MIN_WORKER_COUNT
-        && job.workloadClass() == WorkloadClass.INTERACTIVE;
+    return workerCount >= MIN_WORKER_COUNT && job.workloadClass() == WorkloadClass.INTERACTIVE;
   }
 
   private static int getRowSize(int workerCount) {

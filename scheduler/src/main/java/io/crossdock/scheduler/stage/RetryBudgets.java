@@ -45,7 +45,7 @@ final class RetryBudgets {
     int divisor =
         workloadClass == WorkloadClass.BATCH ? CORES_PER_BATCH_RERUN : CORES_PER_QUERY_RERUN;
     return rerunDriverCount.get() - ownDriverCount
-            < Math.max(MIN_RERUN_DRIVER_COUNT, coreCount / divisor);
+        < Math.max(MIN_RERUN_DRIVER_COUNT, coreCount / divisor);
   }
 
   /** {@code driverCount} is negative for a rerun that has ended. */

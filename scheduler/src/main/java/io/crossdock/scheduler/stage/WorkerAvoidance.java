@@ -36,8 +36,7 @@ final class WorkerAvoidance {
    */
   private static void reserveStreamWorkers(List<WorkerSlots> active) {
     long busyCount = active.stream().filter(worker -> worker.getStreamLoad().isBusy()).count();
-    boolean reserves =
-        busyCount * WORKERS_PER_RESERVED_WORKER <= active.size();
+    boolean reserves = busyCount * WORKERS_PER_RESERVED_WORKER <= active.size();
     active.forEach(
         worker -> worker.setReservedForStreams(reserves && worker.getStreamLoad().isBusy()));
   }

@@ -124,8 +124,8 @@ public final class TextFilePlanner {
       // file.
       boolean isDivisible =
           source.columns().stream()
-                  .allMatch(column ->
-                      directoryValues.getOrDefault(column.name(), ScalarValue.ofNull()).isNull());
+              .allMatch(column ->
+                  directoryValues.getOrDefault(column.name(), ScalarValue.ofNull()).isNull());
       for (FilePart part :
           isDivisible
               ? FilePart.divideFile(file, source.format(), partBytes)
