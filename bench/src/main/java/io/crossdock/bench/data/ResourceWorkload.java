@@ -17,13 +17,18 @@ import java.util.Properties;
 /**
  * A workload that consists of the resource directory {@code workloads/NAME}: {@code schema.sql}
  * creates the tables, {@code generate.sql} fills them in DuckDB, and each file of {@code
- * statements/} has one timed statement and then any number of untimed check queries.
+ * statements/} has one timed statement and then any number of untimed check queries. A {@link ProbeMatrix} can replace that directory.
  */
 public record ResourceWorkload(String name, List<Query> queries) {
   /** The class of the queries whose results are compared, but whose times are not reported. */
   public static final String CHECK_CLASS = "check";
 
   public static ResourceWorkload readWorkload(String name) throws IOException {
+    String probesName = "workloads/" + name + "/probes.txt";
+    if (ResourceWorkload.class.getClassLoader().getResource(probesName) != null) {
+      return new ResourceWorkload(
+          name, ProbeMatrix.expandProbes(SqlResources.readText(probesName), name));
+    }
     String prefix = "workloads/" + name + "/statements/";
     List<Query> queries =
         ClassPath.from(ResourceWorkload.class.getClassLoader()).getResources().stream()

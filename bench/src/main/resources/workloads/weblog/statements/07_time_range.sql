@@ -1,0 +1,1 @@
+SELECT min(request_time), max(request_date) FROM requests;

@@ -1,0 +1,1 @@
+SELECT visitor_id, count(*) FROM requests GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20;

@@ -1,0 +1,1 @@
+SELECT * FROM requests WHERE url LIKE '%partner%' ORDER BY request_time, request_id LIMIT 20;

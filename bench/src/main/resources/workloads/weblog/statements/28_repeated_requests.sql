@@ -1,0 +1,1 @@
+SELECT request_id, client_ip, count(*), sum(is_reload), avg(screen_width) FROM requests GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 20;
