@@ -39,6 +39,7 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
   private static final int GRID_EXPONENT = -1074;
 
   private static final int CARRY_SHIFT = 60;
+ private static final long MAX_TOTAL = 1L << 62;
   private static final int MAX_CACHED_WORD_COUNT = 1 << 15;
   private static final int MIN_BATCH_ROW_COUNT = 64;
 
@@ -87,13 +88,8 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
   void addValues(int[] groupIds, double[] values, int count) {
     if (count >= MIN_BATCH_ROW_COUNT
         && count <= RowBatch.MAX_ROW_COUNT
-        && getGroupCount() <= count / 4
-        && tryAddBatch(groupIds, values, count)) {
-      return;
-    }
-    if (words.length > MAX_CACHED_WORD_COUNT) {
-      prefetchGroups(groupIds, count);
-    }
+        && tryAddBatch(groupIds, values, count)) { return; }
+    prefetchGroups(groupIds, count);
     for (int row = 0; row < count; row++) {
       addValue(groupIds[row], values[row]);
     }
@@ -109,18 +105,63 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
     if (!Double.isFinite(maxMagnitude) || (highestBin == 1 && maxMagnitude > 0)) {
       return false;
     }
+    if (getGroupCount() > count / 4) {
+      return highestBin > 1 && tryScatterDigits(groupIds, values, count, highestBin);
+    }
     int lowestTopBin = raiseTopBins(groupIds, values, count, highestBin);
     if (maxMagnitude == 0 || highestBin - lowestTopBin > MAX_BATCH_BIN_SPAN) {
       return maxMagnitude == 0;
     }
-    DigitSplitter splitter = DigitSplitter.getThreadInstance();
-    splitter.loadValues(values, count, Math.scalb(1.0, -GRID_EXPONENT - highestBin * BIN_BITS));
+    DigitSplitter splitter = loadSplitter(values, count, highestBin);
     for (int bin = highestBin;
         bin > lowestTopBin - binCount && splitter.hasRemainder(count);
         bin -= DigitSplitter.BINS_PER_PASS) {
       addBinTotals(splitter.sumNextBins(groupIds, count, getGroupCount()), bin);
     }
     return true;
+  }
+
+  private static DigitSplitter loadSplitter(double[] values, int count, int highestBin) {
+    DigitSplitter splitter = DigitSplitter.getThreadInstance();
+    splitter.loadValues(values, count, Math.scalb(1.0, -GRID_EXPONENT - highestBin * BIN_BITS));
+    return splitter;
+  }
+
+  /**
+   * Adds the digits of three bins directly to the groups whose top bin is {@code highestBin}, and
+   * the values of other groups one by one. Returns false, and adds nothing, if further bins count.
+   */
+  private boolean tryScatterDigits(int[] groupIds, double[] values, int count, int highestBin) {
+    DigitSplitter splitter = loadSplitter(values, count, highestBin);
+    double[][] digits = splitter.cutNextBins(count);
+    
+    if (binCount > DigitSplitter.BINS_PER_PASS && splitter.hasRemainder(count)) {
+      return false;
+    }
+    prefetchGroups(groupIds, count);
+    double[] high = digits[0];
+    double[] middle = digits[1];
+    double[] low = digits[2];
+    long[] totals = words;
+    for (int row = 0; row < count; row++) {
+      int base = groupIds[row] * stride;
+      long first = totals[base + 1] + convertDigit(high[row]);
+      long second = totals[base + 2] + convertDigit(middle[row]);
+      long third = totals[base + 3] + convertDigit(low[row]);
+      if (totals[base] == highestBin && ((first + MAX_TOTAL) | (second + MAX_TOTAL) | (third + MAX_TOTAL)) >= 0) {
+        totals[base + 1] = first;
+        totals[base + 2] = second;
+        totals[base + 3] = third;
+      } else {
+        addValue(groupIds[row], values[row]);
+      }
+    }
+    return true;
+  }
+
+  /** Converts an integer of at most 51 bits, without the tests for NaN and overflow of a cast. */
+  private static long convertDigit(double digit) {
+    return Double.doubleToRawLongBits(digit + 0x1.8p52) - Double.doubleToRawLongBits(0x1.8p52);
   }
 
   private static int findHighestBin(double value) {
@@ -168,6 +209,7 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
 
   /** Overlaps the cache misses, for which the loop of {@link #addValue} is too long. */
   private void prefetchGroups(int[] groupIds, int count) {
+ if (words.length <= MAX_CACHED_WORD_COUNT) { return; }
     long[] totals = words;
     long bits = 0;
     for (int i = 0; i < count; i++) {
@@ -222,7 +264,7 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
     }
     long total = words[base + position] + ((digit ^ sign) - sign);
     words[base + position] = total;
-    return total + (1L << 62);
+    return total + MAX_TOTAL;
   }
 
   /** Adds a 128-bit number to a total, and carries if the result is large. */

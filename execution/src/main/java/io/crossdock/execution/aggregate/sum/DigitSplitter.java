@@ -41,11 +41,15 @@ final class DigitSplitter {
     return Arrays.mismatch(remainders, 0, count, ZEROS, 0, count) >= 0;
   }
 
+  /** Returns the signed digits of the next {@link #BINS_PER_PASS} bins, highest first. */
+  double[][] cutNextBins(int count) {
+    for (double[] binDigits : digits) { cutDigits(remainders, signs, binDigits, count); }
+    return digits;
+  }
+
   /** Returns each group's totals of the next {@link #BINS_PER_PASS} bins, highest first. */
   double[] sumNextBins(int[] groupIds, int count, int groupCount) {
-    for (double[] binDigits : digits) {
-      cutDigits(remainders, signs, binDigits, count);
-    }
+    cutNextBins(count);
     double[] high = digits[0];
     double[] middle = digits[1];
     double[] low = digits[2];

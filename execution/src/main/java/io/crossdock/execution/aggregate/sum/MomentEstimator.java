@@ -72,9 +72,10 @@ final class MomentEstimator {
    * false.
    */
   boolean tryAppendNumeric(int groupId, long count, int scale, FlatVector results) {
-    if (count > Integer.MAX_VALUE
+    // The spread is NaN if either sum has carries.
+if (count > Integer.MAX_VALUE
         || !(computeSpread(0, groupId, (double) count, sumX, spreadX) < MAX_EXACT_MAGNITUDE)
-        || spreadX.getHigh() > 0x1p62) {
+        || !(spreadX.getHigh() <= 0x1p62)) {
       return false;
     }
     long spread = (long) spreadX.getHigh() + (long) spreadX.getLow();
