@@ -143,16 +143,16 @@ final class GeneralFunctions {
         .define("nullif", "NULL if the arguments are equal, otherwise the first.")
         .add(
             "anyelement, anyelement -> anyelement",
-            _ -> GeneralFunctions::replaceEqualWithNull,
+            _ -> SelectionKernels.createNullIfKernel(),
             ACCEPTS_NULL,
             INFALLIBLE);
     table
         .define("greatest", "The largest argument that is not NULL.")
-        .add("anyelement... -> anyelement", _ -> createExtremumKernel(1), ACCEPTS_NULL, INFALLIBLE);
+        .add("anyelement... -> anyelement", site -> SelectionKernels.createExtremumKernel(site.resultType(), false), ACCEPTS_NULL, INFALLIBLE);
     table
         .define("least", "The smallest argument that is not NULL.")
         .add(
-            "anyelement... -> anyelement", _ -> createExtremumKernel(-1), ACCEPTS_NULL, INFALLIBLE);
+            "anyelement... -> anyelement", site -> SelectionKernels.createExtremumKernel(site.resultType(), true), ACCEPTS_NULL, INFALLIBLE);
     table
         .define("num_nulls", "Number of NULL arguments.")
         .add(
@@ -275,15 +275,7 @@ final class GeneralFunctions {
     return IntStream.range(0, row.getCount()).filter(row::isNull).count();
   }
 
-  private static void replaceEqualWithNull(
-      FlatVector[] arguments, int rowCount, FlatVector result) {
-    result.appendRange(arguments[0], 0, rowCount);
-    for (int i = 0; i < rowCount; i++) {
-      if (ValueOrder.compareRows(arguments[0], i, arguments[1], i) == 0) {
-        result.setNull(i);
-      }
-    }
-  }
+  
 
   private static void computeOrderBuckets(FlatVector[] arguments, int rowCount, FlatVector result) {
     double[] values = Kernels.getDoubles(arguments[0]);
@@ -322,52 +314,9 @@ final class GeneralFunctions {
     };
   }
 
-  private static void keepExtremes(int[] values, int rowCount, boolean isMinimum, int[] extremes) {
-    int mask = isMinimum ? -1 : 0;
-    for (int i = 0; i < rowCount; i++) {
-      extremes[i] = Math.max(extremes[i] ^ mask, values[i] ^ mask) ^ mask;
-    }
-  }
+  
 
-  private static void keepExtremes(
-      long[] values, int rowCount, boolean isMinimum, long[] extremes) {
-    long mask = isMinimum ? -1 : 0;
-    for (int i = 0; i < rowCount; i++) {
-      extremes[i] = Math.max(extremes[i] ^ mask, values[i] ^ mask) ^ mask;
-    }
-  }
+  
 
-  private static Kernel createExtremumKernel(int sign) {
-    return (arguments, rowCount, result) -> {
-      if ((result instanceof IntVector || result instanceof LongVector)
-          && Stream.of(arguments).noneMatch(FlatVector::mayHaveNulls)) {
-        result.appendRange(arguments[0], 0, rowCount);
-        for (int j = 1; j < arguments.length; j++) {
-          if (result instanceof IntVector ints) {
-            keepExtremes(
-                ((IntVector) arguments[j]).getValues(), rowCount, sign < 0, ints.getValues());
-          } else {
-            keepExtremes(
-                ((LongVector) arguments[j]).getValues(),
-                rowCount,
-                sign < 0,
-                ((LongVector) result).getValues());
-          }
-        }
-        return;
-      }
-      for (int i = 0; i < rowCount; i++) {
-        FlatVector best = arguments[0];
-        for (int j = 1; j < arguments.length; j++) {
-          FlatVector candidate = arguments[j];
-          if (best.isNull(i)
-              || (!candidate.isNull(i)
-                  && sign * ValueOrder.compareRows(candidate, i, best, i) > 0)) {
-            best = candidate;
-          }
-        }
-        result.appendRow(best, i);
-      }
-    };
-  }
+  
 }

@@ -1,5 +1,6 @@
 package io.crossdock.parquet.read;
 
+import io.crossdock.vector.text.Utf8Validator;
 import io.crossdock.parquet.format.HybridCalendar;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LeafColumn.Representation;
@@ -168,18 +169,28 @@ final class ValueConverter {
     return result;
   }
 
-  /** The values are in ascending order of offset, so one pass accepts a page of ASCII text. */
-  private static void checkUtf8(BytesVector text) {
+  /** The values are in ascending order of offset, so one pass accepts most pages. */
+private static void checkUtf8(BytesVector text) {
     byte[] data = text.getData();
     int[] starts = text.getStarts();
     int[] lengths = text.getLengths();
     int count = text.getSize();
-    if (count > 0 && !Utf8.isAscii(data, starts[0], starts[count - 1] + lengths[count - 1])) {
-      for (int i = 0; i < count; i++) {
+    if (count == 0) {
+      return;
+    }
+    int end = starts[count - 1] + lengths[count - 1];
+    boolean isValid = Utf8Validator.isValid(data, starts[0], end);
+    // A sequence must not cross the boundary of a value.
+    for (int i = 0; isValid && i < count; i++) {
+      int valueEnd = starts[i] + lengths[i];
+      isValid = (starts[i] == end || !Utf8.isContinuation(data[starts[i]])) && (valueEnd == end || !Utf8.isContinuation(data[valueEnd]));
+    }
+    for (int i = 0; !isValid && i < count; i++) {
+      if (!Utf8Validator.isValid(data, starts[i], starts[i] + lengths[i])) {
         Utf8.checkEncoding(data, starts[i], starts[i] + lengths[i]);
       }
     }
-  }
+}
 
   private void widenIntegers(FlatVector stored, FlatVector result) {
     int count = stored.getSize();

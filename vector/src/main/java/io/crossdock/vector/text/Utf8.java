@@ -45,22 +45,47 @@ public final class Utf8 {
   }
 
   public static int countCodePoints(byte[] data, int start, int end) {
-    int count = 0;
-    for (int i = start; i < end; i++) {
-      count += isContinuation(data[i]) ? 0 : 1;
+    int count = end - start;
+    int position = start;
+    for (; position <= end - Long.BYTES; position += Long.BYTES) {
+      count -= Long.bitCount(markContinuations(readWord(data, position)));
+    }
+    if (position <= data.length - Long.BYTES) {
+      long tailMask = (1L << (Byte.SIZE * (end - position))) - 1;
+      return count - Long.bitCount(markContinuations(readWord(data, position)) & tailMask);
+    }
+    for (; position < end; position++) {
+      count -= isContinuation(data[position]) ? 1 : 0;
     }
     return count;
   }
 
+  /** Returns the high bit of each continuation byte of {@code word}. */
+  private static long markContinuations(long word) {
+    return word & ~(word << 1) & HIGH_BITS;
+  }
+
   /** Returns the position after {@code count} code points, or {@code end} if there are fewer. */
   public static int skipCodePoints(byte[] data, int start, int end, long count) {
-    int position = start;
-    for (long i = 0; i < count && position < end; i++) {
-      do {
-        position++;
-      } while (position < end && isContinuation(data[position]));
+    if (count <= 0 || start >= end) {
+      return start;
     }
-    return position;
+    // The result is the position of the count-th first byte after start.
+    long remaining = count;
+    int position = start + 1;
+    for (; position < end && position <= data.length - Long.BYTES; position += Long.BYTES) {
+      long firstBytes = markContinuations(readWord(data, position)) ^ HIGH_BITS;
+      if (Long.bitCount(firstBytes) >= remaining) {
+        // Byte i of the product is 0x80 - remaining, plus the number of first bytes up to byte i.
+        long reached = ((firstBytes >>> 7) + 0x80 - remaining) * LOW_BITS & HIGH_BITS;
+        return Math.min(end, position + Long.numberOfTrailingZeros(reached) / Byte.SIZE);
+      }
+      remaining -= Long.bitCount(firstBytes);
+    }
+    while (position < end && (isContinuation(data[position]) || --remaining > 0)) {
+      position++;
+    }
+    return Math.min(position, end);
   }
 
   /**
@@ -96,6 +121,15 @@ public final class Utf8 {
       }
     }
     return start + length;
+  }
+
+  /** Decodes the one well-formed character from {@code start} to {@code end}. */
+  public static int readCodePoint(byte[] data, int start, int end) {
+    int codePoint = end == start + 1 ? data[start] : data[start] & (0x7F >> (end - start));
+    for (int i = start + 1; i < end; i++) {
+      codePoint = (codePoint << 6) | (data[i] & 0x3F);
+    }
+    return codePoint;
   }
 
   public static boolean containsNul(byte[] data, int start, int end) {

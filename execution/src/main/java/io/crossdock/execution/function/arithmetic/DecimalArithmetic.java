@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.arithmetic;
 
+import io.crossdock.vector.PhysicalType;
 import static io.crossdock.execution.function.cast.TypeCoercion.createNumericType;
 import static io.crossdock.execution.function.cast.TypeCoercion.getIntegerDigits;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
@@ -85,13 +86,7 @@ public final class DecimalArithmetic {
                     : createNumericType(
                         Math.min(getIntegerDigits(types.get(0)), getIntegerDigits(types.get(1))),
                         getMaxScale(types)),
-            mapRows(row -> {
-              BigDecimal dividend = row.getDecimal(0);
-              BigDecimal divisor = checkDivisor(row.getDecimal(1));
-              return dividend
-                  .remainder(divisor)
-                  .setScale(Math.max(dividend.scale(), divisor.scale()), RoundingMode.UNNECESSARY);
-            }));
+            DecimalArithmetic::createRemainderKernel);
     table
         .define(
             "widen_for_comparison",
@@ -241,6 +236,31 @@ public final class DecimalArithmetic {
         left.writeTo((BytesVector) result);
       } else {
         general.apply(arguments, rowCount, result);
+      }
+    };
+  }
+
+  private static Kernel createRemainderKernel(CallSite site) {
+    Kernel general = mapRows(row -> {
+              BigDecimal dividend = row.getDecimal(0);
+              BigDecimal divisor = checkDivisor(row.getDecimal(1));
+              return dividend.remainder(divisor).setScale(Math.max(dividend.scale(), divisor.scale()), RoundingMode.UNNECESSARY);
+            }).createKernel(site);
+    int scale = site.resultType().scale();
+    if (!site.arguments().stream().allMatch(argument -> argument.type().getPhysicalType() == PhysicalType.LONG && getIntegerDigits(argument.type()) + scale <= DataType.MAX_LONG_PRECISION)) {
+      return general;
+    }
+    long leftFactor = Decimals.getPowerOfTen(scale - site.getType(0).scale());
+    long rightFactor = Decimals.getPowerOfTen(scale - site.getType(1).scale());
+    return (arguments, rowCount, result) -> {
+      long[] left = getLongs(arguments[0]);
+      long[] right = getLongs(arguments[1]);
+      long[] output = resetLongs(result, rowCount);
+      for (int i = 0; i < rowCount; i++) {
+        if (right[i] == 0) {
+          throw createDivisionByZero();
+        }
+        output[i] = left[i] * leftFactor % (right[i] * rightFactor);
       }
     };
   }

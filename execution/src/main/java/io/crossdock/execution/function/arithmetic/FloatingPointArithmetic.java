@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.arithmetic;
 
+import io.crossdock.execution.function.kernel.Kernels;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.kernel.Kernels.createDivisionByZero;
 import static io.crossdock.execution.function.kernel.Kernels.getDoubles;
@@ -24,10 +25,10 @@ public final class FloatingPointArithmetic {
     defineOperator(table, '-', "Subtraction.");
     defineOperator(table, '*', "Multiplication.");
     defineOperator(table, '/', "Division.");
-    defineUnary(table.define("-", "Negation."), mapToDouble(row -> -row.getDouble(0)));
+    defineUnary(table.define("-", "Negation."), Kernels.mapDouble(x -> -x));
     defineUnary(table.define("+", "Identity."), copyFirstArgument());
     defineUnary(
-        table.define("abs, @", "Absolute value."), mapToDouble(row -> Math.abs(row.getDouble(0))));
+        table.define("abs, @", "Absolute value."), Kernels.mapDouble(Math::abs));
   }
 
   private static void defineUnary(FunctionTable.Definition definition, KernelFactory factory) {

@@ -1,5 +1,7 @@
 package io.crossdock.execution.function.arithmetic;
 
+import io.crossdock.vector.LongVector;
+import static io.crossdock.execution.function.kernel.Kernels.checkIntegerRange;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.kernel.Kernels.createDivisionByZero;
 import static io.crossdock.execution.function.kernel.Kernels.getInts;
@@ -35,11 +37,11 @@ public final class IntegerArithmetic {
     addOverloads(
         table.define("/", "Division that truncates toward zero."),
         "T, T -> T",
-        mapToInteger(row -> divide(row.getLong(0), row.getLong(1))));
+        _ -> (arguments, rowCount, result) -> divide(arguments, rowCount, result, false));
     addOverloads(
         table.define("%, mod", "Remainder, with the sign of the dividend."),
         "T, T -> T",
-        mapToInteger(row -> row.getLong(0) % checkDivisor(row.getLong(1))));
+        _ -> (arguments, rowCount, result) -> divide(arguments, rowCount, result, true));
     addOverloads(
         table.define("-", "Negation."),
         "T -> T",
@@ -49,7 +51,7 @@ public final class IntegerArithmetic {
     addOverloads(
         table.define("abs, @", "Absolute value."),
         "T -> T",
-        mapToInteger(row -> getMagnitude(row.getLong(0))),
+        _ -> IntegerArithmetic::computeMagnitudes,
         DENSE);
     addOverloads(
         table.define("&", "Bitwise AND."),
@@ -115,7 +117,7 @@ public final class IntegerArithmetic {
         overflow |= (left[i] ^ sum) & (right[i] ^ sum);
         output[i] = sum;
       }
-      checkResult(overflow < 0, result);
+      checkIntegerRange(overflow < 0, result);
     } else {
       long[] left = getLongs(arguments[0]);
       long[] right = getLongs(arguments[1]);
@@ -126,7 +128,7 @@ public final class IntegerArithmetic {
         overflow |= (left[i] ^ sum) & (right[i] ^ sum);
         output[i] = sum;
       }
-      checkResult(overflow < 0, result);
+      checkIntegerRange(overflow < 0, result);
     }
   }
 
@@ -141,7 +143,7 @@ public final class IntegerArithmetic {
         overflow |= (left[i] ^ right[i]) & (left[i] ^ difference);
         output[i] = difference;
       }
-      checkResult(overflow < 0, result);
+      checkIntegerRange(overflow < 0, result);
     } else {
       long[] left = getLongs(arguments[0]);
       long[] right = getLongs(arguments[1]);
@@ -152,7 +154,7 @@ public final class IntegerArithmetic {
         overflow |= (left[i] ^ right[i]) & (left[i] ^ difference);
         output[i] = difference;
       }
-      checkResult(overflow < 0, result);
+      checkIntegerRange(overflow < 0, result);
     }
   }
 
@@ -181,24 +183,63 @@ public final class IntegerArithmetic {
         overflow |= Math.multiplyHigh(left[i], right[i]) ^ (output[i] >> 63);
       }
     }
-    checkResult(overflow != 0, result);
+    checkIntegerRange(overflow != 0, result);
   }
 
-  private static void checkResult(boolean hasOverflowed, FlatVector result) {
-    int lostBits = 0;
-    if (result.getType().kind() == TypeKind.SMALLINT) {
-      int[] values = getInts(result);
-      for (int i = 0; i < result.getSize(); i++) {
-        lostBits |= values[i] ^ (short) values[i];
+  
+
+  private static void divide(FlatVector[] arguments, int rowCount, FlatVector result, boolean isRemainder) {
+    if (result instanceof LongVector) {
+      long[] left = getLongs(arguments[0]);
+      long[] right = getLongs(arguments[1]);
+      long[] output = resetLongs(result, rowCount);
+      for (int i = 0; i < rowCount; i++) {
+        long divisor = checkDivisor(right[i]);
+        output[i] = isRemainder ? left[i] % divisor : divisor == -1 ? negate(left[i]) : left[i] / divisor;
+      }
+      return;
+    }
+    int[] left = getInts(arguments[0]);
+    int[] right = getInts(arguments[1]);
+    int[] output = resetInts(result, rowCount);
+    int zeroSign = 0;
+    int overflowSign = 0;
+    for (int i = 0; i < rowCount; i++) {
+      int overflowBits = (left[i] ^ Integer.MIN_VALUE) | ~right[i];
+      zeroSign |= ~(right[i] | -right[i]);
+      overflowSign |= ~(overflowBits | -overflowBits);
+    }
+    if (zeroSign < 0) {
+      throw createDivisionByZero();
+    }
+    // A quotient of 32-bit operands cannot round to the next integer, and this loop vectorizes.
+    for (int i = 0; i < rowCount; i++) {
+      output[i] = (int) ((double) left[i] / right[i]);
+    }
+    for (int i = 0; isRemainder && i < rowCount; i++) {
+      output[i] = right[i] == -1 ? 0 : left[i] - output[i] * right[i];
+    }
+    checkIntegerRange(overflowSign < 0 && !isRemainder, result);
+  }
+
+  private static void computeMagnitudes(FlatVector[] arguments, int rowCount, FlatVector result) {
+    long signBits = 0;
+    if (result instanceof IntVector) {
+      int[] input = getInts(arguments[0]);
+      int[] output = resetInts(result, rowCount);
+      for (int i = 0; i < rowCount; i++) {
+        output[i] = Math.abs(input[i]);
+        signBits |= output[i];
+      }
+    } else {
+      long[] input = getLongs(arguments[0]);
+      long[] output = resetLongs(result, rowCount);
+      for (int i = 0; i < rowCount; i++) {
+        output[i] = Math.abs(input[i]);
+        signBits |= output[i];
       }
     }
-    if (hasOverflowed || lostBits != 0) {
-      throw Decimals.createOverflow(result.getType());
-    }
-  }
-
-  private static long divide(long dividend, long divisor) {
-    return divisor == -1 ? negate(dividend) : dividend / checkDivisor(divisor);
+    checkIntegerRange(signBits < 0, result);
   }
 
   private static long checkDivisor(long divisor) {

@@ -1,5 +1,9 @@
 package io.crossdock.execution.function.arithmetic;
 
+import static io.crossdock.execution.function.kernel.Kernels.mapDouble;
+import io.crossdock.vector.Decimals;
+import io.crossdock.execution.function.kernel.Arguments;
+import io.crossdock.execution.function.kernel.Kernels;
 import static io.crossdock.execution.function.cast.TypeCoercion.createNumericType;
 import static io.crossdock.execution.function.cast.TypeCoercion.getIntegerDigits;
 import static io.crossdock.execution.function.kernel.Kernels.mapRows;
@@ -44,7 +48,7 @@ public final class MathFunctions {
         .add(
             "numeric -> numeric",
             (_, _) -> createNumericType(1, 0),
-            mapToInteger(row -> row.getDecimal(0).signum()),
+            mapToInteger(MathFunctions::getSign),
             INFALLIBLE);
     table
         .define("scale", "Number of fraction digits.")
@@ -270,9 +274,7 @@ public final class MathFunctions {
             }));
   }
 
-  private static KernelFactory mapDouble(DoubleUnaryOperator function) {
-    return mapToDouble(row -> function.applyAsDouble(row.getDouble(0)));
-  }
+  
 
   /** A literal digit count is the scale of the result; otherwise the result is unconstrained. */
   private static DataType deriveRoundedType(List<DataType> types, List<Expression> arguments) {
@@ -308,12 +310,25 @@ public final class MathFunctions {
   }
 
   private static KernelFactory roundDoubles(RoundingMode mode) {
-    return mapToDouble(row ->
-        Double.isFinite(row.getDouble(0))
-            ? BigDecimal.valueOf(row.getDouble(0))
-                .setScale(Math.clamp(row.getLong(1), -400, 400), mode)
-                .doubleValue()
-            : row.getDouble(0));
+    return mapToDouble(row -> roundDouble(row.getDouble(0), row.getLong(1), mode));
+  }
+
+  /** Rounds the shortest decimal that identifies {@code value}, down or half up. */
+  private static double roundDouble(double value, long digitCount, RoundingMode mode) {
+    if (digitCount >= 0 && digitCount <= DataType.MAX_LONG_PRECISION) {
+      double factor = (double) Decimals.getPowerOfTen((int) digitCount);
+      double scaled = Math.abs(value) * factor + (mode == RoundingMode.DOWN ? 0 : 0.5);
+      double integer = Math.floor(scaled);
+      // The error of the scaled value is far below this margin.
+      if (scaled < 0x1p40 && Math.abs(scaled - integer - 0.5) < 0.499) {
+        return Math.copySign(integer / factor, value) + 0.0;
+      }
+    }
+    return Double.isFinite(value) ? BigDecimal.valueOf(value).setScale(Math.clamp(digitCount, -400, 400), mode).doubleValue() : value;
+  }
+
+  private static long getSign(Arguments row) {
+    return Decimals.fitsLong(row.getVector(0), row.getRow()) ? Long.signum(row.getLong(0)) : row.getDecimal(0).signum();
   }
 
   private static double checkRadicand(double value) {

@@ -171,7 +171,8 @@ public final class Casts {
     }
     return switch (to.kind()) {
       case BOOLEAN -> mapRows(row -> row.getLong(0) != 0);
-      case SMALLINT, INTEGER, BIGINT -> mapToInteger(row -> row.getBoolean(0) ? 1 : 0);
+      case SMALLINT, INTEGER -> _ -> NumberCasts::convertBoolean;
+ case BIGINT -> mapToInteger(row -> row.getBoolean(0) ? 1 : 0);
       case DATE ->
           from.kind() == TypeKind.TIMESTAMP
               ? _ -> Casts::truncateToDate
@@ -218,10 +219,13 @@ public final class Casts {
         case DOUBLE -> copyFirstArgument();
         case REAL -> mapToDouble(row -> narrowToReal(row.getDouble(0)));
         case NUMERIC -> _ -> Casts::convertFloatingPointToNumeric;
-        default -> mapToInteger(row -> roundToLong(row.getDouble(0), to));
+        default -> _ -> NumberCasts.createRoundingKernel();
       };
     }
-    if (to.isUnconstrainedNumeric()) {
+    if (from.isInteger() && to.getPhysicalType() == PhysicalType.INT) {
+ return _ -> NumberCasts::convertInteger;
+}
+if (to.isUnconstrainedNumeric()) {
       return _ -> {
         NarrowDecimals numbers = new NarrowDecimals();
         return (arguments, rowCount, result) -> {
@@ -234,7 +238,7 @@ public final class Casts {
       };
     }
     return switch (to.kind()) {
-      case DOUBLE -> _ -> Casts::convertToDouble;
+      case DOUBLE -> _ -> NumberCasts::convertToDouble;
       case REAL -> mapToDouble(row -> row.getDecimal(0).floatValue());
       default ->
           _ ->
@@ -246,27 +250,7 @@ public final class Casts {
     };
   }
 
-  private static void convertToDouble(FlatVector[] arguments, int rowCount, FlatVector result) {
-    double[] output = resetDoubles(result, rowCount);
-    if (arguments[0] instanceof IntVector ints) {
-      int[] input = ints.getValues();
-      for (int i = 0; i < rowCount; i++) {
-        output[i] = input[i];
-      }
-      return;
-    }
-    if (arguments[0] instanceof LongVector longs) {
-      long[] input = longs.getValues();
-      int scale = longs.getType().scale();
-      for (int i = 0; i < rowCount; i++) {
-        output[i] = Decimals.toDouble(input[i] >> 63, input[i], scale);
-      }
-      return;
-    }
-    for (int i = 0; i < rowCount; i++) {
-      output[i] = Decimals.toDouble(arguments[0], i);
-    }
-  }
+  
 
   private static void convertFloatingPointToNumeric(
       FlatVector[] arguments, int rowCount, FlatVector result) {
@@ -310,7 +294,7 @@ public final class Casts {
 
   /** Converts between integer and NUMERIC types, with rounding and a range check. */
   public static void rescaleExact(FlatVector[] arguments, int rowCount, FlatVector result) {
-    if (result instanceof Int128Vector wide && tryWidenSmallValues(arguments[0], rowCount, wide)) {
+    if (NumberCasts.tryRescale(arguments[0], rowCount, result)) {
       return;
     }
     DataType type = result.getType();
@@ -354,31 +338,7 @@ public final class Casts {
     }
   }
 
-  /** Returns false, and leaves {@code result} empty, unless all results have 18 digits or fewer. */
-  private static boolean tryWidenSmallValues(FlatVector input, int rowCount, Int128Vector result) {
-    int shift = result.getType().scale() - input.getType().scale();
-    long[] values =
-        switch (input) {
-          case LongVector longs -> longs.getValues();
-          case Int128Vector wide when wide.fitsLongs(rowCount) -> wide.getLows();
-          default -> null;
-        };
-    if (values == null
-        || shift < 0
-        || shift > DataType.MAX_LONG_PRECISION
-        || Decimals.computeMagnitudeBound(values, rowCount)
-            >= (double) Decimals.getPowerOfTen(DataType.MAX_LONG_PRECISION - shift)) {
-      return false;
-    }
-    long factor = Decimals.getPowerOfTen(shift);
-    result.reset(rowCount);
-    long[] lows = result.getLows();
-    for (int i = 0; i < rowCount; i++) {
-      lows[i] = values[i] * factor;
-    }
-    result.extendSigns();
-    return true;
-  }
+  
 
   private static double narrowToReal(double value) {
     float narrowed = (float) value;
@@ -388,12 +348,7 @@ public final class Casts {
     return narrowed;
   }
 
-  private static long roundToLong(double value, DataType type) {
-    if (!(value >= -0x1p63 && value < 0x1p63)) {
-      throw Decimals.createOverflow(type);
-    }
-    return (long) Math.rint(value);
-  }
+  
 
   /** Keeps the 15 or 6 significant digits that PostgreSQL keeps. */
   public static BigDecimal convertToDecimal(double value, DataType from) {

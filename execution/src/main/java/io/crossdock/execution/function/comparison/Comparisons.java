@@ -42,12 +42,7 @@ public final class Comparisons {
       case LESS_OR_EQUAL -> bindOrder(1, true);
       case NOT_DISTINCT ->
           new BoundKernel(
-              (arguments, rowCount, result) -> {
-                boolean[] output = resetBooleans(result, rowCount);
-                for (int i = 0; i < rowCount; i++) {
-                  output[i] = ValueOrder.compareRows(arguments[0], i, arguments[1], i) == 0;
-                }
-              },
+              (arguments, rowCount, result) -> testNotDistinct(arguments[0], arguments[1], rowCount, resetBooleans(result, rowCount)),
               Set.of(ACCEPTS_NULL));
     };
   }
@@ -60,6 +55,15 @@ public final class Comparisons {
   /** Returns the kernel that tests its argument of {@code type} for being one of the values. */
   public static BoundKernel bindInList(DataType type, List<ScalarValue> values) {
     return new BoundKernel(new InListKernel(type, values), TRAITS);
+  }
+
+  /** Writes whether each pair of rows is equal, or both are NULL. */
+  public static void testNotDistinct(FlatVector left, FlatVector right, int rowCount, boolean[] output) {
+    testEqual(left, right, false, rowCount, output);
+    for (int i = 0; (left.mayHaveNulls() || right.mayHaveNulls()) && i < rowCount; i++) {
+      int nullCount = (left.isNull(i) ? 1 : 0) + (right.isNull(i) ? 1 : 0);
+      output[i] = (((output[i] ? 1 : 0) & ~nullCount) | nullCount >> 1) != 0;
+    }
   }
 
   private static BoundKernel bindEquality(boolean isNegated) {
@@ -141,7 +145,8 @@ public final class Comparisons {
             rightStart + length);
   }
 
-  private static void testLess(
+  /** The result of a row with a NULL is arbitrary. */
+public static void testLess(
       FlatVector left, FlatVector right, boolean isNegated, int rowCount, boolean[] output) {
     switch (left) {
       case IntVector ints ->
@@ -171,6 +176,11 @@ public final class Comparisons {
                   second.getHighs()[i],
                   second.getLows()[i]);
           output[i] = (order < 0) ^ isNegated;
+        }
+      }
+      case BytesVector first when first.getType().hasByteOrder() -> {
+        for (int i = 0; i < rowCount; i++) {
+          output[i] = (ValueOrder.compareBytes(first, i, (BytesVector) right, i) >>> 31 != 0) ^ isNegated;
         }
       }
       default -> {

@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.comparison;
 
+import org.jspecify.annotations.Nullable;
 import static io.crossdock.execution.function.kernel.Kernels.resetBooleans;
 import static io.crossdock.vector.Decimals.getLow;
 
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 
 /** Tests membership in a list of constants with an open-addressing hash set. */
 final class InListKernel implements Kernel {
+ private static final int MAX_INDEXED_RANGE = 1 << 15;
+
   private final FlatVector values;
   private final boolean hasNull;
   // A slot holds an index into values plus 1, or 0 if it is empty.
@@ -24,8 +27,16 @@ final class InListKernel implements Kernel {
   private final long[] slotWords;
   private final boolean isWordExact;
 
+  /** For integers of a narrow range, whether each offset from {@link #minValue} is in the list. */
+  private boolean @Nullable [] members;
+
+  private long minValue;
+
   InListKernel(DataType type, List<ScalarValue> list) {
     this(toVector(type, list), 0, list.size());
+    if (isWordExact) {
+      indexMembers(IntStream.range(0, list.size()).filter(row -> !values.isNull(row)).mapToLong(values::getLong).sorted().toArray());
+    }
   }
 
   /** The list is {@code count} rows of {@code values}, which must not change. */
@@ -49,6 +60,27 @@ final class InListKernel implements Kernel {
     }
   }
 
+  private void indexMembers(long[] sorted) {
+    long range = sorted.length == 0 ? -1 : sorted[sorted.length - 1] - sorted[0];
+    if (range >= 0 && range < MAX_INDEXED_RANGE) {
+      minValue = sorted[0];
+      // The last entry stands for all values outside the range.
+      members = new boolean[(int) range + 2];
+      for (long value : sorted) {
+        members[(int) (value - minValue)] = true;
+      }
+    }
+  }
+
+  private void lookUpMembers(boolean[] table, FlatVector input, int rowCount, boolean[] output) {
+    long lastIndex = table.length - 1L;
+    for (int i = 0; i < rowCount; i++) {
+      long offset = getLow(input, i) - minValue;
+      long outsideMask = (offset | (lastIndex - offset)) >> 63;
+      output[i] = table[(int) (offset ^ ((offset ^ lastIndex) & outsideMask))];
+    }
+  }
+
   private static FlatVector toVector(DataType type, List<ScalarValue> list) {
     FlatVector vector = FlatVector.create(type);
     list.forEach(value -> value.appendTo(vector));
@@ -68,9 +100,9 @@ final class InListKernel implements Kernel {
   public void apply(FlatVector[] arguments, int rowCount, FlatVector result) {
     FlatVector input = arguments[0];
     boolean[] output = resetBooleans(result, rowCount);
-    for (int i = 0; i < rowCount; i++) {
+    if (members != null) { lookUpMembers(members, input, rowCount, output); } else { for (int i = 0; i < rowCount; i++) {
       output[i] = containsRow(input, i);
-    }
+    } }
     if (hasNull) {
       boolean[] nulls = result.getMutableNulls();
       for (int i = 0; i < rowCount; i++) {

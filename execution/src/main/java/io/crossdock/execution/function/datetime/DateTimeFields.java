@@ -1,5 +1,7 @@
 package io.crossdock.execution.function.datetime;
 
+import io.crossdock.vector.PhysicalType;
+import io.crossdock.vector.Int128Vector;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.getLongs;
 import static io.crossdock.execution.function.kernel.Kernels.resetLongs;
@@ -98,13 +100,20 @@ public final class DateTimeFields {
     return EnumSet.range(first, DateTimeUnit.ISOYEAR).contains(DateTimeUnit.findUnit(unitName));
   }
 
-  /** The hour or minute of a timestamp gets a loop without per-row dispatch. */
+  /** The epoch, hour or minute of a timestamp gets a loop without per-row dispatch. */
   private static Kernel createExtractKernel(CallSite site) {
     DateTimeUnit unit = findConstantUnit(site.arguments());
     boolean isUtc =
         site.getType(1).equals(DataType.TIMESTAMP)
             || (site.getType(1).equals(DataType.TIMESTAMPTZ)
                 && site.getZone().equals(ZoneOffset.UTC));
+    if (unit == DateTimeUnit.EPOCH && site.getType(1).getPhysicalType() == PhysicalType.LONG && site.resultType().equals(FRACTIONAL_FIELD)) {
+      return (arguments, rowCount, result) -> {
+        result.reset(rowCount);
+        System.arraycopy(getLongs(arguments[1]), 0, ((Int128Vector) result).getLows(), 0, rowCount);
+        ((Int128Vector) result).extendSigns();
+      };
+    }
     if ((unit != DateTimeUnit.HOUR && unit != DateTimeUnit.MINUTE)
         || !isUtc
         || !site.resultType().equals(CALENDAR_FIELD)) {

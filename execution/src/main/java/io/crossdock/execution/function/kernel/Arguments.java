@@ -31,7 +31,10 @@ public final class Arguments {
   }
 
   public Arguments moveTo(FlatVector[] newVectors, int newRow) {
-    vectors = newVectors;
+    // A store of a reference has the collector's write barrier.
+    if (vectors != newVectors) {
+      vectors = newVectors;
+    }
     row = newRow;
     return this;
   }

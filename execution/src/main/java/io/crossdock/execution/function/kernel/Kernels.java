@@ -1,5 +1,8 @@
 package io.crossdock.execution.function.kernel;
 
+import java.util.function.DoubleUnaryOperator;
+import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
@@ -49,12 +52,46 @@ public final class Kernels {
   public static KernelFactory mapToInteger(IntegerFunction function) {
     return site -> {
       Arguments row = new Arguments(site);
+      LongVector scratch = new LongVector(DataType.BIGINT);
       return (arguments, rowCount, result) -> {
+        long[] output = resetLongs(scratch, rowCount);
         for (int i = 0; i < rowCount; i++) {
-          appendInteger(function.apply(row.moveTo(arguments, i)), result);
+          output[i] = function.apply(row.moveTo(arguments, i));
         }
+        setIntegers(output, rowCount, result);
       };
     };
+  }
+
+  /** Replaces the rows of an INT or LONG vector, and checks the range of an integer type. */
+  public static void setIntegers(long[] values, int rowCount, FlatVector result) {
+    if (result instanceof LongVector) {
+      System.arraycopy(values, 0, resetLongs(result, rowCount), 0, rowCount);
+      return;
+    }
+    int[] output = resetInts(result, rowCount);
+    long biasedBits = 0;
+    for (int i = 0; i < rowCount; i++) {
+      biasedBits |= values[i] - Integer.MIN_VALUE;
+    }
+    for (int i = 0; i < rowCount; i++) {
+      output[i] = (int) values[i];
+    }
+    checkIntegerRange(result.getType().isInteger() && biasedBits >>> Integer.SIZE != 0, result);
+  }
+
+  /** Fails with 22003 if {@code hasOverflowed}, or if a row of a SMALLINT vector is too large. */
+  public static void checkIntegerRange(boolean hasOverflowed, FlatVector result) {
+    int biasedBits = 0;
+    if (result.getType().kind() == TypeKind.SMALLINT) {
+      int[] values = getInts(result);
+      for (int i = 0, rowCount = result.getSize(); i < rowCount; i++) {
+        biasedBits |= values[i] - Short.MIN_VALUE;
+      }
+    }
+    if (hasOverflowed || biasedBits >>> Short.SIZE != 0) {
+      throw Decimals.createOverflow(result.getType());
+    }
   }
 
   public static KernelFactory mapToDouble(ToDoubleFunction<Arguments> function) {
@@ -69,7 +106,18 @@ public final class Kernels {
     };
   }
 
-  public static KernelFactory copyFirstArgument() {
+  public static KernelFactory mapDouble(DoubleUnaryOperator function) {
+    return _ ->
+        (arguments, rowCount, result) -> {
+          double[] input = getDoubles(arguments[0]);
+          double[] output = resetDoubles(result, rowCount);
+          for (int i = 0; i < rowCount; i++) {
+            output[i] = function.applyAsDouble(input[i]);
+          }
+        };
+  }
+
+public static KernelFactory copyFirstArgument() {
     return _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount);
   }
 

@@ -1,5 +1,10 @@
 package io.crossdock.execution.function.string;
 
+import java.util.BitSet;
+import io.crossdock.execution.function.kernel.LastValueCache;
+import io.crossdock.execution.function.kernel.CallSite;
+import io.crossdock.vector.BytesVector;
+import io.crossdock.execution.function.kernel.Kernel;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
 import static io.crossdock.execution.function.kernel.Trait.ACCEPTS_NULL;
@@ -103,8 +108,7 @@ public final class TextUtilityFunctions {
         .define(
             "translate",
             "Replaces each character of the second argument with that at its position in the third.")
-        .addRowFunction(
-            "text, text, text -> text", TextUtilityFunctions::translateCharacters, INFALLIBLE);
+        .add("text, text, text -> text", TextUtilityFunctions::createTranslationKernel, INFALLIBLE);
     table
         .define("overlay", "`overlay(string PLACING replacement FROM position [FOR length])`.")
         .addRowFunction("text, text, bigint, bigint? -> text", TextUtilityFunctions::overlayText);
@@ -112,7 +116,7 @@ public final class TextUtilityFunctions {
         .define("ascii", "Code point of the first character.")
         .add(
             "text -> integer",
-            mapToInteger(row -> row.getString(0).codePoints().findFirst().orElse(0)),
+            mapToInteger(row -> row.getLength(0) == 0 ? 0 : Utf8.readCodePoint(row.getData(0), row.getStart(0), Utf8.skipCodePoints(row.getData(0), row.getStart(0), row.getEnd(0), 1))),
             INFALLIBLE);
     table
         .define("chr", "The character of a code point.")
@@ -266,18 +270,50 @@ public final class TextUtilityFunctions {
     return padsLeft ? padding + text : text + padding;
   }
 
-  private static String translateCharacters(Arguments row) {
-    int[] from = row.getString(1).codePoints().toArray();
-    int[] to = row.getString(2).codePoints().toArray();
-    Map<Integer, String> replacements = new HashMap<>();
-    for (int i = 0; i < from.length; i++) {
-      replacements.putIfAbsent(from[i], i < to.length ? Character.toString(to[i]) : "");
+  private static Kernel createTranslationKernel(CallSite site) {
+    LastValueCache<List<String>, Translation> translations = new LastValueCache<>(key -> new Translation(key.get(0), key.get(1)));
+    boolean isConstant = site.areConstantFrom(1);
+    Arguments row = new Arguments(site);
+    return (arguments, rowCount, result) -> {
+      Translation translation = null;
+      for (int i = 0; i < rowCount; i++) {
+        row.moveTo(arguments, i);
+        if (translation == null || !isConstant) {
+          translation = translations.getValue(List.of(row.getString(1), row.getString(2)));
+        }
+        ((BytesVector) result).appendString(translation.translateText(row.getString(0)));
+      }
+    };
+  }
+
+  /** A mapping of code points, in which a character without a counterpart is removed. */
+  private static final class Translation {
+    private final Map<Integer, String> replacements = new HashMap<>();
+    private final BitSet replaced = new BitSet();
+
+    Translation(String fromText, String toText) {
+      int[] from = fromText.codePoints().toArray();
+      int[] to = toText.codePoints().toArray();
+      for (int i = 0; i < from.length; i++) {
+        replacements.putIfAbsent(from[i], i < to.length ? Character.toString(to[i]) : "");
+        replaced.set(from[i]);
+      }
     }
-    StringBuilder output = new StringBuilder();
-    row.getString(0)
-        .codePoints()
-        .forEach(c -> output.append(replacements.getOrDefault(c, Character.toString(c))));
-    return output.toString();
+
+    String translateText(String text) {
+      StringBuilder output = new StringBuilder(text.length());
+      int copiedEnd = 0;
+      for (int i = 0; i < text.length(); ) {
+        int codePoint = text.codePointAt(i);
+        int next = i + Character.charCount(codePoint);
+        if (replaced.get(codePoint)) {
+          output.append(text, copiedEnd, i).append(replacements.get(codePoint));
+          copiedEnd = next;
+        }
+        i = next;
+      }
+      return copiedEnd == 0 ? text : output.append(text, copiedEnd, text.length()).toString();
+    }
   }
 
   private static String overlayText(Arguments row) {
