@@ -1,5 +1,7 @@
 package io.crossdock.execution.function.regex;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import com.google.common.base.CharMatcher;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,10 +22,17 @@ final class BitStateMatcher implements RegexMatcher {
   private final int[] boundaries;
   private final int[] matchBoundaries;
 
-  /** By character: 1 if a match inside the text can start with it, -1 if not, and 0 if unknown. */
-  private final byte[] startCharacters = new byte[128];
+  /** By character up to U+07FF: 1 if a match inside the text can start with it, -1 if not, and 0 if unknown. */
+  private final byte[] startCharacters = new byte[0x800];
 
+  private final Supplier<Boolean> supportsUnicode;
+
+  /** For each state, {@link #wordsPerState} words with a bit per position. */
   private long[] visited = new long[0];
+
+  private int wordsPerState;
+  private char[] characters = new char[0];
+  private int length;
 
   /** Pairs of a state and a position, or of a complemented boundary index and its old value. */
   private int[] stack = new int[64];
@@ -39,6 +48,7 @@ final class BitStateMatcher implements RegexMatcher {
   private BitStateMatcher(RegexProgram program, Function<String, RegexMatcher> generalMatchers) {
     this.program = program;
     this.generalMatchers = generalMatchers;
+ supportsUnicode = Suppliers.memoize(program::supportsUnicode);
     states = program.states.toArray(RegexProgram.State[]::new);
     boundaries = new int[2 * program.getGroupCount() + 2];
     matchBoundaries = new int[boundaries.length];
@@ -51,12 +61,21 @@ final class BitStateMatcher implements RegexMatcher {
   }
 
   private RegexMatcher startText(String newText) {
-    if ((newText.length() + 1L) * states.length > MAX_VISITED_BITS
-        || !CharMatcher.ascii().matchesAllOf(newText)) {
+    if ((newText.length() + 1L) * states.length > MAX_VISITED_BITS) {
       return generalMatchers.apply(newText);
     }
     text = newText;
-    return this;
+    length = newText.length();
+    characters = characters.length < length ? new char[2 * length] : characters;
+    newText.getChars(0, length, characters, 0);
+    int union = 0;
+    for (int i = 0; i < length; i++) {
+      union |= characters[i];
+    }
+    // A position is one char, so the text must not have a surrogate pair.
+    boolean isSupported = union <= Byte.MAX_VALUE || (supportsUnicode.get() && (union < Character.MIN_SURROGATE || newText.codePointCount(0, length) == length));
+    wordsPerState = length / Long.SIZE + 1;
+    return isSupported ? this : generalMatchers.apply(newText);
   }
 
   @Override
@@ -64,18 +83,18 @@ final class BitStateMatcher implements RegexMatcher {
     resetSearch();
     groupMatcher = null;
     RegexProgram.State first = states[program.startState];
-    int lastStart = first.kind == RegexProgram.Kind.TEXT_START ? 0 : text.length();
+    int lastStart = first.kind == RegexProgram.Kind.TEXT_START ? 0 : length;
     for (int start = startIndex; start <= lastStart; start++) {
       start = program.literalPrefix.isEmpty() ? start : text.indexOf(program.literalPrefix, start);
       if (start < 0) {
         return false;
       }
-      if ((start == 0 || start == text.length() || canStartWith(text.charAt(start)))
-          && searchPaths(start, false)) {
+      if ((start == 0 || start == length || canStartWith(characters[start]))
+          && findFirstPath(start)) {
         isResolved =
             !program.requiresUniquePath
                 && !program.prefersShortest
-                && matchBoundaries[1] == text.length();
+                && matchBoundaries[1] == length;
         return true;
       }
     }
@@ -103,8 +122,12 @@ final class BitStateMatcher implements RegexMatcher {
   private void resolveMatch() {
     if (!isResolved) {
       isResolved = true;
-      resetSearch();
-      searchPaths(matchBoundaries[0], true);
+      if (program.requiresUniquePath) {
+        // The paths from earlier start positions must not count as revisits.
+        resetSearch();
+        startSearch(matchBoundaries[0]);
+      }
+      searchPaths(true);
       if (program.requiresUniquePath && hasRevisited) {
         groupMatcher = generalMatchers.apply(text);
         groupMatcher.find(matchBoundaries[0]);
@@ -113,18 +136,26 @@ final class BitStateMatcher implements RegexMatcher {
   }
 
   private void resetSearch() {
-    int wordCount = Math.ceilDiv((text.length() + 1) * states.length, Long.SIZE);
+    int wordCount = wordsPerState * states.length;
     visited = visited.length < wordCount ? new long[wordCount] : visited;
     Arrays.fill(visited, 0, wordCount, 0);
     Arrays.fill(boundaries, -1);
     hasRevisited = false;
   }
 
-  /** Returns true at the first match, unless it {@code improvesMatch} by trying all paths. */
-  private boolean searchPaths(int start, boolean improvesMatch) {
+  private boolean findFirstPath(int start) {
+    startSearch(start);
+    return searchPaths(false);
+  }
+
+  private void startSearch(int start) {
     boundaries[0] = start;
     stackSize = 0;
     pushEntry(program.startState, start);
+  }
+
+  /** Returns true at the next match, unless it {@code improvesMatch} by trying all paths. */
+  private boolean searchPaths(boolean improvesMatch) {
     while (stackSize > 0) {
       int position = stack[--stackSize];
       int stateIndex = stack[--stackSize];
@@ -175,7 +206,7 @@ final class BitStateMatcher implements RegexMatcher {
         boundaries[state.operand] = position;
       } else if (kind == RegexProgram.Kind.MATCH) {
         return markVisited(index, position) ? position : -1;
-      } else if (position != (kind == RegexProgram.Kind.TEXT_START ? 0 : text.length())) {
+      } else if (position != (kind == RegexProgram.Kind.TEXT_START ? 0 : length)) {
         return -1;
       }
     }
@@ -189,19 +220,50 @@ final class BitStateMatcher implements RegexMatcher {
     while (follower.kind == RegexProgram.Kind.SAVE) {
       follower = states[follower.next];
     }
-    boolean requiresCharacter = follower.kind == RegexProgram.Kind.CHARACTER;
-    int minExit = follower.kind == RegexProgram.Kind.TEXT_END ? text.length() : 0;
-    for (int position = start; markVisited(splitIndex, position); position++) {
-      if (requiresCharacter ? acceptsPosition(follower, position) : position >= minExit) {
+    int visitedPosition = findVisited(splitIndex, start);
+    int limit = Math.min(visitedPosition, length);
+    int end = body.acceptsAll ? limit : start;
+    while (end < limit && body.acceptsCharacter(characters[end])) {
+      end++;
+    }
+    hasRevisited |= end == visitedPosition;
+    int lastExit = Math.min(end, visitedPosition - 1);
+    markRange(splitIndex, start, lastExit);
+    int firstExit =
+        switch (follower.kind) {
+          case TEXT_END -> length;
+          case MATCH -> program.prefersShortest ? start : Math.max(start, lastExit);
+          default -> start;
+        };
+    for (int position = firstExit; position <= lastExit; position++) {
+      if (follower.kind != RegexProgram.Kind.CHARACTER || acceptsPosition(follower, position)) {
         pushEntry(exitIndex, position);
-      }
-      if (!acceptsPosition(body, position)) {
-        return;
       }
     }
   }
 
+  /** Returns the first visited position of a state from {@code start}, or one beyond the text. */
+  private int findVisited(int stateIndex, int start) {
+    long mask = -1L << start;
+    for (int word = start / Long.SIZE; word < wordsPerState; word++, mask = -1) {
+      long bits = visited[stateIndex * wordsPerState + word] & mask;
+      if (bits != 0) {
+        return word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return length + 1;
+  }
+
+  private void markRange(int stateIndex, int first, int last) {
+    for (int start = first; start <= last; start = (start | Long.SIZE - 1) + 1) {
+      visited[stateIndex * wordsPerState + start / Long.SIZE] |= -1L >>> Math.max(0, Long.SIZE - 1 - (last - start)) << start;
+    }
+  }
+
   private boolean canStartWith(char character) {
+    if (character >= startCharacters.length) {
+      return true;
+    }
     if (startCharacters[character] == 0) {
       startCharacters[character] =
           (byte) (canContinueWith(program.startState, character, new BitSet()) ? 1 : -1);
@@ -227,12 +289,12 @@ final class BitStateMatcher implements RegexMatcher {
   }
 
   private boolean acceptsPosition(RegexProgram.State state, int position) {
-    return position < text.length() && state.acceptsCharacter(text.charAt(position));
+    return position < length && state.acceptsCharacter(characters[position]);
   }
 
   /** Returns false if the pair was visited before. */
   private boolean markVisited(int stateIndex, int position) {
-    int bit = position * states.length + stateIndex;
+    int bit = stateIndex * wordsPerState * Long.SIZE + position;
     if ((visited[bit >> 6] & (1L << bit)) != 0) {
       hasRevisited = true;
       return false;

@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.regex;
 
+import java.util.Objects;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.function.string.ByteSearch;
 import io.crossdock.vector.CancellationCheck;
@@ -27,6 +28,7 @@ final class LazyDfa {
   private static final int ALPHABET_SIZE = 256;
   private static final int MAX_STATE_COUNT = 1024;
   private static final int MAX_WIDE_TRANSITION_COUNT = 1 << 14;
+ private static final int MAX_ROWS_INSIDE_CHARACTERS = 1024;
 
   // A transition is the offset of a state's row in the table, or one of these.
   private static final int UNCOMPUTED = -1;
@@ -36,13 +38,18 @@ final class LazyDfa {
 
   private final RegexProgram program;
 
-  /** For each state, the CHARACTER and TEXT_END states of the program that are active. */
+  /**
+   * For each row of the table, the CHARACTER and TEXT_END states of the program that are active. A
+   * row inside a multibyte character has those of the state before the character.
+   */
   private final List<BitSet> stateSets = new ArrayList<>();
 
   private final Map<BitSet, Integer> offsetsByStateSet = new HashMap<>();
   private final BitSet matchesAtEnd = new BitSet();
 
-  /** The transitions on code points beyond ASCII, by row offset and code point. */
+  private final BitSet rowsInsideCharacter = new BitSet();
+
+  /** The transitions beyond ASCII for which the table has no room, by row offset and code point. */
   private final Map<Long, Integer> wideTransitions = new HashMap<>();
 
   private final int startOffset;
@@ -74,35 +81,50 @@ final class LazyDfa {
         offset = next;
       }
       if (position < end) {
-        int characterEnd =
-            data[position] >= 0 ? position + 1 : Utf8.skipSequence(data, position, end);
-        offset = characterEnd < 0 ? DECLINED : findTransition(offset, data, position, characterEnd);
+        int next = table[offset + (data[position] & 0xFF)];
+        if (next != UNCOMPUTED) {
+          offset = next;
+          break;
+        }
+        if (rowsInsideCharacter.get(offset / ALPHABET_SIZE)) {
+          offset = Objects.requireNonNull(offsetsByStateSet.get(stateSets.get(offset / ALPHABET_SIZE)));
+          do {
+            position--;
+          } while (Utf8.isContinuation(data[position]));
+        }
+        int characterEnd = data[position] >= 0 ? position + 1 : Utf8.skipSequence(data, position, end);
+        offset = characterEnd < 0 ? DECLINED : addTransition(offset, data, position, characterEnd);
         position = characterEnd;
       }
     }
     return offset == MATCHED || (offset >= 0 && matchesAtEnd.get(offset / ALPHABET_SIZE))
         ? Outcome.MATCH
-        : offset == DECLINED ? Outcome.UNKNOWN : Outcome.NO_MATCH;
+        : offset == DECLINED || (offset >= 0 && rowsInsideCharacter.get(offset / ALPHABET_SIZE)) ? Outcome.UNKNOWN : Outcome.NO_MATCH;
   }
 
-  private int findTransition(int offset, byte[] data, int start, int end) {
-    if (end == start + 1) {
-      if (transitions[offset + data[start]] == UNCOMPUTED) {
-        int next = computeTransition(offset, data[start]);
-        transitions[offset + data[start]] = next;
+  /** Returns the transition on the character from {@code start} to {@code end}, and caches it. */
+  private int addTransition(int offset, byte[] data, int start, int end) {
+    int codePoint = Utf8.readCodePoint(data, start, end);
+    int rowOffset = offset;
+    for (int i = start; i < end - 1 && rowOffset >= 0; i++) {
+      int index = rowOffset + (data[i] & 0xFF);
+      if (transitions[index] == UNCOMPUTED && stateSets.size() - offsetsByStateSet.size() < MAX_ROWS_INSIDE_CHARACTERS) {
+        rowsInsideCharacter.set(stateSets.size());
+        int addedOffset = addRow(stateSets.get(offset / ALPHABET_SIZE));
+        transitions[index] = addedOffset;
       }
-      return transitions[offset + data[start]];
+      rowOffset = transitions[index];
     }
-    int codePoint = data[start] & (0x7F >> (end - start));
-    for (int i = start + 1; i < end; i++) {
-      codePoint = (codePoint << 6) | (data[i] & 0x3F);
+    if (rowOffset >= 0) {
+      int next = computeTransition(offset, codePoint);
+      transitions[rowOffset + (data[end - 1] & 0xFF)] = next;
+      return next;
     }
     if (wideTransitions.size() == MAX_WIDE_TRANSITION_COUNT) {
       wideTransitions.clear();
     }
     return wideTransitions.computeIfAbsent(
-        ((long) offset << Integer.SIZE) | codePoint,
-        key -> computeTransition(offset, key.intValue()));
+        ((long) offset << Integer.SIZE) | codePoint, key -> computeTransition(offset, key.intValue()));
   }
 
   private int computeTransition(int offset, int codePoint) {
@@ -161,13 +183,18 @@ final class LazyDfa {
     Integer known = offsetsByStateSet.get(active);
     if (known != null) {
       return known;
-    } else if (active.isEmpty() || stateSets.size() == MAX_STATE_COUNT) {
+    } else if (active.isEmpty() || offsetsByStateSet.size() == MAX_STATE_COUNT) {
       return active.isEmpty() ? FAILED : DECLINED;
     }
-    int offset = stateSets.size() * ALPHABET_SIZE;
     matchesAtEnd.set(stateSets.size(), closureAtEnd.get(RegexProgram.MATCH_STATE));
-    stateSets.add(active);
+    int offset = addRow(active);
     offsetsByStateSet.put(active, offset);
+    return offset;
+  }
+
+  private int addRow(BitSet active) {
+    int offset = stateSets.size() * ALPHABET_SIZE;
+    stateSets.add(active);
     transitions = Ints.ensureCapacity(transitions, offset + ALPHABET_SIZE, offset);
     Arrays.fill(transitions, offset, offset + ALPHABET_SIZE, UNCOMPUTED);
     return offset;

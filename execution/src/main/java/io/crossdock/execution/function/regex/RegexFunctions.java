@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Regular expression operators and functions. The text is argument 0 and the pattern argument 1.
  */
 public final class RegexFunctions {
+  private static final int SAMPLE_ROW_COUNT = 32;
+
+  /** A longer text can need a general matcher, which is far slower than the test. */
+  private static final int MAX_UNTESTED_BYTES = 1024;
+
   @FunctionalInterface
   private interface MatchFunction {
     @Nullable Object apply(Arguments row, RegexMatcher matcher, String text);
@@ -183,11 +188,7 @@ public final class RegexFunctions {
 
   private static KernelFactory mapMatches(
       Function<Arguments, String> pattern,
-      Function<Arguments, String> options,
-      MatchFunction function) {
-    return mapRegex(
-        pattern,
-        options,
+      Function<Arguments, String> options, MatchFunction function) { return mapRegex( pattern, options, true,
         (row, regex, outcome, result) -> {
           String text = row.getString(0);
           RegexMatcher matcher =
@@ -201,10 +202,7 @@ public final class RegexFunctions {
   private static KernelFactory testMatches(
       Function<Arguments, String> pattern,
       Function<Arguments, String> options,
-      boolean resultOfMatch) {
-    return mapRegex(
-        pattern,
-        options,
+      boolean resultOfMatch) { return mapRegex( pattern, options, false,
         (row, regex, outcome, result) -> {
           boolean hasMatch =
               outcome == LazyDfa.Outcome.UNKNOWN
@@ -216,11 +214,13 @@ public final class RegexFunctions {
 
   /**
    * Returns a kernel that compiles a pattern only when it differs from that of the previous row.
+   *
+   * @param needsMatcher true if a match is searched again, so that the first test pays only while
+   *     it rejects rows
    */
   private static KernelFactory mapRegex(
       Function<Arguments, String> pattern,
-      Function<Arguments, String> options,
-      RegexKernel kernel) {
+      Function<Arguments, String> options, boolean needsMatcher, RegexKernel kernel) {
     return site -> {
       LastValueCache<List<String>, CompiledRegex> patterns =
           new LastValueCache<>(
@@ -229,13 +229,17 @@ public final class RegexFunctions {
       Arguments row = new Arguments(site);
       return (arguments, rowCount, result) -> {
         CompiledRegex regex = null;
+ int rejectedCount = 0;
         for (int i = 0; i < rowCount; i++) {
           row.moveTo(arguments, i);
           if (regex == null || !isConstant) {
             regex = patterns.getValue(List.of(pattern.apply(row), options.apply(row)));
           }
-          kernel.appendResult(
-              row, regex, regex.searchText(row.getData(0), row.getStart(0), row.getEnd(0)), result);
+          LazyDfa.Outcome outcome = needsMatcher && isConstant && i >= SAMPLE_ROW_COUNT && rejectedCount < SAMPLE_ROW_COUNT / 4 && row.getLength(0) <= MAX_UNTESTED_BYTES
+              ? LazyDfa.Outcome.UNKNOWN
+              : regex.searchText(row.getData(0), row.getStart(0), row.getEnd(0));
+          rejectedCount += outcome == LazyDfa.Outcome.NO_MATCH ? 1 : 0;
+          kernel.appendResult(row, regex, outcome, result);
         }
       };
     };
@@ -300,7 +304,7 @@ public final class RegexFunctions {
       throw createInvalidArgument("invalid value for parameter \"start\": " + startPosition);
     }
     boolean found =
-        startPosition - 1 <= text.codePointCount(0, text.length())
+        (startPosition == 1 || startPosition - 1 <= text.codePointCount(0, text.length()))
             && matcher.find(text.offsetByCodePoints(0, (int) startPosition - 1));
     for (long i = 1; found && i < ordinal; i++) {
       found = findNext(matcher, text);

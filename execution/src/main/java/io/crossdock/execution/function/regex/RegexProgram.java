@@ -1,5 +1,6 @@
 package io.crossdock.execution.function.regex;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import io.crossdock.execution.function.regex.RegexNode.Preference;
 import java.nio.charset.StandardCharsets;
@@ -13,13 +14,15 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The automaton that {@link BitStateMatcher} runs on ASCII text, and {@link LazyDfa} on any. Not
- * thread-safe.
+ * The automaton that {@link BitStateMatcher} and {@link LazyDfa} run. Not thread-safe.
  */
 final class RegexProgram {
   static final int MATCH_STATE = 0;
   private static final int MAX_LITERAL_COUNT = 3;
   private static final int MAX_STATE_COUNT = 1_000;
+
+  /** The first page of characters is ASCII. */
+  private static final int PAGE_SIZE = 128;
 
   enum Kind {
     CHARACTER,
@@ -43,6 +46,15 @@ final class RegexProgram {
     /** By character: 1 if the class contains it, -1 if not, and 0 before its first test. */
     private final byte[] membership;
 
+    /** Like {@link #membership} for all other characters, in pages that are allocated on use. */
+    private byte @Nullable [][] membershipPages;
+
+    /** True if the class contains every character. */
+    final boolean acceptsAll;
+
+    /** The JDK and RE2/J fold the case of a few characters beyond ASCII differently. */
+    private final boolean isAsciiClass;
+
     /** The class for RE2/J, whose Unicode tables decide for other texts too; empty if invalid. */
     private final Supplier<Optional<com.google.re2j.Pattern>> unicodeClass =
         Suppliers.memoize(this::compileUnicodeClass);
@@ -52,7 +64,9 @@ final class RegexProgram {
       this.next = next;
       this.operand = operand;
       this.characterClass = characterClass;
-      membership = new byte[characterClass == null ? 0 : 128];
+      membership = new byte[characterClass == null ? 0 : PAGE_SIZE];
+      acceptsAll = characterClass != null && characterClass.pattern().equals(".") && (characterClass.flags() & Pattern.DOTALL) != 0;
+      isAsciiClass = characterClass == null || CharMatcher.ascii().matchesAllOf(characterClass.pattern());
     }
 
     private Optional<com.google.re2j.Pattern> compileUnicodeClass() {
@@ -68,25 +82,38 @@ final class RegexProgram {
     }
 
     boolean supportsUnicode() {
-      return unicodeClass.get().isPresent();
+      return characterClass == null || unicodeClass.get().isPresent();
     }
 
     /** A code point beyond ASCII requires {@link #supportsUnicode}. */
     boolean acceptsCodePoint(int codePoint) {
-      return codePoint < membership.length
-          ? acceptsCharacter((char) codePoint)
-          : unicodeClass.get().orElseThrow().matches(Character.toString(codePoint));
+      return Character.isBmpCodePoint(codePoint) ? acceptsCharacter((char) codePoint) : testCodePoint(codePoint);
+    }
+
+    private boolean testCodePoint(int codePoint) {
+      String text = Character.toString(codePoint);
+      return isAsciiClass && codePoint < membership.length
+          ? Objects.requireNonNull(characterClass).matcher(text).matches()
+          : unicodeClass.get().orElseThrow().matches(text);
     }
 
     boolean acceptsCharacter(char character) {
-      if (membership[character] == 0) {
-        membership[character] =
-            (byte)
-                (Objects.requireNonNull(characterClass).matcher(String.valueOf(character)).matches()
-                    ? 1
-                    : -1);
+      byte[] page = character < PAGE_SIZE ? membership : getPage(character / PAGE_SIZE);
+      int index = character % PAGE_SIZE;
+      if (page[index] == 0) {
+        page[index] = (byte) (testCodePoint(character) ? 1 : -1);
       }
-      return membership[character] > 0;
+      return page[index] > 0;
+    }
+
+    private byte[] getPage(int pageIndex) {
+      if (membershipPages == null) {
+        membershipPages = new byte[(Character.MAX_VALUE + 1) / PAGE_SIZE][];
+      }
+      if (membershipPages[pageIndex] == null) {
+        membershipPages[pageIndex] = new byte[PAGE_SIZE];
+      }
+      return membershipPages[pageIndex];
     }
   }
 
@@ -159,6 +186,11 @@ final class RegexProgram {
     }
   }
 
+  /** Returns true if every class can test characters beyond ASCII. */
+  boolean supportsUnicode() {
+    return states.stream().allMatch(State::supportsUnicode);
+  }
+
   int getGroupCount() {
     return groupCount;
   }
@@ -229,6 +261,7 @@ final class RegexProgram {
   private int addState(Kind kind, int next, int operand, @Nullable Pattern characterClass) {
     states.add(new State(kind, next, operand, characterClass));
     isSupported &= states.size() <= MAX_STATE_COUNT;
+ isSupported &= states.getLast().isAsciiClass || states.getLast().supportsUnicode();
     return states.size() - 1;
   }
 

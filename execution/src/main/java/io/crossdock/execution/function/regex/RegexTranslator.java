@@ -30,9 +30,9 @@ public final class RegexTranslator {
   private static final Pattern QUANTIFIED_GROUP = Pattern.compile("\\)[*+?{]");
   private static final Pattern EMBEDDED_OPTIONS = Pattern.compile("\\(\\?([bceimnpqstwx]+)\\)");
 
-  /** Escapes, group options and characters that a {@link RegexProgram} does not handle. */
+  /** Escapes and group options that a {@link RegexProgram} does not handle. */
   private static final Pattern UNCOMMON_SYNTAX =
-      Pattern.compile("\\\\[^dDsSwWnrt [:punct:]]|\\(\\?[^:]|\\[:[<>]|[^[:ascii:]]");
+      Pattern.compile("\\\\[^dDsSwWnrt [:punct:]]|\\(\\?[^:]|\\[:[<>]");
 
   private static final String WORD_CLASS = CharacterClasses.WORD;
   private static final String SPACE_CLASS = CharacterClasses.SPACE;
@@ -118,9 +118,9 @@ public final class RegexTranslator {
           translator.compileGeneralMatcher(flags, needsPreferences);
       RegexProgram program = translator.compileProgram(flags, needsPreferences);
       return program == null
-          ? new CompiledRegex(matchers, null)
+          ? new CompiledRegex(matchers, matchers, null)
           : new CompiledRegex(
-              BitStateMatcher.createFactory(program, matchers), new LazyDfa(program));
+              BitStateMatcher.createFactory(program, matchers), matchers, new LazyDfa(program));
     } catch (PatternSyntaxException e) {
       throw createSyntaxError(e.getDescription(), e);
     } catch (java.util.regex.PatternSyntaxException e) {
@@ -130,7 +130,7 @@ public final class RegexTranslator {
 
   private @Nullable RegexProgram compileProgram(int flags, boolean needsPreferences) {
     try {
-      return UNCOMMON_SYNTAX.matcher(source).find()
+      return needsBacktracking || UNCOMMON_SYNTAX.matcher(source).find()
           ? null
           : RegexProgram.compileTree(
               RegexTreeParser.parsePattern(translateForJdk(source, flags), convertFlags(flags)),

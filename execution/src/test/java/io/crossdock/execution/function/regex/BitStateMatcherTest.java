@@ -10,11 +10,11 @@ import org.junit.jupiter.api.Test;
 
 class BitStateMatcherTest {
   private static final List<String> ATOMS =
-      List.of("a", "b", "A", ".", "[ab]", "[^a]", "\\w", "\\.");
+      List.of("a", "b", "A", ".", "[ab]", "[^a]", "\\w", "\\.", "ж", "[а-я]", "İ");
   private static final List<String> QUANTIFIERS =
       List.of("", "", "", "", "*", "+", "?", "{2}", "{1,2}", "*?", "+?", "??");
 
-  /** No pattern distinguishes e from é, but a text with é goes to the general matchers. */
+  
   @Test
   void findsTheMatchesAndGroupsOfTheGeneralMatchers() {
     Random random = new Random(1);
@@ -26,15 +26,17 @@ class BitStateMatcherTest {
               + (random.nextInt(5) == 0 ? "$" : "");
       String options = List.of("", "", "i", "n").get(round % 4);
       Function<String, RegexMatcher> matchers = RegexTranslator.compilePattern(pattern, options);
+      
+      Function<String, RegexMatcher> generalMatchers = RegexTranslator.compileRegex(pattern, options).generalMatchers();
       for (int i = 0; i < 8 && matchers.apply("") instanceof BitStateMatcher; i++) {
         StringBuilder builder = new StringBuilder();
         random
-            .ints(random.nextInt(8), 0, 8)
-            .forEach(index -> builder.append("aaabbA.\n".charAt(index)));
+            .ints(random.nextInt(round % 50 == 0 ? 150 : 8), 0, i % 2 == 0 ? 8 : 12)
+            .forEach(index -> builder.append("aaabbA.\nжЖ—i".charAt(index)));
         String text = builder.insert(random.nextInt(builder.length() + 1), 'e').toString();
         assertThat(listBoundaries(matchers.apply(text), text.length()))
             .as("%s with options '%s' on '%s'", pattern, options, text)
-            .isEqualTo(listBoundaries(matchers.apply(text.replace('e', 'é')), text.length()));
+            .isEqualTo(listBoundaries(generalMatchers.apply(text), text.length()));
         comparedCount++;
       }
     }

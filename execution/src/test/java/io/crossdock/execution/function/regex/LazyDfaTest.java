@@ -17,8 +17,7 @@ class LazyDfaTest {
           "a",
           "b",
           "ab",
-          "k",
-          ".",
+          "k", "ж", "[é-я]", "😀", ".",
           "[^a]",
           "[a-k]",
           "\\w",
@@ -61,7 +60,7 @@ class LazyDfaTest {
     assertThat(outcome)
         .as("'%s' ~ '%s'", text, pattern)
         .isNotEqualTo(
-            regex.matchers().apply(text).find(0)
+            regex.generalMatchers().apply(text).find(0)
                 ? LazyDfa.Outcome.NO_MATCH
                 : LazyDfa.Outcome.MATCH);
     return outcome;
