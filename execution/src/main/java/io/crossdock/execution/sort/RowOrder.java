@@ -1,5 +1,6 @@
 package io.crossdock.execution.sort;
 
+import java.util.Arrays;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.SortKey;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
  * not depend on the input order, and a rerun returns the same rows.
  */
 record RowOrder(SortTerm[] terms) {
-  private static final int[] ALL_ROWS = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
+  
 
   /** Without {@code breaksTies}, the order has only the keys and is not total. */
   static RowOrder of(List<Column> columns, List<SortKey> keys, boolean breaksTies) {
@@ -72,13 +73,10 @@ record RowOrder(SortTerm[] terms) {
 
   /** Writes the result of {@link #computePrefix} for each row of {@code batch}. */
   void computePrefixes(RowBatch batch, long[] prefixes) {
-    ColumnVector column = terms.length == 0 ? null : batch.getColumn(terms[0].columnIndex());
-    if (column instanceof FlatVector flat && !flat.mayHaveNulls()) {
-      terms[0].computeWords(flat, ALL_ROWS, 0, batch.rowCount(), 0, prefixes, 0);
+    if (terms.length == 0) {
+      Arrays.fill(prefixes, 0, batch.rowCount(), 0);
     } else {
-      for (int row = 0; row < batch.rowCount(); row++) {
-        prefixes[row] = computePrefix(batch, row);
-      }
+      terms[0].computePrefixes(batch.getColumn(terms[0].columnIndex()), batch.rowCount(), prefixes);
     }
   }
 }

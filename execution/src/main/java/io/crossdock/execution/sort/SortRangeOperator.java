@@ -30,20 +30,16 @@ public final class SortRangeOperator extends TransformOperator {
   private final int boundariesIndex;
   private final int[] keyIndexes;
   private final int[] outputIndexes;
-  private final RowOrder order;
+  private final BoundarySearch search;
   private final IntVector ranges = new IntVector(DataType.INTEGER);
-  private final long[] prefixes = new long[RowBatch.MAX_ROW_COUNT];
-  private @Nullable RowBatch boundaries;
-
-  /** Padded with the largest value to a power of two that exceeds the boundary count. */
-  private long[] boundaryPrefixes = new long[0];
+  private boolean hasBoundaries;
 
   /** The last output of {@code project} is {@code call}, and the others are input columns. */
   public SortRangeOperator(PlanNode.Project project, Expression.Call call) {
     List<Expression> arguments = call.arguments();
     List<Column> layout = project.input().getOutputColumns();
     List<Column> outputs = project.getOutputColumns();
-    order = parseOrder(requireNonNull(CallSite.findConstantText(arguments.get(1))));
+    search = new BoundarySearch(parseOrder(requireNonNull(CallSite.findConstantText(arguments.get(1)))));
     boundariesIndex = ColumnLayout.getIndex(layout, (Column) arguments.get(2));
     keyIndexes =
         ColumnLayout.getIndexes(
@@ -91,53 +87,14 @@ public final class SortRangeOperator extends TransformOperator {
     if (keys.rowCount() == 0) {
       return ranges;
     }
-    if (boundaries == null) {
-      boundaries = loadBoundaries(boundaryArray);
+    if (!hasBoundaries) {
+      hasBoundaries = true;
+      ArrayVector copy = new ArrayVector(boundaryArray.getType());
+      copy.appendRow(boundaryArray, 0);
+      int count = copy.getLengths()[0];
+      search.setBoundaries(new RowBatch(((RowVector) copy.getElements()).getFields(), count), 0, count);
     }
-    order.computePrefixes(keys, prefixes);
-    int[] output = ranges.getValues();
-    long[] words = boundaryPrefixes;
-    // One step of the binary search for all rows at a time has no branch and overlaps its loads.
-    Arrays.fill(output, 0, keys.rowCount(), 0);
-    for (int step = words.length / 2; step > 0; step /= 2) {
-      for (int row = 0; row < keys.rowCount(); row++) {
-        long word = words[output[row] + step - 1];
-        long difference = word - prefixes[row];
-        long isLessMask = (difference ^ ((word ^ prefixes[row]) & (difference ^ word))) >> 63;
-        output[row] += step & (int) isLessMask;
-      }
-    }
-    for (int row = 0; row < keys.rowCount(); row++) {
-      if (words[output[row]] == prefixes[row]) {
-        output[row] = searchEqualPrefixes(boundaries, keys, row, output[row]);
-      }
-    }
+    System.arraycopy(search.countBoundaries(keys), 0, ranges.getValues(), 0, keys.rowCount());
     return ranges;
-  }
-
-  private int searchEqualPrefixes(RowBatch sorted, RowBatch keys, int row, int start) {
-    int low = start;
-    int high = sorted.rowCount();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (boundaryPrefixes[middle] == prefixes[row]
-          && order.compareRows(sorted, middle, keys, row, 0) <= 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  private RowBatch loadBoundaries(ColumnVector boundaryArray) {
-    ArrayVector copy = new ArrayVector(boundaryArray.getType());
-    copy.appendRow(boundaryArray, 0);
-    RowBatch rows =
-        new RowBatch(((RowVector) copy.getElements()).getFields(), copy.getLengths()[0]);
-    boundaryPrefixes = new long[Math.max(1, 2 * Integer.highestOneBit(rows.rowCount()))];
-    Arrays.setAll(
-        boundaryPrefixes, i -> i < rows.rowCount() ? order.computePrefix(rows, i) : Long.MAX_VALUE);
-    return rows;
   }
 }

@@ -1,5 +1,9 @@
 package io.crossdock.execution.sort;
 
+import java.util.stream.IntStream;
+import io.crossdock.vector.ConstantVector;
+import io.crossdock.vector.DictionaryVector;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
@@ -24,6 +28,7 @@ import java.util.UUID;
 public record SortTerm(
     int columnIndex, boolean isAscending, boolean nullsFirst, boolean isBitwise) {
   private static final int BYTES_PER_WORD = 7;
+ private static final int[] ALL_ROWS = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
 
   int compareRows(ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
     if (left.isNull(leftRow) || right.isNull(rightRow)) {
@@ -62,6 +67,24 @@ public record SortTerm(
       return nullsFirst ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
     return computeWord(base, index, 0);
+  }
+
+  /** Writes the result of {@link #computePrefix} for the first {@code count} rows. */
+  public void computePrefixes(ColumnVector vector, int count, long[] output) {
+    FlatVector base = vector.getBase();
+    boolean[] nulls = base.getNulls();
+    if (vector instanceof ConstantVector || count > ALL_ROWS.length || (nulls != null && hasOnlyPrefix(base))) {
+      for (int row = 0; row < count; row++) {
+        output[row] = computePrefix(vector, row);
+      }
+      return;
+    }
+    int[] rows = vector instanceof DictionaryVector dictionary ? dictionary.getIndexes() : ALL_ROWS;
+    computeWords(base, rows, 0, count, 0, output, 0);
+    long nullWord = nullsFirst ? Long.MIN_VALUE : Long.MAX_VALUE;
+    for (int row = 0; nulls != null && row < count; row++) {
+      output[row] ^= (output[row] ^ nullWord) & (nulls[rows[row]] ? -1 : 0);
+    }
   }
 
   /** Returns the word at {@code level} of a non-NULL value. Nested values have no key. */

@@ -20,7 +20,7 @@ public final class TopNOperator extends SortOperator {
   private final long count;
   private final @Nullable TopNBound scanBound;
   private final int[] selectedRows = new int[RowBatch.MAX_ROW_COUNT];
-  private long[] prefixes = new long[0];
+  private final BoundarySearch search = new BoundarySearch(order);
   private RowBuffer candidates;
   private RowBuffer spare;
   private boolean isPruning;
@@ -83,18 +83,10 @@ public final class TopNOperator extends SortOperator {
   }
 
   private int selectRowsBeforeBound(RowBatch batch) {
-    RowBatch best = candidates.getBatch();
-    int boundRow = (int) count - 1;
-    long boundPrefix = order.computePrefix(best, boundRow);
-    if (prefixes.length < batch.rowCount()) {
-      prefixes = new long[RowBatch.MAX_ROW_COUNT];
-    }
-    order.computePrefixes(batch, prefixes);
+    int[] boundaryCounts = search.countBoundaries(batch);
     int selectedCount = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
-      long prefix = prefixes[row];
-      if (prefix < boundPrefix
-          || (prefix == boundPrefix && order.compareRows(batch, row, best, boundRow, 0) < 0)) {
+      if (boundaryCounts[row] == 0) {
         selectedRows[selectedCount++] = row;
       }
     }
@@ -108,6 +100,7 @@ public final class TopNOperator extends SortOperator {
     candidates.clear();
     candidates.appendRows(all.getBatch(), sorter.sortRows(all.getBatch(), count), 0, (int) count);
     hasBound = true;
+ search.setBoundaries(candidates.getBatch(), (int) count - 1, 1);
     if (scanBound != null) {
       scanBound.setLastValue(
           ScalarValue.readRow(
@@ -120,6 +113,7 @@ public final class TopNOperator extends SortOperator {
     RowBatch rows = candidates.getBatch();
     candidates = new RowBuffer(types);
     spare = candidates;
-    super.addInput(rows);
+ search.setBoundaries(candidates.getBatch(), 0, 0);
+ super.addInput(rows);
   }
 }

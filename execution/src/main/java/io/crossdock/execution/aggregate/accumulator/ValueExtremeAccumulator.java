@@ -1,5 +1,6 @@
 package io.crossdock.execution.aggregate.accumulator;
 
+import io.crossdock.execution.sort.SortTerm;
 import com.google.common.primitives.Longs;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
@@ -29,7 +30,13 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
   private FlatVector candidates;
 
   private int[] candidateRows = new int[0];
-  private final FlatVector flatValues;
+  /** An order in which better values are later, and NULL is first. */
+  private final SortTerm order;
+
+  /** For each group, at most the prefix of its candidate. A lesser value needs no comparison. */
+  private long[] groupPrefixes = new long[0];
+
+  private long[] rowPrefixes = new long[0];
   private @Nullable FlatVector dictionary;
   private long dictionaryRowCount;
 
@@ -43,7 +50,7 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
 
   public ValueExtremeAccumulator(DataType type, boolean isMinimum) {
     direction = isMinimum ? -1 : 1;
-    flatValues = FlatVector.create(type);
+    order = new SortTerm(0, !isMinimum, true, false);
     candidates = FlatVector.create(type);
     candidates.appendNull();
   }
@@ -51,22 +58,30 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
   @Override
   public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
     ColumnVector values = arguments.getFirst();
-    if (!values.getType().hasByteOrder()) {
-      for (int row = 0; row < rowCount; row++) {
-        offerValue(groupIds[row], values, row);
-      }
-    } else if (values instanceof DictionaryVector encoded
-        && rankDictionary(encoded.getBase(), rowCount)) {
+     if (values.getType().hasByteOrder() && values instanceof DictionaryVector encoded && rankDictionary(encoded.getBase(), rowCount)) {
       addRankedStrings(groupIds, encoded, rowCount);
     } else {
-      BytesVector strings = (BytesVector) values.flatten(flatValues);
-      for (int row = 0; row < rowCount; row++) {
-        offerString(groupIds[row], strings, row);
-      }
+      addValues(groupIds, values, rowCount);
     }
     long minSize = candidates.getRetainedBytes() > RowBatch.MAX_BYTES ? 1 : MIN_COMPACTION_SIZE;
     if (candidates.getSize() > minSize + 2L * getGroupCount()) {
       compactCandidates();
+    }
+  }
+
+  private void addValues(int[] groupIds, ColumnVector values, int rowCount) {
+    rowPrefixes = Longs.ensureCapacity(rowPrefixes, rowCount, 0);
+    order.computePrefixes(values, rowCount, rowPrefixes);
+    boolean hasByteOrder = values.getType().hasByteOrder();
+    for (int row = 0; row < rowCount; row++) {
+      if (rowPrefixes[row] >= groupPrefixes[groupIds[row]]) {
+        groupPrefixes[groupIds[row]] = rowPrefixes[row];
+        if (hasByteOrder) {
+          offerString(groupIds[row], (BytesVector) values.getBase(), values.getBaseIndex(row));
+        } else {
+          offerValue(groupIds[row], values, row);
+        }
+      }
     }
   }
 
@@ -130,12 +145,10 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
   }
 
   private int compareToCandidate(ColumnVector values, int row, int candidateRow) {
-    int order = ValueOrder.compareRows(values, row, candidates, candidateRow);
+    int comparison = ValueOrder.compareRows(values, row, candidates, candidateRow);
     // Equal values can differ in form (1 month, 30 days); the choice must not depend on input
     // order.
-    return order == 0
-        ? ValueOrder.compareRepresentations(values, row, candidates, candidateRow)
-        : order;
+    return comparison == 0 ? ValueOrder.compareRepresentations(values, row, candidates, candidateRow) : comparison;
   }
 
   private void compactCandidates() {
@@ -180,16 +193,18 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
   public long getRetainedBytes() {
     return candidates.getRetainedBytes()
         + (long) candidateRows.length * Integer.BYTES
-        + (long) groupRanks.length * Long.BYTES;
+        + ((long) groupRanks.length + groupPrefixes.length) * Long.BYTES;
   }
 
   @Override
   protected void growArrays(int groupCapacity) {
     candidateRows = Arrays.copyOf(candidateRows, groupCapacity);
+ groupPrefixes = Arrays.copyOf(groupPrefixes, groupCapacity);
   }
 
   @Override
   protected void initializeGroups(int start, int end) {
     Arrays.fill(candidateRows, start, end, 0);
+ Arrays.fill(groupPrefixes, start, end, Long.MIN_VALUE);
   }
 }
