@@ -42,27 +42,28 @@ final class OrderedSetRewriter {
             rewriter.builder,
             AggregateAligner.completeSortKeys(calls),
             rewriter.derivedResults)
-        .forEach(rewriter::addCall);
+        .forEach(call -> rewriter.addCall(call, calls.size() == 1));
     return LogicalNodes.appendColumns(
         LogicalNodes.createAggregate(rewriter.builder.getNode(), keys, rewriter.calls),
         rewriter.derivedResults);
   }
 
-  private void addCall(AggregateCall call) {
+  private void addCall(AggregateCall call, boolean isOnlyCall) {
     if (call.name().equals("mode") && !call.isDistinct() && call.sortKeys().size() == 1) {
-      addMode(call);
+      addMode(call, isOnlyCall);
     } else {
       calls.add(call);
     }
   }
 
-  private void addMode(AggregateCall call) {
+  private void addMode(AggregateCall call, boolean isOnlyCall) {
     SortKey order = getFilteredOrder(call);
     List<Column> valueKeys = new ArrayList<>(keys);
     if (!keys.contains(order.column())) {
       valueKeys.add(order.column());
     }
-    Column frequency = addCount(valueKeys, order.column());
+    boolean needsOneRowPerValue = isOnlyCall && !context.resolver.isStreaming() && valueKeys.stream().allMatch(Column::hasExactEquality);
+    Column frequency = needsOneRowPerValue ? groupValues(valueKeys, order.column()) : addCount(valueKeys, order.column());
     builder.getNode();
     Column rank = addRowNumber(List.of(new SortKey(frequency, false, false), order));
     Expression isSelected =
@@ -98,6 +99,13 @@ final class OrderedSetRewriter {
         order,
         new WindowCall(rank, "row_number", List.of(), null, false, LogicalNodes.DEFAULT_FRAME));
     return rank;
+  }
+
+  /** Like {@link #addCount}, but leaves only one row for each of the {@code valueKeys}. */
+  private Column groupValues(List<Column> valueKeys, Column value) {
+    Column count = context.createColumn("count", DataType.BIGINT);
+    builder.setNode(LogicalNodes.createAggregate(builder.getNode(), valueKeys, List.of(AggregateCall.of(count, "count", List.of(value)))));
+    return count;
   }
 
   private Column addCount(List<Column> partitionKeys, Column value) {
