@@ -17,7 +17,8 @@ import java.util.Properties;
 /**
  * A workload that consists of the resource directory {@code workloads/NAME}: {@code schema.sql}
  * creates the tables, {@code generate.sql} fills them in DuckDB, and each file of {@code
- * statements/} has one timed statement and then any number of untimed check queries. A {@link ProbeMatrix} can replace that directory.
+ * statements/} has one timed statement and then any number of untimed check queries. A {@link
+ * ProbeMatrix} can replace that directory.
  */
 public record ResourceWorkload(String name, List<Query> queries) {
   /** The class of the queries whose results are compared, but whose times are not reported. */

@@ -26,7 +26,6 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
-import io.crossdock.vector.ValueOrder;
 import io.crossdock.vector.VectorHasher;
 import java.util.Arrays;
 import java.util.List;
@@ -148,11 +147,18 @@ final class GeneralFunctions {
             INFALLIBLE);
     table
         .define("greatest", "The largest argument that is not NULL.")
-        .add("anyelement... -> anyelement", site -> SelectionKernels.createExtremumKernel(site.resultType(), false), ACCEPTS_NULL, INFALLIBLE);
+        .add(
+            "anyelement... -> anyelement",
+            site -> SelectionKernels.createExtremumKernel(site.resultType(), false),
+            ACCEPTS_NULL,
+            INFALLIBLE);
     table
         .define("least", "The smallest argument that is not NULL.")
         .add(
-            "anyelement... -> anyelement", site -> SelectionKernels.createExtremumKernel(site.resultType(), true), ACCEPTS_NULL, INFALLIBLE);
+            "anyelement... -> anyelement",
+            site -> SelectionKernels.createExtremumKernel(site.resultType(), true),
+            ACCEPTS_NULL,
+            INFALLIBLE);
     table
         .define("num_nulls", "Number of NULL arguments.")
         .add(
@@ -275,8 +281,6 @@ final class GeneralFunctions {
     return IntStream.range(0, row.getCount()).filter(row::isNull).count();
   }
 
-  
-
   private static void computeOrderBuckets(FlatVector[] arguments, int rowCount, FlatVector result) {
     double[] values = Kernels.getDoubles(arguments[0]);
     int[] buckets = Kernels.resetInts(result, rowCount);
@@ -313,10 +317,4 @@ final class GeneralFunctions {
       }
     };
   }
-
-  
-
-  
-
-  
 }

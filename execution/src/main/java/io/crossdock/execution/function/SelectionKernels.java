@@ -1,13 +1,14 @@
 package io.crossdock.execution.function;
 
+import io.crossdock.execution.function.comparison.Comparisons;
+import io.crossdock.execution.function.kernel.Kernel;
+import io.crossdock.execution.function.kernel.Kernels;
+import io.crossdock.vector.BooleanVector;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
-import io.crossdock.execution.function.kernel.Kernels;
-import io.crossdock.vector.DataType;
-import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.vector.LongVector;
-import io.crossdock.vector.BooleanVector;
-import io.crossdock.execution.function.comparison.Comparisons;
+
 /** The kernels of {@code nullif}, {@code greatest} and {@code least}. */
 final class SelectionKernels {
   private SelectionKernels() {}
@@ -37,12 +38,16 @@ final class SelectionKernels {
       result.appendRange(arguments[0], 0, rowCount);
       for (int j = 1; j < arguments.length; j++) {
         FlatVector next = arguments[j];
-        if (!result.mayHaveNulls() && !next.mayHaveNulls() && tryKeepIntegers(next, rowCount, isMinimum, result)) {
+        if (!result.mayHaveNulls()
+            && !next.mayHaveNulls()
+            && tryKeepIntegers(next, rowCount, isMinimum, result)) {
           continue;
         }
-        Comparisons.testLess(isMinimum ? next : result, isMinimum ? result : next, false, rowCount, isBetter);
+        Comparisons.testLess(
+            isMinimum ? next : result, isMinimum ? result : next, false, rowCount, isBetter);
         for (int i = 0; i < rowCount; i++) {
-          int takesNext = ((isBetter[i] ? 1 : 0) | (result.isNull(i) ? 1 : 0)) & (next.isNull(i) ? 0 : 1);
+          int takesNext =
+              ((isBetter[i] ? 1 : 0) | (result.isNull(i) ? 1 : 0)) & (next.isNull(i) ? 0 : 1);
           indexes[i] = i + (rowCount & -takesNext);
         }
         candidates.clear();
@@ -54,7 +59,8 @@ final class SelectionKernels {
     };
   }
 
-  private static boolean tryKeepIntegers(FlatVector next, int rowCount, boolean isMinimum, FlatVector result) {
+  private static boolean tryKeepIntegers(
+      FlatVector next, int rowCount, boolean isMinimum, FlatVector result) {
     int mask = isMinimum ? -1 : 0;
     if (result instanceof IntVector ints) {
       int[] values = Kernels.getInts(next);

@@ -1,11 +1,12 @@
 package io.crossdock.execution.sort;
 
-import java.util.Arrays;
-import java.util.Map;
-import io.crossdock.vector.FlatVector;
-import java.util.HashMap;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Locates the rows of a batch among a few sorted boundary rows, one word of the normalized key at a
  * time. Each row has an interval of the boundaries that equal it so far, and leaves the search when
@@ -122,8 +123,11 @@ final class BoundarySearch {
     } else {
       term.computeWords(base, rows, 0, count, level, words, 0);
     }
-    Step step = steps.computeIfAbsent(termIndex * (MAX_LEVEL_COUNT + 1) + level, _ -> createStep(term, level));
-    int equalCount = boundaryCount == 1 ? compareWithWord(step.words()[0], count) : narrowIntervals(step, count);
+    Step step =
+        steps.computeIfAbsent(
+            termIndex * (MAX_LEVEL_COUNT + 1) + level, _ -> createStep(term, level));
+    int equalCount =
+        boundaryCount == 1 ? compareWithWord(step.words()[0], count) : narrowIntervals(step, count);
     if (level != NULL_LEVEL && SortTerm.hasOneWord(base)) {
       System.arraycopy(activeRows, 0, tiedRows, tiedCount, equalCount);
       tiedCount += equalCount;
@@ -133,7 +137,9 @@ final class BoundarySearch {
     boolean isInexact = term.hasOnlyPrefix(base);
     int activeCount = 0;
     for (int i = 0; i < equalCount; i++) {
-      if (level == NULL_LEVEL ? !base.isNull(rows[i]) : isInexact || term.hasNextWord(base, rows[i], level)) {
+      if (level == NULL_LEVEL
+          ? !base.isNull(rows[i])
+          : isInexact || term.hasNextWord(base, rows[i], level)) {
         activeRows[activeCount++] = activeRows[i];
       } else {
         tiedRows[tiedCount++] = activeRows[i];
@@ -198,14 +204,16 @@ final class BoundarySearch {
       for (int i = 0; i < count; i++) {
         int position = lows[rows[i]] + distance - 1;
         int insideMask = (position - highs[rows[i]]) >> 31;
-        lows[rows[i]] += distance & insideMask & computeLessMask(boundaryWords[position & insideMask], words[i]);
+        lows[rows[i]] +=
+            distance & insideMask & computeLessMask(boundaryWords[position & insideMask], words[i]);
       }
     }
     int equalCount = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];
       rows[equalCount] = row;
-      equalCount += computeEqualBit(boundaryWords[lows[row]], words[i]) & (lows[row] - highs[row]) >>> 31;
+      equalCount +=
+          computeEqualBit(boundaryWords[lows[row]], words[i]) & (lows[row] - highs[row]) >>> 31;
       highs[row] = Math.min(highs[row], step.runEnds()[lows[row]]);
     }
     return equalCount;

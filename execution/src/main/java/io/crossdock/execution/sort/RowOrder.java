@@ -1,13 +1,11 @@
 package io.crossdock.execution.sort;
 
-import java.util.Arrays;
 import io.crossdock.execution.operator.ColumnLayout;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.SortKey;
-import io.crossdock.vector.ColumnVector;
-import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.RowBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +16,6 @@ import java.util.stream.IntStream;
  * not depend on the input order, and a rerun returns the same rows.
  */
 record RowOrder(SortTerm[] terms) {
-  
 
   /** Without {@code breaksTies}, the order has only the keys and is not total. */
   static RowOrder of(List<Column> columns, List<SortKey> keys, boolean breaksTies) {

@@ -16,11 +16,9 @@ import io.crossdock.vector.IntVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowVector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the range of a sort order in which each row is. Equal rows are in the same range, and a
@@ -39,7 +37,8 @@ public final class SortRangeOperator extends TransformOperator {
     List<Expression> arguments = call.arguments();
     List<Column> layout = project.input().getOutputColumns();
     List<Column> outputs = project.getOutputColumns();
-    search = new BoundarySearch(parseOrder(requireNonNull(CallSite.findConstantText(arguments.get(1)))));
+    search =
+        new BoundarySearch(parseOrder(requireNonNull(CallSite.findConstantText(arguments.get(1)))));
     boundariesIndex = ColumnLayout.getIndex(layout, (Column) arguments.get(2));
     keyIndexes =
         ColumnLayout.getIndexes(
@@ -92,7 +91,8 @@ public final class SortRangeOperator extends TransformOperator {
       ArrayVector copy = new ArrayVector(boundaryArray.getType());
       copy.appendRow(boundaryArray, 0);
       int count = copy.getLengths()[0];
-      search.setBoundaries(new RowBatch(((RowVector) copy.getElements()).getFields(), count), 0, count);
+      search.setBoundaries(
+          new RowBatch(((RowVector) copy.getElements()).getFields(), count), 0, count);
     }
     System.arraycopy(search.countBoundaries(keys), 0, ranges.getValues(), 0, keys.rowCount());
     return ranges;

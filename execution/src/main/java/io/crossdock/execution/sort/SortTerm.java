@@ -1,22 +1,22 @@
 package io.crossdock.execution.sort;
 
-import java.util.stream.IntStream;
-import io.crossdock.vector.ConstantVector;
-import io.crossdock.vector.DictionaryVector;
-import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
+import io.crossdock.vector.ConstantVector;
 import io.crossdock.vector.Decimals;
+import io.crossdock.vector.DictionaryVector;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.IntVector;
 import io.crossdock.vector.Intervals;
 import io.crossdock.vector.LongVector;
+import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.ValueOrder;
 import io.crossdock.vector.text.Utf8;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * One column of a row order, and its normalized key: a sequence of 64-bit words whose signed order
@@ -28,7 +28,7 @@ import java.util.UUID;
 public record SortTerm(
     int columnIndex, boolean isAscending, boolean nullsFirst, boolean isBitwise) {
   private static final int BYTES_PER_WORD = 7;
- private static final int[] ALL_ROWS = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
+  private static final int[] ALL_ROWS = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
 
   int compareRows(ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
     if (left.isNull(leftRow) || right.isNull(rightRow)) {
@@ -73,7 +73,9 @@ public record SortTerm(
   public void computePrefixes(ColumnVector vector, int count, long[] output) {
     FlatVector base = vector.getBase();
     boolean[] nulls = base.getNulls();
-    if (vector instanceof ConstantVector || count > ALL_ROWS.length || (nulls != null && hasOnlyPrefix(base))) {
+    if (vector instanceof ConstantVector
+        || count > ALL_ROWS.length
+        || (nulls != null && hasOnlyPrefix(base))) {
       for (int row = 0; row < count; row++) {
         output[row] = computePrefix(vector, row);
       }

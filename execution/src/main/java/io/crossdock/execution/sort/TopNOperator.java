@@ -100,7 +100,7 @@ public final class TopNOperator extends SortOperator {
     candidates.clear();
     candidates.appendRows(all.getBatch(), sorter.sortRows(all.getBatch(), count), 0, (int) count);
     hasBound = true;
- search.setBoundaries(candidates.getBatch(), (int) count - 1, 1);
+    search.setBoundaries(candidates.getBatch(), (int) count - 1, 1);
     if (scanBound != null) {
       scanBound.setLastValue(
           ScalarValue.readRow(
@@ -113,7 +113,7 @@ public final class TopNOperator extends SortOperator {
     RowBatch rows = candidates.getBatch();
     candidates = new RowBuffer(types);
     spare = candidates;
- search.setBoundaries(candidates.getBatch(), 0, 0);
- super.addInput(rows);
+    search.setBoundaries(candidates.getBatch(), 0, 0);
+    super.addInput(rows);
   }
 }

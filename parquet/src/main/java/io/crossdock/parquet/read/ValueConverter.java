@@ -1,6 +1,5 @@
 package io.crossdock.parquet.read;
 
-import io.crossdock.vector.text.Utf8Validator;
 import io.crossdock.parquet.format.HybridCalendar;
 import io.crossdock.parquet.format.LeafColumn;
 import io.crossdock.parquet.format.LeafColumn.Representation;
@@ -22,6 +21,7 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.Dates;
 import io.crossdock.vector.text.Utf8;
+import io.crossdock.vector.text.Utf8Validator;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
@@ -170,7 +170,7 @@ final class ValueConverter {
   }
 
   /** The values are in ascending order of offset, so one pass accepts most pages. */
-private static void checkUtf8(BytesVector text) {
+  private static void checkUtf8(BytesVector text) {
     byte[] data = text.getData();
     int[] starts = text.getStarts();
     int[] lengths = text.getLengths();
@@ -183,14 +183,16 @@ private static void checkUtf8(BytesVector text) {
     // A sequence must not cross the boundary of a value.
     for (int i = 0; isValid && i < count; i++) {
       int valueEnd = starts[i] + lengths[i];
-      isValid = (starts[i] == end || !Utf8.isContinuation(data[starts[i]])) && (valueEnd == end || !Utf8.isContinuation(data[valueEnd]));
+      isValid =
+          (starts[i] == end || !Utf8.isContinuation(data[starts[i]]))
+              && (valueEnd == end || !Utf8.isContinuation(data[valueEnd]));
     }
     for (int i = 0; !isValid && i < count; i++) {
       if (!Utf8Validator.isValid(data, starts[i], starts[i] + lengths[i])) {
         Utf8.checkEncoding(data, starts[i], starts[i] + lengths[i]);
       }
     }
-}
+  }
 
   private void widenIntegers(FlatVector stored, FlatVector result) {
     int count = stored.getSize();

@@ -62,8 +62,14 @@ final class OrderedSetRewriter {
     if (!keys.contains(order.column())) {
       valueKeys.add(order.column());
     }
-    boolean needsOneRowPerValue = isOnlyCall && !context.resolver.isStreaming() && valueKeys.stream().allMatch(Column::hasExactEquality);
-    Column frequency = needsOneRowPerValue ? groupValues(valueKeys, order.column()) : addCount(valueKeys, order.column());
+    boolean needsOneRowPerValue =
+        isOnlyCall
+            && !context.resolver.isStreaming()
+            && valueKeys.stream().allMatch(Column::hasExactEquality);
+    Column frequency =
+        needsOneRowPerValue
+            ? groupValues(valueKeys, order.column())
+            : addCount(valueKeys, order.column());
     builder.getNode();
     Column rank = addRowNumber(List.of(new SortKey(frequency, false, false), order));
     Expression isSelected =
@@ -104,7 +110,11 @@ final class OrderedSetRewriter {
   /** Like {@link #addCount}, but leaves only one row for each of the {@code valueKeys}. */
   private Column groupValues(List<Column> valueKeys, Column value) {
     Column count = context.createColumn("count", DataType.BIGINT);
-    builder.setNode(LogicalNodes.createAggregate(builder.getNode(), valueKeys, List.of(AggregateCall.of(count, "count", List.of(value)))));
+    builder.setNode(
+        LogicalNodes.createAggregate(
+            builder.getNode(),
+            valueKeys,
+            List.of(AggregateCall.of(count, "count", List.of(value)))));
     return count;
   }
 

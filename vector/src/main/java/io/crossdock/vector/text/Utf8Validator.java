@@ -2,6 +2,7 @@ package io.crossdock.vector.text;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
+
 /** Validates UTF-8 with SIMD comparisons. Each mask has one bit per byte of a vector. */
 public final class Utf8Validator {
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
@@ -50,16 +51,23 @@ public final class Utf8Validator {
       long below90 = bytes.lt((byte) 0x90).toLong();
       long belowA0 = bytes.lt((byte) 0xA0).toLong();
       errors |= longLeads & ~bytes.lt((byte) 0xF5).toLong();
-      errors |= continuations & ((bytes.eq((byte) 0xE0).toLong() << 1 & belowA0)
-          | (bytes.eq((byte) 0xED).toLong() << 1 & ~belowA0)
-          | (bytes.eq((byte) 0xF0).toLong() << 1 & below90)
-          | (bytes.eq((byte) 0xF4).toLong() << 1 & ~below90));
+      errors |=
+          continuations
+              & ((bytes.eq((byte) 0xE0).toLong() << 1 & belowA0)
+                  | (bytes.eq((byte) 0xED).toLong() << 1 & ~belowA0)
+                  | (bytes.eq((byte) 0xF0).toLong() << 1 & below90)
+                  | (bytes.eq((byte) 0xF4).toLong() << 1 & ~below90));
     }
     long mismatches = (leads << 1 | longLeads << 2 | longestLeads << 3) ^ continuations;
     if (count < LANE_COUNT - OVERLAP_BYTES) {
       return (errors | mismatches) == 0 ? count : -1;
     }
-    long incompleteLeads = (leads & 1L << (count - 1)) | (longLeads & 1L << (count - 2)) | (longestLeads & 1L << (count - 3));
-    return (errors | (mismatches & rangeMask)) == 0 ? Math.min(count, Long.numberOfTrailingZeros(incompleteLeads)) : -1;
+    long incompleteLeads =
+        (leads & 1L << (count - 1))
+            | (longLeads & 1L << (count - 2))
+            | (longestLeads & 1L << (count - 3));
+    return (errors | (mismatches & rangeMask)) == 0
+        ? Math.min(count, Long.numberOfTrailingZeros(incompleteLeads))
+        : -1;
   }
 }

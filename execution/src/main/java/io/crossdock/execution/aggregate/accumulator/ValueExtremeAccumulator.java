@@ -1,7 +1,7 @@
 package io.crossdock.execution.aggregate.accumulator;
 
-import io.crossdock.execution.sort.SortTerm;
 import com.google.common.primitives.Longs;
+import io.crossdock.execution.sort.SortTerm;
 import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
@@ -30,6 +30,7 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
   private FlatVector candidates;
 
   private int[] candidateRows = new int[0];
+
   /** An order in which better values are later, and NULL is first. */
   private final SortTerm order;
 
@@ -58,7 +59,9 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
   @Override
   public void addRows(int[] groupIds, List<? extends ColumnVector> arguments, int rowCount) {
     ColumnVector values = arguments.getFirst();
-     if (values.getType().hasByteOrder() && values instanceof DictionaryVector encoded && rankDictionary(encoded.getBase(), rowCount)) {
+    if (values.getType().hasByteOrder()
+        && values instanceof DictionaryVector encoded
+        && rankDictionary(encoded.getBase(), rowCount)) {
       addRankedStrings(groupIds, encoded, rowCount);
     } else {
       addValues(groupIds, values, rowCount);
@@ -148,7 +151,9 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
     int comparison = ValueOrder.compareRows(values, row, candidates, candidateRow);
     // Equal values can differ in form (1 month, 30 days); the choice must not depend on input
     // order.
-    return comparison == 0 ? ValueOrder.compareRepresentations(values, row, candidates, candidateRow) : comparison;
+    return comparison == 0
+        ? ValueOrder.compareRepresentations(values, row, candidates, candidateRow)
+        : comparison;
   }
 
   private void compactCandidates() {
@@ -199,12 +204,12 @@ public final class ValueExtremeAccumulator extends AbstractAccumulator {
   @Override
   protected void growArrays(int groupCapacity) {
     candidateRows = Arrays.copyOf(candidateRows, groupCapacity);
- groupPrefixes = Arrays.copyOf(groupPrefixes, groupCapacity);
+    groupPrefixes = Arrays.copyOf(groupPrefixes, groupCapacity);
   }
 
   @Override
   protected void initializeGroups(int start, int end) {
     Arrays.fill(candidateRows, start, end, 0);
- Arrays.fill(groupPrefixes, start, end, Long.MIN_VALUE);
+    Arrays.fill(groupPrefixes, start, end, Long.MIN_VALUE);
   }
 }

@@ -39,7 +39,7 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
   private static final int GRID_EXPONENT = -1074;
 
   private static final int CARRY_SHIFT = 60;
- private static final long MAX_TOTAL = 1L << 62;
+  private static final long MAX_TOTAL = 1L << 62;
   private static final int MAX_CACHED_WORD_COUNT = 1 << 15;
   private static final int MIN_BATCH_ROW_COUNT = 64;
 
@@ -88,7 +88,9 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
   void addValues(int[] groupIds, double[] values, int count) {
     if (count >= MIN_BATCH_ROW_COUNT
         && count <= RowBatch.MAX_ROW_COUNT
-        && tryAddBatch(groupIds, values, count)) { return; }
+        && tryAddBatch(groupIds, values, count)) {
+      return;
+    }
     prefetchGroups(groupIds, count);
     for (int row = 0; row < count; row++) {
       addValue(groupIds[row], values[row]);
@@ -134,7 +136,7 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
   private boolean tryScatterDigits(int[] groupIds, double[] values, int count, int highestBin) {
     DigitSplitter splitter = loadSplitter(values, count, highestBin);
     double[][] digits = splitter.cutNextBins(count);
-    
+
     if (binCount > DigitSplitter.BINS_PER_PASS && splitter.hasRemainder(count)) {
       return false;
     }
@@ -148,7 +150,8 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
       long first = totals[base + 1] + convertDigit(high[row]);
       long second = totals[base + 2] + convertDigit(middle[row]);
       long third = totals[base + 3] + convertDigit(low[row]);
-      if (totals[base] == highestBin && ((first + MAX_TOTAL) | (second + MAX_TOTAL) | (third + MAX_TOTAL)) >= 0) {
+      if (totals[base] == highestBin
+          && ((first + MAX_TOTAL) | (second + MAX_TOTAL) | (third + MAX_TOTAL)) >= 0) {
         totals[base + 1] = first;
         totals[base + 2] = second;
         totals[base + 3] = third;
@@ -209,7 +212,9 @@ public final class BinnedSumAccumulator extends AbstractAccumulator implements S
 
   /** Overlaps the cache misses, for which the loop of {@link #addValue} is too long. */
   private void prefetchGroups(int[] groupIds, int count) {
- if (words.length <= MAX_CACHED_WORD_COUNT) { return; }
+    if (words.length <= MAX_CACHED_WORD_COUNT) {
+      return;
+    }
     long[] totals = words;
     long bits = 0;
     for (int i = 0; i < count; i++) {

@@ -43,7 +43,9 @@ final class DigitSplitter {
 
   /** Returns the signed digits of the next {@link #BINS_PER_PASS} bins, highest first. */
   double[][] cutNextBins(int count) {
-    for (double[] binDigits : digits) { cutDigits(remainders, signs, binDigits, count); }
+    for (double[] binDigits : digits) {
+      cutDigits(remainders, signs, binDigits, count);
+    }
     return digits;
   }
 

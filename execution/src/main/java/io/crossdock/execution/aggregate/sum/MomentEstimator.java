@@ -73,7 +73,7 @@ final class MomentEstimator {
    */
   boolean tryAppendNumeric(int groupId, long count, int scale, FlatVector results) {
     // The spread is NaN if either sum has carries.
-if (count > Integer.MAX_VALUE
+    if (count > Integer.MAX_VALUE
         || !(computeSpread(0, groupId, (double) count, sumX, spreadX) < MAX_EXACT_MAGNITUDE)
         || !(spreadX.getHigh() <= 0x1p62)) {
       return false;

@@ -1,6 +1,5 @@
 package io.crossdock.execution.function.arithmetic;
 
-import io.crossdock.vector.PhysicalType;
 import static io.crossdock.execution.function.cast.TypeCoercion.createNumericType;
 import static io.crossdock.execution.function.cast.TypeCoercion.getIntegerDigits;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
@@ -29,6 +28,7 @@ import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.NarrowDecimals;
 import io.crossdock.vector.NarrowQuotients;
+import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.Quotients;
 import io.crossdock.vector.TypeKind;
@@ -241,13 +241,22 @@ public final class DecimalArithmetic {
   }
 
   private static Kernel createRemainderKernel(CallSite site) {
-    Kernel general = mapRows(row -> {
-              BigDecimal dividend = row.getDecimal(0);
-              BigDecimal divisor = checkDivisor(row.getDecimal(1));
-              return dividend.remainder(divisor).setScale(Math.max(dividend.scale(), divisor.scale()), RoundingMode.UNNECESSARY);
-            }).createKernel(site);
+    Kernel general =
+        mapRows(
+                row -> {
+                  BigDecimal dividend = row.getDecimal(0);
+                  BigDecimal divisor = checkDivisor(row.getDecimal(1));
+                  return dividend
+                      .remainder(divisor)
+                      .setScale(
+                          Math.max(dividend.scale(), divisor.scale()), RoundingMode.UNNECESSARY);
+                })
+            .createKernel(site);
     int scale = site.resultType().scale();
-    if (!site.arguments().stream().allMatch(argument -> argument.type().getPhysicalType() == PhysicalType.LONG && getIntegerDigits(argument.type()) + scale <= DataType.MAX_LONG_PRECISION)) {
+    if (!site.arguments().stream()
+        .allMatch(argument ->
+            argument.type().getPhysicalType() == PhysicalType.LONG
+                && getIntegerDigits(argument.type()) + scale <= DataType.MAX_LONG_PRECISION)) {
       return general;
     }
     long leftFactor = Decimals.getPowerOfTen(scale - site.getType(0).scale());

@@ -1,16 +1,15 @@
 package io.crossdock.execution.function.arithmetic;
 
-import io.crossdock.execution.function.kernel.Kernels;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.kernel.Kernels.createDivisionByZero;
 import static io.crossdock.execution.function.kernel.Kernels.getDoubles;
-import static io.crossdock.execution.function.kernel.Kernels.mapToDouble;
 import static io.crossdock.execution.function.kernel.Kernels.resetDoubles;
 import static io.crossdock.execution.function.kernel.Trait.DENSE;
 import static io.crossdock.execution.function.kernel.Trait.INFALLIBLE;
 
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.KernelFactory;
+import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.execution.function.kernel.Trait;
 import io.crossdock.execution.function.numeric.NumericErrors;
 import io.crossdock.vector.FlatVector;
@@ -27,8 +26,7 @@ public final class FloatingPointArithmetic {
     defineOperator(table, '/', "Division.");
     defineUnary(table.define("-", "Negation."), Kernels.mapDouble(x -> -x));
     defineUnary(table.define("+", "Identity."), copyFirstArgument());
-    defineUnary(
-        table.define("abs, @", "Absolute value."), Kernels.mapDouble(Math::abs));
+    defineUnary(table.define("abs, @", "Absolute value."), Kernels.mapDouble(Math::abs));
   }
 
   private static void defineUnary(FunctionTable.Definition definition, KernelFactory factory) {

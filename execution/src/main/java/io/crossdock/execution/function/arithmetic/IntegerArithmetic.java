@@ -1,6 +1,5 @@
 package io.crossdock.execution.function.arithmetic;
 
-import io.crossdock.vector.LongVector;
 import static io.crossdock.execution.function.kernel.Kernels.checkIntegerRange;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.kernel.Kernels.createDivisionByZero;
@@ -19,7 +18,7 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.IntVector;
-import io.crossdock.vector.TypeKind;
+import io.crossdock.vector.LongVector;
 import java.util.List;
 
 /** Checked integer operators. The loops accumulate overflow bits and test them once per batch. */
@@ -186,16 +185,16 @@ public final class IntegerArithmetic {
     checkIntegerRange(overflow != 0, result);
   }
 
-  
-
-  private static void divide(FlatVector[] arguments, int rowCount, FlatVector result, boolean isRemainder) {
+  private static void divide(
+      FlatVector[] arguments, int rowCount, FlatVector result, boolean isRemainder) {
     if (result instanceof LongVector) {
       long[] left = getLongs(arguments[0]);
       long[] right = getLongs(arguments[1]);
       long[] output = resetLongs(result, rowCount);
       for (int i = 0; i < rowCount; i++) {
         long divisor = checkDivisor(right[i]);
-        output[i] = isRemainder ? left[i] % divisor : divisor == -1 ? negate(left[i]) : left[i] / divisor;
+        output[i] =
+            isRemainder ? left[i] % divisor : divisor == -1 ? negate(left[i]) : left[i] / divisor;
       }
       return;
     }

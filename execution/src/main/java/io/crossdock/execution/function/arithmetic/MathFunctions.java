@@ -1,11 +1,8 @@
 package io.crossdock.execution.function.arithmetic;
 
-import static io.crossdock.execution.function.kernel.Kernels.mapDouble;
-import io.crossdock.vector.Decimals;
-import io.crossdock.execution.function.kernel.Arguments;
-import io.crossdock.execution.function.kernel.Kernels;
 import static io.crossdock.execution.function.cast.TypeCoercion.createNumericType;
 import static io.crossdock.execution.function.cast.TypeCoercion.getIntegerDigits;
+import static io.crossdock.execution.function.kernel.Kernels.mapDouble;
 import static io.crossdock.execution.function.kernel.Kernels.mapRows;
 import static io.crossdock.execution.function.kernel.Kernels.mapToDouble;
 import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
@@ -17,6 +14,7 @@ import static io.crossdock.execution.function.kernel.Trait.VOLATILE;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.function.cast.Casts;
 import io.crossdock.execution.function.definition.FunctionTable;
+import io.crossdock.execution.function.kernel.Arguments;
 import io.crossdock.execution.function.kernel.CallSite;
 import io.crossdock.execution.function.kernel.KernelFactory;
 import io.crossdock.execution.function.numeric.DecimalKernel;
@@ -26,6 +24,7 @@ import io.crossdock.execution.function.numeric.NumericErrors;
 import io.crossdock.plan.Expression;
 import io.crossdock.plan.table.TypeModifier;
 import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.math.BigDecimal;
@@ -274,8 +273,6 @@ public final class MathFunctions {
             }));
   }
 
-  
-
   /** A literal digit count is the scale of the result; otherwise the result is unconstrained. */
   private static DataType deriveRoundedType(List<DataType> types, List<Expression> arguments) {
     Long digits =
@@ -324,11 +321,15 @@ public final class MathFunctions {
         return Math.copySign(integer / factor, value) + 0.0;
       }
     }
-    return Double.isFinite(value) ? BigDecimal.valueOf(value).setScale(Math.clamp(digitCount, -400, 400), mode).doubleValue() : value;
+    return Double.isFinite(value)
+        ? BigDecimal.valueOf(value).setScale(Math.clamp(digitCount, -400, 400), mode).doubleValue()
+        : value;
   }
 
   private static long getSign(Arguments row) {
-    return Decimals.fitsLong(row.getVector(0), row.getRow()) ? Long.signum(row.getLong(0)) : row.getDecimal(0).signum();
+    return Decimals.fitsLong(row.getVector(0), row.getRow())
+        ? Long.signum(row.getLong(0))
+        : row.getDecimal(0).signum();
   }
 
   private static double checkRadicand(double value) {

@@ -6,7 +6,6 @@ import static io.crossdock.execution.function.kernel.Kernels.getLongs;
 import static io.crossdock.execution.function.kernel.Kernels.mapRows;
 import static io.crossdock.execution.function.kernel.Kernels.mapToDouble;
 import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
-import static io.crossdock.execution.function.kernel.Kernels.resetDoubles;
 import static io.crossdock.execution.function.kernel.Kernels.resetInts;
 import static io.crossdock.execution.function.kernel.Kernels.resetLongs;
 import static io.crossdock.execution.function.kernel.Trait.DENSE;
@@ -33,9 +32,7 @@ import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.IntVector;
-import io.crossdock.vector.LongVector;
 import io.crossdock.vector.NarrowDecimals;
 import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.QueryException;
@@ -172,7 +169,7 @@ public final class Casts {
     return switch (to.kind()) {
       case BOOLEAN -> mapRows(row -> row.getLong(0) != 0);
       case SMALLINT, INTEGER -> _ -> NumberCasts::convertBoolean;
- case BIGINT -> mapToInteger(row -> row.getBoolean(0) ? 1 : 0);
+      case BIGINT -> mapToInteger(row -> row.getBoolean(0) ? 1 : 0);
       case DATE ->
           from.kind() == TypeKind.TIMESTAMP
               ? _ -> Casts::truncateToDate
@@ -223,9 +220,9 @@ public final class Casts {
       };
     }
     if (from.isInteger() && to.getPhysicalType() == PhysicalType.INT) {
- return _ -> NumberCasts::convertInteger;
-}
-if (to.isUnconstrainedNumeric()) {
+      return _ -> NumberCasts::convertInteger;
+    }
+    if (to.isUnconstrainedNumeric()) {
       return _ -> {
         NarrowDecimals numbers = new NarrowDecimals();
         return (arguments, rowCount, result) -> {
@@ -249,8 +246,6 @@ if (to.isUnconstrainedNumeric()) {
                   : Casts::rescaleExact;
     };
   }
-
-  
 
   private static void convertFloatingPointToNumeric(
       FlatVector[] arguments, int rowCount, FlatVector result) {
@@ -338,8 +333,6 @@ if (to.isUnconstrainedNumeric()) {
     }
   }
 
-  
-
   private static double narrowToReal(double value) {
     float narrowed = (float) value;
     if (Double.isFinite(value) && value != 0 && (narrowed == 0 || Float.isInfinite(narrowed))) {
@@ -347,8 +340,6 @@ if (to.isUnconstrainedNumeric()) {
     }
     return narrowed;
   }
-
-  
 
   /** Keeps the 15 or 6 significant digits that PostgreSQL keeps. */
   public static BigDecimal convertToDecimal(double value, DataType from) {

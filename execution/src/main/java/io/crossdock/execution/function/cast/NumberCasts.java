@@ -1,21 +1,23 @@
 package io.crossdock.execution.function.cast;
 
-import static io.crossdock.execution.function.kernel.Kernels.resetDoubles;
-import static io.crossdock.execution.function.kernel.Kernels.resetLongs;
-import static io.crossdock.execution.function.kernel.Kernels.resetInts;
 import static io.crossdock.execution.function.kernel.Kernels.getDoubles;
 import static io.crossdock.execution.function.kernel.Kernels.getLongs;
+import static io.crossdock.execution.function.kernel.Kernels.resetDoubles;
+import static io.crossdock.execution.function.kernel.Kernels.resetInts;
+import static io.crossdock.execution.function.kernel.Kernels.resetLongs;
+
 import io.crossdock.execution.function.kernel.Kernel;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.vector.FlatVector;
-import io.crossdock.vector.IntVector;
 import io.crossdock.execution.function.kernel.Kernels;
-import io.crossdock.vector.DataType;
-import io.crossdock.vector.LongVector;
-import io.crossdock.vector.Int128Vector;
 import io.crossdock.vector.BooleanVector;
-import io.crossdock.vector.Decimals;
 import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.DataType;
+import io.crossdock.vector.Decimals;
+import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.Int128Vector;
+import io.crossdock.vector.IntVector;
+import io.crossdock.vector.LongVector;
+import org.jspecify.annotations.Nullable;
+
 /** Conversions between number types that test the range once per batch, so that loops vectorize. */
 final class NumberCasts {
   private NumberCasts() {}
@@ -61,7 +63,9 @@ final class NumberCasts {
       for (int i = 0; i < rowCount; i++) {
         output[i] = input[i];
       }
-    } else if (values != null && scale <= DataType.MAX_LONG_PRECISION && (scale == 0 || Decimals.computeMagnitudeBound(values, rowCount) < 0x1p53)) {
+    } else if (values != null
+        && scale <= DataType.MAX_LONG_PRECISION
+        && (scale == 0 || Decimals.computeMagnitudeBound(values, rowCount) < 0x1p53)) {
       // Either the conversion or the division rounds, but not both.
       double divisor = (double) Decimals.getPowerOfTen(scale);
       for (int i = 0; i < rowCount; i++) {
@@ -91,13 +95,20 @@ final class NumberCasts {
     DataType type = result.getType();
     long[] values = findLongs(input, rowCount);
     int shift = type.scale() - input.getType().scale();
-    if (values == null || result instanceof BytesVector || Math.abs(shift) > DataType.MAX_LONG_PRECISION) {
+    if (values == null
+        || result instanceof BytesVector
+        || Math.abs(shift) > DataType.MAX_LONG_PRECISION) {
       return false;
     }
     long factor = Decimals.getPowerOfTen(Math.abs(shift));
     double bound = Decimals.computeMagnitudeBound(values, rowCount);
-    int digitCount = Math.min(TypeCoercion.getIntegerDigits(type) + type.scale() - (type.isInteger() ? 1 : 0), DataType.MAX_LONG_PRECISION);
-    if (bound >= 0x1p62 || (shift < 0 ? bound / (double) factor + 1 : bound * (double) factor) >= (double) Decimals.getPowerOfTen(digitCount)) {
+    int digitCount =
+        Math.min(
+            TypeCoercion.getIntegerDigits(type) + type.scale() - (type.isInteger() ? 1 : 0),
+            DataType.MAX_LONG_PRECISION);
+    if (bound >= 0x1p62
+        || (shift < 0 ? bound / (double) factor + 1 : bound * (double) factor)
+            >= (double) Decimals.getPowerOfTen(digitCount)) {
       return false;
     }
     result.reset(rowCount);

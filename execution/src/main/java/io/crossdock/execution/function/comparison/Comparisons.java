@@ -42,7 +42,9 @@ public final class Comparisons {
       case LESS_OR_EQUAL -> bindOrder(1, true);
       case NOT_DISTINCT ->
           new BoundKernel(
-              (arguments, rowCount, result) -> testNotDistinct(arguments[0], arguments[1], rowCount, resetBooleans(result, rowCount)),
+              (arguments, rowCount, result) ->
+                  testNotDistinct(
+                      arguments[0], arguments[1], rowCount, resetBooleans(result, rowCount)),
               Set.of(ACCEPTS_NULL));
     };
   }
@@ -58,7 +60,8 @@ public final class Comparisons {
   }
 
   /** Writes whether each pair of rows is equal, or both are NULL. */
-  public static void testNotDistinct(FlatVector left, FlatVector right, int rowCount, boolean[] output) {
+  public static void testNotDistinct(
+      FlatVector left, FlatVector right, int rowCount, boolean[] output) {
     testEqual(left, right, false, rowCount, output);
     for (int i = 0; (left.mayHaveNulls() || right.mayHaveNulls()) && i < rowCount; i++) {
       int nullCount = (left.isNull(i) ? 1 : 0) + (right.isNull(i) ? 1 : 0);
@@ -146,7 +149,7 @@ public final class Comparisons {
   }
 
   /** The result of a row with a NULL is arbitrary. */
-public static void testLess(
+  public static void testLess(
       FlatVector left, FlatVector right, boolean isNegated, int rowCount, boolean[] output) {
     switch (left) {
       case IntVector ints ->
@@ -180,7 +183,8 @@ public static void testLess(
       }
       case BytesVector first when first.getType().hasByteOrder() -> {
         for (int i = 0; i < rowCount; i++) {
-          output[i] = (ValueOrder.compareBytes(first, i, (BytesVector) right, i) >>> 31 != 0) ^ isNegated;
+          output[i] =
+              (ValueOrder.compareBytes(first, i, (BytesVector) right, i) >>> 31 != 0) ^ isNegated;
         }
       }
       default -> {

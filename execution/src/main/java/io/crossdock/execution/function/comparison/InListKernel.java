@@ -1,6 +1,5 @@
 package io.crossdock.execution.function.comparison;
 
-import org.jspecify.annotations.Nullable;
 import static io.crossdock.execution.function.kernel.Kernels.resetBooleans;
 import static io.crossdock.vector.Decimals.getLow;
 
@@ -15,10 +14,11 @@ import io.crossdock.vector.VectorHasher;
 import io.crossdock.vector.memory.HeapGuard;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Tests membership in a list of constants with an open-addressing hash set. */
 final class InListKernel implements Kernel {
- private static final int MAX_INDEXED_RANGE = 1 << 15;
+  private static final int MAX_INDEXED_RANGE = 1 << 15;
 
   private final FlatVector values;
   private final boolean hasNull;
@@ -35,7 +35,12 @@ final class InListKernel implements Kernel {
   InListKernel(DataType type, List<ScalarValue> list) {
     this(toVector(type, list), 0, list.size());
     if (isWordExact) {
-      indexMembers(IntStream.range(0, list.size()).filter(row -> !values.isNull(row)).mapToLong(values::getLong).sorted().toArray());
+      indexMembers(
+          IntStream.range(0, list.size())
+              .filter(row -> !values.isNull(row))
+              .mapToLong(values::getLong)
+              .sorted()
+              .toArray());
     }
   }
 
@@ -100,9 +105,13 @@ final class InListKernel implements Kernel {
   public void apply(FlatVector[] arguments, int rowCount, FlatVector result) {
     FlatVector input = arguments[0];
     boolean[] output = resetBooleans(result, rowCount);
-    if (members != null) { lookUpMembers(members, input, rowCount, output); } else { for (int i = 0; i < rowCount; i++) {
-      output[i] = containsRow(input, i);
-    } }
+    if (members != null) {
+      lookUpMembers(members, input, rowCount, output);
+    } else {
+      for (int i = 0; i < rowCount; i++) {
+        output[i] = containsRow(input, i);
+      }
+    }
     if (hasNull) {
       boolean[] nulls = result.getMutableNulls();
       for (int i = 0; i < rowCount; i++) {

@@ -1,7 +1,5 @@
 package io.crossdock.execution.function.datetime;
 
-import io.crossdock.vector.PhysicalType;
-import io.crossdock.vector.Int128Vector;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.getLongs;
 import static io.crossdock.execution.function.kernel.Kernels.resetLongs;
@@ -22,6 +20,8 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.Int128Vector;
+import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.DateTimeUnit;
@@ -107,7 +107,9 @@ public final class DateTimeFields {
         site.getType(1).equals(DataType.TIMESTAMP)
             || (site.getType(1).equals(DataType.TIMESTAMPTZ)
                 && site.getZone().equals(ZoneOffset.UTC));
-    if (unit == DateTimeUnit.EPOCH && site.getType(1).getPhysicalType() == PhysicalType.LONG && site.resultType().equals(FRACTIONAL_FIELD)) {
+    if (unit == DateTimeUnit.EPOCH
+        && site.getType(1).getPhysicalType() == PhysicalType.LONG
+        && site.resultType().equals(FRACTIONAL_FIELD)) {
       return (arguments, rowCount, result) -> {
         result.reset(rowCount);
         System.arraycopy(getLongs(arguments[1]), 0, ((Int128Vector) result).getLows(), 0, rowCount);

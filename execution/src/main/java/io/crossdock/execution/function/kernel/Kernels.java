@@ -1,11 +1,9 @@
 package io.crossdock.execution.function.kernel;
 
-import java.util.function.DoubleUnaryOperator;
-import io.crossdock.vector.TypeKind;
-import io.crossdock.vector.DataType;
 import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.BooleanVector;
 import io.crossdock.vector.BytesVector;
+import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
@@ -14,10 +12,12 @@ import io.crossdock.vector.LongVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.SqlState;
+import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.NumberText;
 import io.crossdock.vector.text.ValueText;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +117,7 @@ public final class Kernels {
         };
   }
 
-public static KernelFactory copyFirstArgument() {
+  public static KernelFactory copyFirstArgument() {
     return _ -> (arguments, rowCount, result) -> result.appendRange(arguments[0], 0, rowCount);
   }
 

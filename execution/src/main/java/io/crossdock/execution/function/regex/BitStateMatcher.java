@@ -1,11 +1,10 @@
 package io.crossdock.execution.function.regex;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import com.google.common.base.CharMatcher;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,10 @@ final class BitStateMatcher implements RegexMatcher {
   private final int[] boundaries;
   private final int[] matchBoundaries;
 
-  /** By character up to U+07FF: 1 if a match inside the text can start with it, -1 if not, and 0 if unknown. */
+  /**
+   * By character up to U+07FF: 1 if a match inside the text can start with it, -1 if not, and 0 if
+   * unknown.
+   */
   private final byte[] startCharacters = new byte[0x800];
 
   private final Supplier<Boolean> supportsUnicode;
@@ -48,7 +50,7 @@ final class BitStateMatcher implements RegexMatcher {
   private BitStateMatcher(RegexProgram program, Function<String, RegexMatcher> generalMatchers) {
     this.program = program;
     this.generalMatchers = generalMatchers;
- supportsUnicode = Suppliers.memoize(program::supportsUnicode);
+    supportsUnicode = Suppliers.memoize(program::supportsUnicode);
     states = program.states.toArray(RegexProgram.State[]::new);
     boundaries = new int[2 * program.getGroupCount() + 2];
     matchBoundaries = new int[boundaries.length];
@@ -73,7 +75,11 @@ final class BitStateMatcher implements RegexMatcher {
       union |= characters[i];
     }
     // A position is one char, so the text must not have a surrogate pair.
-    boolean isSupported = union <= Byte.MAX_VALUE || (supportsUnicode.get() && (union < Character.MIN_SURROGATE || newText.codePointCount(0, length) == length));
+    boolean isSupported =
+        union <= Byte.MAX_VALUE
+            || (supportsUnicode.get()
+                && (union < Character.MIN_SURROGATE
+                    || newText.codePointCount(0, length) == length));
     wordsPerState = length / Long.SIZE + 1;
     return isSupported ? this : generalMatchers.apply(newText);
   }
@@ -92,9 +98,7 @@ final class BitStateMatcher implements RegexMatcher {
       if ((start == 0 || start == length || canStartWith(characters[start]))
           && findFirstPath(start)) {
         isResolved =
-            !program.requiresUniquePath
-                && !program.prefersShortest
-                && matchBoundaries[1] == length;
+            !program.requiresUniquePath && !program.prefersShortest && matchBoundaries[1] == length;
         return true;
       }
     }
@@ -256,7 +260,8 @@ final class BitStateMatcher implements RegexMatcher {
 
   private void markRange(int stateIndex, int first, int last) {
     for (int start = first; start <= last; start = (start | Long.SIZE - 1) + 1) {
-      visited[stateIndex * wordsPerState + start / Long.SIZE] |= -1L >>> Math.max(0, Long.SIZE - 1 - (last - start)) << start;
+      visited[stateIndex * wordsPerState + start / Long.SIZE] |=
+          -1L >>> Math.max(0, Long.SIZE - 1 - (last - start)) << start;
     }
   }
 

@@ -1,6 +1,5 @@
 package io.crossdock.execution.function.regex;
 
-import java.util.Objects;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.function.string.ByteSearch;
 import io.crossdock.vector.CancellationCheck;
@@ -11,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Tests whether a {@link RegexProgram} matches a part of a UTF-8 text, with one table lookup per
@@ -28,7 +28,7 @@ final class LazyDfa {
   private static final int ALPHABET_SIZE = 256;
   private static final int MAX_STATE_COUNT = 1024;
   private static final int MAX_WIDE_TRANSITION_COUNT = 1 << 14;
- private static final int MAX_ROWS_INSIDE_CHARACTERS = 1024;
+  private static final int MAX_ROWS_INSIDE_CHARACTERS = 1024;
 
   // A transition is the offset of a state's row in the table, or one of these.
   private static final int UNCOMPUTED = -1;
@@ -87,19 +87,23 @@ final class LazyDfa {
           break;
         }
         if (rowsInsideCharacter.get(offset / ALPHABET_SIZE)) {
-          offset = Objects.requireNonNull(offsetsByStateSet.get(stateSets.get(offset / ALPHABET_SIZE)));
+          offset =
+              Objects.requireNonNull(offsetsByStateSet.get(stateSets.get(offset / ALPHABET_SIZE)));
           do {
             position--;
           } while (Utf8.isContinuation(data[position]));
         }
-        int characterEnd = data[position] >= 0 ? position + 1 : Utf8.skipSequence(data, position, end);
+        int characterEnd =
+            data[position] >= 0 ? position + 1 : Utf8.skipSequence(data, position, end);
         offset = characterEnd < 0 ? DECLINED : addTransition(offset, data, position, characterEnd);
         position = characterEnd;
       }
     }
     return offset == MATCHED || (offset >= 0 && matchesAtEnd.get(offset / ALPHABET_SIZE))
         ? Outcome.MATCH
-        : offset == DECLINED || (offset >= 0 && rowsInsideCharacter.get(offset / ALPHABET_SIZE)) ? Outcome.UNKNOWN : Outcome.NO_MATCH;
+        : offset == DECLINED || (offset >= 0 && rowsInsideCharacter.get(offset / ALPHABET_SIZE))
+            ? Outcome.UNKNOWN
+            : Outcome.NO_MATCH;
   }
 
   /** Returns the transition on the character from {@code start} to {@code end}, and caches it. */
@@ -108,7 +112,8 @@ final class LazyDfa {
     int rowOffset = offset;
     for (int i = start; i < end - 1 && rowOffset >= 0; i++) {
       int index = rowOffset + (data[i] & 0xFF);
-      if (transitions[index] == UNCOMPUTED && stateSets.size() - offsetsByStateSet.size() < MAX_ROWS_INSIDE_CHARACTERS) {
+      if (transitions[index] == UNCOMPUTED
+          && stateSets.size() - offsetsByStateSet.size() < MAX_ROWS_INSIDE_CHARACTERS) {
         rowsInsideCharacter.set(stateSets.size());
         int addedOffset = addRow(stateSets.get(offset / ALPHABET_SIZE));
         transitions[index] = addedOffset;
@@ -124,7 +129,8 @@ final class LazyDfa {
       wideTransitions.clear();
     }
     return wideTransitions.computeIfAbsent(
-        ((long) offset << Integer.SIZE) | codePoint, key -> computeTransition(offset, key.intValue()));
+        ((long) offset << Integer.SIZE) | codePoint,
+        key -> computeTransition(offset, key.intValue()));
   }
 
   private int computeTransition(int offset, int codePoint) {

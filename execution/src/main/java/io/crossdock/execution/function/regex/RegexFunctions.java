@@ -188,7 +188,12 @@ public final class RegexFunctions {
 
   private static KernelFactory mapMatches(
       Function<Arguments, String> pattern,
-      Function<Arguments, String> options, MatchFunction function) { return mapRegex( pattern, options, true,
+      Function<Arguments, String> options,
+      MatchFunction function) {
+    return mapRegex(
+        pattern,
+        options,
+        true,
         (row, regex, outcome, result) -> {
           String text = row.getString(0);
           RegexMatcher matcher =
@@ -202,7 +207,11 @@ public final class RegexFunctions {
   private static KernelFactory testMatches(
       Function<Arguments, String> pattern,
       Function<Arguments, String> options,
-      boolean resultOfMatch) { return mapRegex( pattern, options, false,
+      boolean resultOfMatch) {
+    return mapRegex(
+        pattern,
+        options,
+        false,
         (row, regex, outcome, result) -> {
           boolean hasMatch =
               outcome == LazyDfa.Outcome.UNKNOWN
@@ -220,7 +229,9 @@ public final class RegexFunctions {
    */
   private static KernelFactory mapRegex(
       Function<Arguments, String> pattern,
-      Function<Arguments, String> options, boolean needsMatcher, RegexKernel kernel) {
+      Function<Arguments, String> options,
+      boolean needsMatcher,
+      RegexKernel kernel) {
     return site -> {
       LastValueCache<List<String>, CompiledRegex> patterns =
           new LastValueCache<>(
@@ -229,15 +240,20 @@ public final class RegexFunctions {
       Arguments row = new Arguments(site);
       return (arguments, rowCount, result) -> {
         CompiledRegex regex = null;
- int rejectedCount = 0;
+        int rejectedCount = 0;
         for (int i = 0; i < rowCount; i++) {
           row.moveTo(arguments, i);
           if (regex == null || !isConstant) {
             regex = patterns.getValue(List.of(pattern.apply(row), options.apply(row)));
           }
-          LazyDfa.Outcome outcome = needsMatcher && isConstant && i >= SAMPLE_ROW_COUNT && rejectedCount < SAMPLE_ROW_COUNT / 4 && row.getLength(0) <= MAX_UNTESTED_BYTES
-              ? LazyDfa.Outcome.UNKNOWN
-              : regex.searchText(row.getData(0), row.getStart(0), row.getEnd(0));
+          LazyDfa.Outcome outcome =
+              needsMatcher
+                      && isConstant
+                      && i >= SAMPLE_ROW_COUNT
+                      && rejectedCount < SAMPLE_ROW_COUNT / 4
+                      && row.getLength(0) <= MAX_UNTESTED_BYTES
+                  ? LazyDfa.Outcome.UNKNOWN
+                  : regex.searchText(row.getData(0), row.getStart(0), row.getEnd(0));
           rejectedCount += outcome == LazyDfa.Outcome.NO_MATCH ? 1 : 0;
           kernel.appendResult(row, regex, outcome, result);
         }

@@ -13,9 +13,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The automaton that {@link BitStateMatcher} and {@link LazyDfa} run. Not thread-safe.
- */
+/** The automaton that {@link BitStateMatcher} and {@link LazyDfa} run. Not thread-safe. */
 final class RegexProgram {
   static final int MATCH_STATE = 0;
   private static final int MAX_LITERAL_COUNT = 3;
@@ -65,8 +63,12 @@ final class RegexProgram {
       this.operand = operand;
       this.characterClass = characterClass;
       membership = new byte[characterClass == null ? 0 : PAGE_SIZE];
-      acceptsAll = characterClass != null && characterClass.pattern().equals(".") && (characterClass.flags() & Pattern.DOTALL) != 0;
-      isAsciiClass = characterClass == null || CharMatcher.ascii().matchesAllOf(characterClass.pattern());
+      acceptsAll =
+          characterClass != null
+              && characterClass.pattern().equals(".")
+              && (characterClass.flags() & Pattern.DOTALL) != 0;
+      isAsciiClass =
+          characterClass == null || CharMatcher.ascii().matchesAllOf(characterClass.pattern());
     }
 
     private Optional<com.google.re2j.Pattern> compileUnicodeClass() {
@@ -87,7 +89,9 @@ final class RegexProgram {
 
     /** A code point beyond ASCII requires {@link #supportsUnicode}. */
     boolean acceptsCodePoint(int codePoint) {
-      return Character.isBmpCodePoint(codePoint) ? acceptsCharacter((char) codePoint) : testCodePoint(codePoint);
+      return Character.isBmpCodePoint(codePoint)
+          ? acceptsCharacter((char) codePoint)
+          : testCodePoint(codePoint);
     }
 
     private boolean testCodePoint(int codePoint) {
@@ -261,7 +265,7 @@ final class RegexProgram {
   private int addState(Kind kind, int next, int operand, @Nullable Pattern characterClass) {
     states.add(new State(kind, next, operand, characterClass));
     isSupported &= states.size() <= MAX_STATE_COUNT;
- isSupported &= states.getLast().isAsciiClass || states.getLast().supportsUnicode();
+    isSupported &= states.getLast().isAsciiClass || states.getLast().supportsUnicode();
     return states.size() - 1;
   }
 

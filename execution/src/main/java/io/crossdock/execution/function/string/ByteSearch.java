@@ -1,10 +1,10 @@
 package io.crossdock.execution.function.string;
 
-import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.VectorSpecies;
 import io.crossdock.vector.CancellationCheck;
 import io.crossdock.vector.text.Utf8;
 import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /** Substring search that tests three bytes of many candidate positions at a time. */
 public final class ByteSearch {
@@ -24,20 +24,27 @@ public final class ByteSearch {
     if (needleLength == 0) {
       return start;
     }
-    boolean usesVectors = end - start - needleLength >= MIN_VECTOR_CANDIDATE_COUNT && end <= data.length - BYTES.length() && BYTES.length() <= Long.SIZE;
-    return usesVectors ? searchVectors(data, start, end, needle, needleStart, needleLength) : searchWords(data, start, end, needle, needleStart, needleLength);
+    boolean usesVectors =
+        end - start - needleLength >= MIN_VECTOR_CANDIDATE_COUNT
+            && end <= data.length - BYTES.length()
+            && BYTES.length() <= Long.SIZE;
+    return usesVectors
+        ? searchVectors(data, start, end, needle, needleStart, needleLength)
+        : searchWords(data, start, end, needle, needleStart, needleLength);
   }
 
-  private static int searchVectors(byte[] data, int start, int end, byte[] needle, int needleStart, int needleLength) {
+  private static int searchVectors(
+      byte[] data, int start, int end, byte[] needle, int needleStart, int needleLength) {
     int lastOffset = needleLength - 1;
     // In two-byte characters, the odd offsets differ most.
     int innerOffset = Math.min(lastOffset, (needleLength - 1) / 2 | 1);
     int lastCandidate = end - needleLength;
     for (int position = start; position <= lastCandidate; position += BYTES.length()) {
-      long candidates = matchBytes(data, position, needle[needleStart])
-          & matchBytes(data, position + innerOffset, needle[needleStart + innerOffset])
-          & matchBytes(data, position + lastOffset, needle[needleStart + lastOffset])
-          & -1L >>> Math.max(0, Long.SIZE - 1 - (lastCandidate - position));
+      long candidates =
+          matchBytes(data, position, needle[needleStart])
+              & matchBytes(data, position + innerOffset, needle[needleStart + innerOffset])
+              & matchBytes(data, position + lastOffset, needle[needleStart + lastOffset])
+              & -1L >>> Math.max(0, Long.SIZE - 1 - (lastCandidate - position));
       for (; candidates != 0; candidates &= candidates - 1) {
         int candidate = position + Long.numberOfTrailingZeros(candidates);
         if (needleLength <= 3 || matchesAt(data, candidate, needle, needleStart, needleLength)) {
@@ -52,14 +59,17 @@ public final class ByteSearch {
     return ByteVector.fromArray(BYTES, data, position).eq(value).toLong();
   }
 
-  private static boolean matchesAt(byte[] data, int position, byte[] needle, int needleStart, int needleLength) {
+  private static boolean matchesAt(
+      byte[] data, int position, byte[] needle, int needleStart, int needleLength) {
     if (needleLength >= LONG_NEEDLE_BYTES) {
       CancellationCheck.throwIfCancelled();
     }
-    return Arrays.equals(data, position, position + needleLength, needle, needleStart, needleStart + needleLength);
+    return Arrays.equals(
+        data, position, position + needleLength, needle, needleStart, needleStart + needleLength);
   }
 
-  private static int searchWords(byte[] data, int start, int end, byte[] needle, int needleStart, int needleLength) {
+  private static int searchWords(
+      byte[] data, int start, int end, byte[] needle, int needleStart, int needleLength) {
     int needleEnd = needleStart + needleLength;
     long firstBytes = (needle[needleStart] & 0xFFL) * Utf8.LOW_BITS;
     long lastBytes = (needle[needleEnd - 1] & 0xFFL) * Utf8.LOW_BITS;
@@ -76,7 +86,10 @@ public final class ByteSearch {
           zeros &= zeros - 1) {
         int candidate = position + Long.numberOfTrailingZeros(zeros) / Byte.SIZE;
         if (candidate <= lastCandidate
-            && (needleLength == 1 || matchesAt(data, candidate, needle, needleStart, needleLength))) { return candidate; }
+            && (needleLength == 1
+                || matchesAt(data, candidate, needle, needleStart, needleLength))) {
+          return candidate;
+        }
       }
     }
     for (; position <= lastCandidate; position++) {

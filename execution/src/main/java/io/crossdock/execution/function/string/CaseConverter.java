@@ -1,13 +1,13 @@
 package io.crossdock.execution.function.string;
 
-import java.util.function.IntUnaryOperator;
 import io.crossdock.vector.text.Utf8;
+import java.util.function.IntUnaryOperator;
 
 /** Converts the case of UTF-8 bytes without decoding them to a string. */
 final class CaseConverter {
   private static final int LETTER_COUNT = 26;
- private static final char[] UPPER_PAIRS = tabulatePairs(Character::toUpperCase);
- private static final char[] LOWER_PAIRS = tabulatePairs(Character::toLowerCase);
+  private static final char[] UPPER_PAIRS = tabulatePairs(Character::toUpperCase);
+  private static final char[] LOWER_PAIRS = tabulatePairs(Character::toLowerCase);
 
   private CaseConverter() {}
 
@@ -45,7 +45,9 @@ final class CaseConverter {
   /** Returns the converted code point, or 0 unless both it and the original have two bytes. */
   private static char convertPair(byte[] text, int position, boolean toUpper) {
     return (text[position] & 0xE0) == 0xC0 && Utf8.isContinuation(text[position + 1])
-        ? (toUpper ? UPPER_PAIRS : LOWER_PAIRS)[(text[position] & 0x1F) << 6 | text[position + 1] & 0x3F] : 0;
+        ? (toUpper ? UPPER_PAIRS : LOWER_PAIRS)
+            [(text[position] & 0x1F) << 6 | text[position + 1] & 0x3F]
+        : 0;
   }
 
   private static char[] tabulatePairs(IntUnaryOperator conversion) {
@@ -59,7 +61,8 @@ final class CaseConverter {
 
   private static boolean tryConvertSequences(byte[] text, int start, int end, boolean toUpper) {
     for (int position = start; position < end; position++) {
-      char pair = text[position] < 0 && position + 1 < end ? convertPair(text, position, toUpper) : 0;
+      char pair =
+          text[position] < 0 && position + 1 < end ? convertPair(text, position, toUpper) : 0;
       if (pair != 0) {
         text[position++] = (byte) (0xC0 | pair >> 6);
         text[position] = (byte) (0x80 | pair & 0x3F);

@@ -1,10 +1,5 @@
 package io.crossdock.execution.function.string;
 
-import java.util.BitSet;
-import io.crossdock.execution.function.kernel.LastValueCache;
-import io.crossdock.execution.function.kernel.CallSite;
-import io.crossdock.vector.BytesVector;
-import io.crossdock.execution.function.kernel.Kernel;
 import static io.crossdock.execution.function.kernel.Kernels.createInvalidArgument;
 import static io.crossdock.execution.function.kernel.Kernels.mapToInteger;
 import static io.crossdock.execution.function.kernel.Trait.ACCEPTS_NULL;
@@ -13,7 +8,11 @@ import static io.crossdock.execution.function.kernel.Trait.INFALLIBLE;
 import com.google.common.base.CharMatcher;
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.Arguments;
+import io.crossdock.execution.function.kernel.CallSite;
+import io.crossdock.execution.function.kernel.Kernel;
 import io.crossdock.execution.function.kernel.Kernels;
+import io.crossdock.execution.function.kernel.LastValueCache;
+import io.crossdock.vector.BytesVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -31,6 +30,7 @@ import java.security.NoSuchAlgorithmException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -116,7 +116,13 @@ public final class TextUtilityFunctions {
         .define("ascii", "Code point of the first character.")
         .add(
             "text -> integer",
-            mapToInteger(row -> row.getLength(0) == 0 ? 0 : Utf8.readCodePoint(row.getData(0), row.getStart(0), Utf8.skipCodePoints(row.getData(0), row.getStart(0), row.getEnd(0), 1))),
+            mapToInteger(row ->
+                row.getLength(0) == 0
+                    ? 0
+                    : Utf8.readCodePoint(
+                        row.getData(0),
+                        row.getStart(0),
+                        Utf8.skipCodePoints(row.getData(0), row.getStart(0), row.getEnd(0), 1))),
             INFALLIBLE);
     table
         .define("chr", "The character of a code point.")
@@ -271,7 +277,8 @@ public final class TextUtilityFunctions {
   }
 
   private static Kernel createTranslationKernel(CallSite site) {
-    LastValueCache<List<String>, Translation> translations = new LastValueCache<>(key -> new Translation(key.get(0), key.get(1)));
+    LastValueCache<List<String>, Translation> translations =
+        new LastValueCache<>(key -> new Translation(key.get(0), key.get(1)));
     boolean isConstant = site.areConstantFrom(1);
     Arguments row = new Arguments(site);
     return (arguments, rowCount, result) -> {

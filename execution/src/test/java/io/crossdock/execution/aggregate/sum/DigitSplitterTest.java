@@ -1,6 +1,5 @@
 package io.crossdock.execution.aggregate.sum;
 
-import io.crossdock.vector.IntVector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.execution.aggregate.AggregateRegistry;
@@ -10,6 +9,7 @@ import io.crossdock.plan.Column;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.IntVector;
 import io.crossdock.vector.RowBatch;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -31,7 +31,8 @@ class DigitSplitterTest {
     for (int seed = 0; seed < 1500; seed++) {
       Random random = new Random(seed);
       int binCount = random.nextBoolean() ? 3 : 5;
-      int groupCount = 1 + random.nextInt(1 << random.nextInt(13)); BinnedSumAccumulator actual = new BinnedSumAccumulator(binCount);
+      int groupCount = 1 + random.nextInt(1 << random.nextInt(13));
+      BinnedSumAccumulator actual = new BinnedSumAccumulator(binCount);
       BinnedSumAccumulator expected = new BinnedSumAccumulator(binCount);
       actual.ensureGroupCount(groupCount);
       expected.ensureGroupCount(groupCount);
@@ -63,7 +64,9 @@ class DigitSplitterTest {
     // The lowest digit of 63 is the largest possible one, and that of its square is 1.
     IntVector values = new IntVector(DataType.INTEGER);
     IntStream.range(0, 4096).forEach(row -> values.appendInt(row % 2 == 0 ? 63 : 191));
-    Accumulator deviation = AggregateRegistry.createAccumulator("stddev_pop", List.of(new Column(0, "x", DataType.INTEGER)));
+    Accumulator deviation =
+        AggregateRegistry.createAccumulator(
+            "stddev_pop", List.of(new Column(0, "x", DataType.INTEGER)));
     deviation.ensureGroupCount(1);
     for (int batch = 0; batch < 300; batch++) {
       deviation.addRows(new int[4096], List.of(values), 4096);

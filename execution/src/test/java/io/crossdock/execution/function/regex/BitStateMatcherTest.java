@@ -14,7 +14,6 @@ class BitStateMatcherTest {
   private static final List<String> QUANTIFIERS =
       List.of("", "", "", "", "*", "+", "?", "{2}", "{1,2}", "*?", "+?", "??");
 
-  
   @Test
   void findsTheMatchesAndGroupsOfTheGeneralMatchers() {
     Random random = new Random(1);
@@ -26,8 +25,9 @@ class BitStateMatcherTest {
               + (random.nextInt(5) == 0 ? "$" : "");
       String options = List.of("", "", "i", "n").get(round % 4);
       Function<String, RegexMatcher> matchers = RegexTranslator.compilePattern(pattern, options);
-      
-      Function<String, RegexMatcher> generalMatchers = RegexTranslator.compileRegex(pattern, options).generalMatchers();
+
+      Function<String, RegexMatcher> generalMatchers =
+          RegexTranslator.compileRegex(pattern, options).generalMatchers();
       for (int i = 0; i < 8 && matchers.apply("") instanceof BitStateMatcher; i++) {
         StringBuilder builder = new StringBuilder();
         random
