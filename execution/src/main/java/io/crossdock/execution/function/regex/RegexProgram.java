@@ -96,7 +96,7 @@ final class RegexProgram {
 
     private boolean testCodePoint(int codePoint) {
       String text = Character.toString(codePoint);
-      return isAsciiClass && codePoint < membership.length
+      return (isAsciiClass && codePoint < membership.length)
           ? Objects.requireNonNull(characterClass).matcher(text).matches()
           : unicodeClass.get().orElseThrow().matches(text);
     }
