@@ -1,5 +1,10 @@
 package io.crossdock.streaming;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import java.util.Optional;
+import io.crossdock.streaming.placement.CheckpointPhases;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -57,8 +62,54 @@ final class StreamSystemTables {
       long durationMs,
       long alignmentMs,
       long maxBufferedBytes,
-      long snapshotBytes,
-      @Nullable String error) {}
+      long snapshotBytes, @Nullable String error,
+      @Nullable Long triggerDelayMs,
+      @Nullable Long sourceWaitMs,
+      @Nullable Long sourceComputeMs,
+      @Nullable Long sourceWriteMs,
+      @Nullable Long keyedWaitMs,
+      @Nullable Long keyedComputeMs,
+      @Nullable Long keyedWriteMs,
+      @Nullable Long acknowledgementMs,
+      @Nullable Long metadataMs,
+      @Nullable Long logMs,
+      @Nullable Long eventCount,
+      @Nullable Long fileCount,
+      @Nullable Long cpuMs,
+      @Nullable String slowestWorker) {
+    static CheckpointRow fromCheckpoint(String jobId, JobHistory.Checkpoint checkpoint) {
+      CheckpointSummary summary = checkpoint.summary();
+      Optional<CheckpointPhases> phases = Optional.ofNullable(checkpoint.phases());
+      Function<ToLongFunction<CheckpointPhases>, @Nullable Long> value =
+          getter -> phases.map(getter::applyAsLong).orElse(null);
+      boolean isCompleted = summary.error() == null;
+      return new CheckpointRow(
+          jobId,
+          summary.checkpointId(),
+          isCompleted ? "completed" : "aborted",
+          isCompleted ? Instant.ofEpochMilli(summary.endMillis()) : null,
+          summary.durationMs(),
+          summary.alignmentMs(),
+          summary.maxBufferedBytes(),
+          summary.snapshotBytes(),
+          summary.error(),
+          value.apply(CheckpointPhases::triggerDelayMs),
+          value.apply(times -> NANOSECONDS.toMillis(times.source().waitNanos())),
+          value.apply(times -> NANOSECONDS.toMillis(times.source().computeNanos())),
+          value.apply(times -> NANOSECONDS.toMillis(times.source().writeNanos())),
+          value.apply(times -> NANOSECONDS.toMillis(times.keyed().waitNanos())),
+          value.apply(times -> NANOSECONDS.toMillis(times.keyed().computeNanos())),
+          value.apply(times -> NANOSECONDS.toMillis(times.keyed().writeNanos())),
+          value.apply(CheckpointPhases::acknowledgementMs),
+          value.apply(CheckpointPhases::metadataMs),
+          value.apply(
+              times -> Math.max(0, summary.durationMs() - times.acknowledgementMs() - times.metadataMs())),
+          value.apply(CheckpointPhases::eventCount),
+          value.apply(CheckpointPhases::fileCount),
+          value.apply(CheckpointPhases::cpuMs),
+          phases.map(CheckpointPhases::slowestWorker).orElse(null));
+    }
+  }
 
   /**
    * One row of {@code system.source_offsets}. The end offset and the lag are NULL while Kafka does
@@ -121,33 +172,18 @@ final class StreamSystemTables {
         .forEach((jobId, history) -> {
           // The log has the last completed checkpoint, also one of another master or one whose
           // commit had an unknown outcome.
-          SortedMap<Long, CheckpointSummary> summaries = new TreeMap<>();
-          history
-              .getCheckpoints()
-              .forEach(summary -> summaries.put(summary.checkpointId(), summary));
+          SortedMap<Long, JobHistory.Checkpoint> checkpoints = new TreeMap<>();
+          history.getCheckpoints().forEach(known -> checkpoints.put(known.summary().checkpointId(), known));
           log.getLocalSnapshot()
               .get(StreamCatalog.PROGRESS, jobId)
               .map(JobProgress::lastCheckpoint)
               .ifPresent(logged ->
-                  summaries.merge(
+                  checkpoints.merge(
                       logged.checkpointId(),
-                      logged,
-                      (known, _) -> known.error() == null ? known : logged));
-          for (CheckpointSummary summary : summaries.values()) {
-            boolean isCompleted = summary.error() == null;
-            rows.add(
-                new CheckpointRow(
-                    jobId,
-                    summary.checkpointId(),
-                    isCompleted ? "completed" : "aborted",
-                    isCompleted ? Instant.ofEpochMilli(summary.endMillis()) : null,
-                    summary.durationMs(),
-                    summary.alignmentMs(),
-                    summary.maxBufferedBytes(),
-                    summary.snapshotBytes(),
-                    summary.error()));
-          }
-        });
+                      new JobHistory.Checkpoint(logged, null),
+                      (known, other) -> known.summary().error() == null ? known : other));
+          checkpoints.values().forEach(checkpoint -> rows.add(CheckpointRow.fromCheckpoint(jobId, checkpoint)));
+});
     return rows;
   }
 

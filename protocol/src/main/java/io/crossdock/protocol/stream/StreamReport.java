@@ -25,6 +25,8 @@ public sealed interface StreamReport {
 
     /** Returns the CPU time of the task since its previous acknowledgement. */
     long cpuNanos();
+
+    TaskPhases phases();
   }
 
   /**
@@ -45,8 +47,7 @@ public sealed interface StreamReport {
       Map<String, Boolean> reachability,
       long recordMillis,
       long firstUnloadedId,
-      long eventCount,
-      long cpuNanos)
+      long eventCount, long cpuNanos, TaskPhases phases)
       implements Acknowledgement {}
 
   /**
@@ -91,8 +92,7 @@ public sealed interface StreamReport {
 
   /**
    * A keyed task has written its snapshot and its changes to the view.
-   *
-   * @param snapshotNanos the time from the aligned barrier until they were durable
+   
    */
   record KeyGroupCheckpointed(
       JobEpoch job,
@@ -102,9 +102,12 @@ public sealed interface StreamReport {
       List<AppendedFiles> appends,
       long alignmentNanos,
       long maxBufferedBytes,
-      long snapshotNanos,
-      long cpuNanos)
-      implements Acknowledgement {}
+      long cpuNanos, TaskPhases phases) implements Acknowledgement {
+    /** Returns the time from the aligned barrier until the files were durable. */
+    public long snapshotNanos() {
+      return phases.computeNanos() + phases.writeNanos();
+    }
+  }
 
   /**
    * The changes of one key group in one checkpoint.

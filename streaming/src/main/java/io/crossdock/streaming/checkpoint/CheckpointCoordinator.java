@@ -314,7 +314,8 @@ public final class CheckpointCoordinator {
 
   private void triggerCheckpoint() {
     Deployment current = getDeployment();
-    nextTriggerMillis = environment.getMonotonicMillis() + current.intervalMillis();
+    long dueMillis = deadlineMillis;
+nextTriggerMillis = environment.getMonotonicMillis() + current.intervalMillis();
     long startMillis = environment.getEpochMillis();
     long checkpointId = interval.checkpointId();
     updateConfirmedTime();
@@ -327,7 +328,8 @@ public final class CheckpointCoordinator {
             current.workers().size(),
             current.keyGroupWorkers(),
             current.rewrites().getOutputIds());
-    StreamCommand trigger = new StreamCommand.TriggerCheckpoint(job, pending.getId(), interval);
+    pending.setTriggerDelay(environment.getMonotonicMillis() - dueMillis);
+StreamCommand trigger = new StreamCommand.TriggerCheckpoint(job, pending.getId(), interval);
     current.workers().forEach(worker -> environment.sendCommand(worker, trigger));
     transitionTo(
         State.CHECKPOINTING,
@@ -368,6 +370,7 @@ public final class CheckpointCoordinator {
       case StreamReport.Acknowledgement acknowledgement -> {
         if (pending != null && pending.addAcknowledgement(acknowledgement)) {
           history.recordCpuTime(acknowledgement.cpuNanos());
+pending.recordAcknowledgementTime(environment.getEpochMillis());
           if (pending.isFullyAcknowledged()) {
             commitCheckpoint(pending);
           }
@@ -472,7 +475,7 @@ public final class CheckpointCoordinator {
 
   private void recordCompletion(
       PendingCheckpoint checkpoint, CheckpointSummary summary, long commitMillis) {
-    history.recordCheckpoint(summary);
+    history.recordCheckpoint(summary, checkpoint.buildPhases(getDeployment().workers()));
     long intervalMillis = getDeployment().intervalMillis();
     if (BlobStores.isRemote(tables.getPackRoot())) {
       history
@@ -527,7 +530,7 @@ public final class CheckpointCoordinator {
     LOGGER.warn("Stream job {} restarts from its last completed checkpoint: {}", job, error);
     history.recordFailure(error);
     if (pending != null) {
-      history.recordCheckpoint(pending.buildSummary(environment.getEpochMillis(), error));
+      history.recordCheckpoint(pending.buildSummary(environment.getEpochMillis(), error), pending.buildPhases(getDeployment().workers()));
     }
     endEpoch();
   }

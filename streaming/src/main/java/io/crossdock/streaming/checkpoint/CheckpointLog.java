@@ -269,11 +269,11 @@ final class CheckpointLog {
                   compaction,
                   erasedTableIds,
                   preparations);
-      if (!isPacked) {
-        swap.accept(tables);
+      long swapStartNanos = System.nanoTime();
+ if (!isPacked) { swap.accept(tables);
       } else {
-        tables.preparePacked(packPrefix + checkpoint.getId() + "/m" + packCount++, swap);
-      }
+        tables.preparePacked(packPrefix + checkpoint.getId() + "/m" + packCount++, swap); }
+ checkpoint.addMetadataTime(System.nanoTime() - swapStartNanos);
       if (compaction != null
           && !requireNonNull(preparations.get(compaction.tableId())).includesCompaction()) {
         Garbage.addDirectory(transaction, compaction.directory());

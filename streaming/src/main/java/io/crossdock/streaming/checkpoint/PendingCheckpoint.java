@@ -1,5 +1,8 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.streaming.placement.CheckpointPhases;
+import io.crossdock.protocol.stream.TaskPhases;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -44,6 +47,9 @@ final class PendingCheckpoint {
   private final List<SourceCheckpointed> sources = new ArrayList<>();
   private final List<KeyGroupCheckpointed> keyGroups = new ArrayList<>();
   private @Nullable Acknowledgement lastAcknowledgement;
+  private long triggerDelayMillis;
+  private long acknowledgementMillis;
+  private long metadataNanos;
 
   /** {@code keyGroupWorkers} has the worker index of each key group. */
   PendingCheckpoint(
@@ -260,6 +266,58 @@ final class PendingCheckpoint {
     keyGroups.forEach(
         keyed -> bytesByWorker.merge(getWorkerIndex(keyed), keyed.maxBufferedBytes(), Long::sum));
     return bytesByWorker.values().stream().reduce(0L, Math::max);
+  }
+
+  void setTriggerDelay(long millis) {
+    triggerDelayMillis = millis;
+  }
+
+  void recordAcknowledgementTime(long epochMillis) {
+    acknowledgementMillis = epochMillis - startMillis;
+  }
+
+  void addMetadataTime(long nanos) {
+    metadataNanos += nanos;
+  }
+
+  CheckpointPhases buildPhases(List<NodeAddress> workers) {
+    long fileCount =
+        getAppends().stream()
+                .mapToLong(files -> files.dataFiles().size() + files.errorFiles().size())
+                .sum()
+            + keyGroups.stream()
+                .map(keyed -> keyed.changes().dataChanges())
+                .mapToLong(changes -> changes.addedFiles().size() + changes.deletionVectors().size())
+                .sum();
+    return new CheckpointPhases(
+        triggerDelayMillis,
+        findLongestPhases(sources),
+        findLongestPhases(keyGroups),
+        acknowledgementMillis,
+        TimeUnit.NANOSECONDS.toMillis(metadataNanos),
+        sources.stream().mapToLong(SourceCheckpointed::eventCount).sum(),
+        fileCount,
+        TimeUnit.NANOSECONDS.toMillis(
+            Stream.<Acknowledgement>concat(sources.stream(), keyGroups.stream())
+                .mapToLong(Acknowledgement::cpuNanos)
+                .sum()),
+        switch (lastAcknowledgement) {
+          case null -> null;
+          case SourceCheckpointed source -> workers.get(source.workerIndex()).toString();
+          case KeyGroupCheckpointed keyed -> workers.get(getWorkerIndex(keyed)).toString();
+        });
+  }
+
+  private static TaskPhases findLongestPhases(List<? extends Acknowledgement> tasks) {
+    return tasks.stream()
+        .map(Acknowledgement::phases)
+        .reduce(
+            TaskPhases.NONE,
+            (first, second) ->
+                new TaskPhases(
+                    Math.max(first.waitNanos(), second.waitNanos()),
+                    Math.max(first.computeNanos(), second.computeNanos()),
+                    Math.max(first.writeNanos(), second.writeNanos())));
   }
 
   CheckpointSummary buildSummary(long endMillis, @Nullable String error) {

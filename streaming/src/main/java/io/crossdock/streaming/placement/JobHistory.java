@@ -38,7 +38,10 @@ public final class JobHistory {
 
   private record SlowExclusion(long endMillis, long periodMillis) {}
 
-  private final Deque<CheckpointSummary> checkpoints = new ArrayDeque<>();
+  /** A completed or aborted checkpoint. */
+  public record Checkpoint(CheckpointSummary summary, @Nullable CheckpointPhases phases) {}
+
+  private final Deque<Checkpoint> checkpoints = new ArrayDeque<>();
   private final Map<NodeAddress, Long> exclusionEndMillis = new HashMap<>();
   private final Map<NodeAddress, SlowExclusion> slowExclusions = new HashMap<>();
   private final Map<String, Integer> outputFailureCounts = new HashMap<>();
@@ -88,11 +91,11 @@ public final class JobHistory {
     cpuNanos += nanos;
   }
 
-  public synchronized void recordCheckpoint(CheckpointSummary summary) {
+  public synchronized void recordCheckpoint(CheckpointSummary summary, CheckpointPhases phases) {
     if (checkpoints.size() == RETAINED_CHECKPOINT_COUNT) {
       checkpoints.removeFirst();
     }
-    checkpoints.addLast(summary);
+    checkpoints.addLast(new Checkpoint(summary, phases));
     if (summary.error() == null) {
       consecutiveFailureCount = 0;
       if (++consecutiveCheckpointCount >= RECOVERY_CHECKPOINT_COUNT) {
@@ -183,7 +186,7 @@ public final class JobHistory {
             : Math.min(MAX_RESTART_DELAY.toMillis(), 25L << Math.min(consecutiveFailureCount, 16)));
   }
 
-  public synchronized List<CheckpointSummary> getCheckpoints() {
+  public synchronized List<Checkpoint> getCheckpoints() {
     return List.copyOf(checkpoints);
   }
 

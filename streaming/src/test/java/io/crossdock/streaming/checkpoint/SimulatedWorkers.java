@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.protocol.stream.TaskPhases;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -187,9 +188,7 @@ final class SimulatedWorkers {
             appends,
             Map.of(),
             recordMillis,
-            Long.MAX_VALUE,
-            0,
-            0));
+            Long.MAX_VALUE, 0, 0, TaskPhases.NONE));
   }
 
   private void runKeyedTasks(Tasks tasks) {
@@ -282,10 +281,7 @@ final class SimulatedWorkers {
                 FileChanges.NONE,
                 0),
             List.of(),
-            0,
-            0,
-            0,
-            0));
+            0, 0, 0, TaskPhases.NONE));
   }
 
   private void compactFiles(StreamCommand.CompactFiles command, Consumer<StreamReport> master) {

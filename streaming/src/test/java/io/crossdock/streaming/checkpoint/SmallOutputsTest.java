@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.protocol.stream.TaskPhases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.metadata.MetadataSnapshot;
@@ -56,10 +57,7 @@ class SmallOutputsTest {
             new KeyGroupId("view", 1, 0),
             changes,
             List.of(),
-            0,
-            0,
-            0,
-            0);
+            0, 0, 0, TaskPhases.NONE);
     return smallOutputs.recordCheckpoint(
         MetadataSnapshot.EMPTY.withEntries(StreamCatalog.OUTPUTS, outputs),
         List.of(smallOutputs.resizeOutput(view)),

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.checkpoint;
 
+import io.crossdock.protocol.stream.TaskPhases;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,7 +49,7 @@ class WatermarksTest {
             1);
     checkpoint.addAcknowledgement(
         new SourceCheckpointed(
-            new JobEpoch("job", 1), 1, 0, List.of(progress), List.of(), Map.of(), 0, 0, 0, 0));
+            new JobEpoch("job", 1), 1, 0, List.of(progress), List.of(), Map.of(), 0, 0, 0, 0, TaskPhases.NONE));
     InMemoryMetadataLog log = new InMemoryMetadataLog();
     log.update(ClusterVersion::raiseVersion);
     log.update(transaction -> Watermarks.writeWatermarks(transaction, List.of(), checkpoint));

@@ -1,5 +1,6 @@
 package io.crossdock.streaming.placement;
 
+import io.crossdock.protocol.stream.TaskPhases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -140,9 +141,7 @@ class WorkerSelectionTest {
                 List.of(),
                 Map.of("source", reachesKafka[i]),
                 -1,
-                Long.MAX_VALUE,
-                0,
-                0))
+                Long.MAX_VALUE, 0, 0, TaskPhases.NONE))
         .toList();
   }
 }

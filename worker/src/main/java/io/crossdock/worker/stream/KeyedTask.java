@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.protocol.stream.TaskPhases;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -73,7 +74,7 @@ final class KeyedTask extends StreamTask {
       GateEvent.AlignedBarrier barrier,
       CheckpointInterval next,
       CompletableFuture<StateSnapshot> snapshot,
-      long startNanos) {}
+      long waitNanos, long startNanos) {}
 
   KeyedTask(DeployedJob job, JobGraph.Node node, int keyGroup, StateBudget budget) {
     this.job = job;
@@ -284,14 +285,14 @@ final class KeyedTask extends StreamTask {
             aligned,
             next,
             operator.finishStep(
-                next.getNowMicros(id.outputId()), next.getWatermarkMicros(id.outputId())),
-            System.nanoTime());
+                next.getNowMicros(id.outputId()), next.getWatermarkMicros(id.outputId())), measureTriggerDelayNanos(), System.nanoTime());
     return true;
   }
 
   private void forwardBarrier(KeyedOperator operator, FinishingStep step) {
     long checkpointId = step.barrier().checkpointId();
     long cpuNanos = takeCpuNanos();
+ long barrierNanos = System.nanoTime();
     List<RangeManifest> ranges = migration == null ? List.of() : migration.takeRemovedRanges();
     CompletableFuture<?> acknowledgement =
         job.watchFailure(
@@ -310,8 +311,7 @@ final class KeyedTask extends StreamTask {
                             appends,
                             step.barrier().alignmentNanos(),
                             step.barrier().maxBufferedBytes(),
-                            System.nanoTime() - step.startNanos(),
-                            cpuNanos)));
+                            cpuNanos, new TaskPhases(step.waitNanos(), barrierNanos - step.startNanos(), System.nanoTime() - barrierNanos))));
     progress.awaitAcknowledgement(acknowledgement);
     // No checkpoint would commit the merges that follow a rewrite.
     hasFinishedRewrite = node.output().isRewriting();

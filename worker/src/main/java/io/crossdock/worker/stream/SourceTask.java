@@ -1,5 +1,6 @@
 package io.crossdock.worker.stream;
 
+import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.connectors.kafka.EndOffsetMonitor;
 import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.execution.operator.Resources;
@@ -184,12 +185,15 @@ final class SourceTask extends StreamTask {
           "the trigger of checkpoint %d arrived in the interval of checkpoint %d"
               .formatted(trigger.checkpointId(), checkpointId));
     }
-    List<CompletableFuture<List<StreamReport.AppendedFiles>>> results = new ArrayList<>();
+    long waitNanos = measureTriggerDelayNanos();
+ long startNanos = System.nanoTime();
+List<CompletableFuture<List<StreamReport.AppendedFiles>>> results = new ArrayList<>();
     List<StreamReport.OutputProgress> offsets = takeProgress(trigger.nextInterval());
 
     addForEach(pipelines, pipeline -> results.add(pipeline.getStages().endInterval(steps)));
     steps.addAction(() -> {
       long cpuNanos = takeCpuNanos();
+ long barrierNanos = System.nanoTime();
       Map<String, Boolean> reachability = new HashMap<>();
       for (SharedReader reader : readers) {
         reader
@@ -222,8 +226,7 @@ final class SourceTask extends StreamTask {
                       reachability,
                       intervalRecordMillis,
                       firstUnloadedId,
-                      intervalEventCount,
-                      cpuNanos)))
+                      intervalEventCount, cpuNanos, new TaskPhases(waitNanos, barrierNanos - startNanos, System.nanoTime() - barrierNanos))))
           .exceptionally(failure -> {
             job.reportFailure(List.of(), failure);
             return null;

@@ -18,6 +18,7 @@ abstract class StreamTask implements CooperativeTask {
   private final AtomicReference<CompletableFuture<Void>> wakeup =
       new AtomicReference<>(new CompletableFuture<>());
   private volatile boolean isInQuantum;
+  private volatile long triggerNanos = System.nanoTime();
   private List<String> activeOutputIds = List.of();
   private boolean isOpen;
   private long cpuNanos;
@@ -42,6 +43,7 @@ abstract class StreamTask implements CooperativeTask {
 
   /** Thread-safe. */
   final void postTrigger(StreamCommand.TriggerCheckpoint command) {
+    triggerNanos = System.nanoTime();
     trigger.set(command);
     wakeUp();
   }
@@ -58,6 +60,11 @@ abstract class StreamTask implements CooperativeTask {
 
   final StreamCommand.@Nullable TriggerCheckpoint takeTrigger() {
     return trigger.getAndSet(null);
+  }
+
+  /** Returns the time since the latest trigger arrived. */
+  final long measureTriggerDelayNanos() {
+    return System.nanoTime() - triggerNanos;
   }
 
   /** Returns the time of the quanta that have ended since the previous call. */
