@@ -1,5 +1,7 @@
 package io.crossdock.execution.state;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.sort.BatchSorter;
 import io.crossdock.execution.sort.SortTerm;
@@ -48,6 +50,11 @@ final class WeightedRows {
 
   private int[] sortedRows = new int[0];
   private long maxAddedBytes;
+
+  /** By key hash, the size of the first {@link #measuredRowCount} rows. */
+  private Map<Long, Long> keyBytes = new HashMap<>();
+
+  private int measuredRowCount;
 
   WeightedRows(RowLayout layout) {
     this.layout = layout;
@@ -316,6 +323,10 @@ final class WeightedRows {
     buffer.clear();
     sortedRows = new int[0];
     maxAddedBytes = 0;
+    if (measuredRowCount > 0) {
+      keyBytes = new HashMap<>();
+      measuredRowCount = 0;
+    }
   }
 
   long getRetainedBytes() {
@@ -327,16 +338,21 @@ final class WeightedRows {
 
   /**
    * Returns the size of the rows of the last added row's key. Unlike {@link #getRetainedBytes}, it
-   * excludes the capacity that earlier rows have left.
+   * excludes the capacity that earlier rows have left. It measures each row only once.
    */
   long estimateLastKeyBytes() {
     RowBatch batch = getBatch();
     long[] hashes = getHashes();
-    long keyHash = RowLayout.getKeyHash(hashes[getRowCount() - 1]);
-    return IntStream.range(0, getRowCount())
-        .filter(row -> RowLayout.getKeyHash(hashes[row]) == keyHash)
-        .mapToLong(row -> batch.getRowBytes(row) + 2 * Long.BYTES + Integer.BYTES)
-        .sum();
+    while (measuredRowCount < getRowCount()) {
+      long keyHash = RowLayout.getKeyHash(hashes[measuredRowCount]);
+      long byteCount = 0;
+      do {
+        byteCount += batch.getRowBytes(measuredRowCount++) + 2 * Long.BYTES + Integer.BYTES;
+      } while (measuredRowCount < getRowCount()
+          && RowLayout.getKeyHash(hashes[measuredRowCount]) == keyHash);
+      keyBytes.merge(keyHash, byteCount, Long::sum);
+    }
+    return keyBytes.getOrDefault(RowLayout.getKeyHash(hashes[getRowCount() - 1]), 0L);
   }
 
   private void sumWeights() {

@@ -21,6 +21,17 @@ class WeightedRowsTest {
     assertThat(rows.estimateLastKeyBytes()).isLessThan(1000);
   }
 
+  @Test
+  void sizeOfAKeyIncludesItsRowsBeforeAnotherKey() {
+    WeightedRows rows = new WeightedRows(RowLayout.ofWholeRows(List.of(DataType.TEXT)));
+    rows.addRows(createRows("first", 100), 1);
+    long firstBytes = rows.estimateLastKeyBytes();
+    rows.addRows(createRows("other", 1), 1);
+    assertThat(rows.estimateLastKeyBytes()).isEqualTo(firstBytes / 100);
+    rows.addRows(createRows("first", 100), 1);
+    assertThat(rows.estimateLastKeyBytes()).isEqualTo(2 * firstBytes);
+  }
+
   private static RowBatch createRows(String value, int rowCount) {
     FlatVector values = FlatVector.create(DataType.TEXT);
     for (int row = 0; row < rowCount; row++) {
