@@ -1,7 +1,5 @@
 package io.crossdock.execution.state;
 
-import java.util.Map;
-import java.util.HashMap;
 import com.google.common.primitives.Ints;
 import io.crossdock.execution.sort.BatchSorter;
 import io.crossdock.execution.sort.SortTerm;
@@ -22,7 +20,9 @@ import io.crossdock.vector.ScalarValue;
 import io.crossdock.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
