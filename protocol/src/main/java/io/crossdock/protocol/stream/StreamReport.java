@@ -25,6 +25,8 @@ public sealed interface StreamReport {
 
     /** Returns the CPU time of the task since its previous acknowledgement. */
     long cpuNanos();
+
+    TaskPhases phases();
   }
 
   /**
@@ -46,7 +48,8 @@ public sealed interface StreamReport {
       long recordMillis,
       long firstUnloadedId,
       long eventCount,
-      long cpuNanos)
+      long cpuNanos,
+      TaskPhases phases)
       implements Acknowledgement {}
 
   /**
@@ -89,11 +92,7 @@ public sealed interface StreamReport {
     }
   }
 
-  /**
-   * A keyed task has written its snapshot and its changes to the view.
-   *
-   * @param snapshotNanos the time from the aligned barrier until they were durable
-   */
+  /** A keyed task has written its snapshot and its changes to the view. */
   record KeyGroupCheckpointed(
       JobEpoch job,
       long checkpointId,
@@ -102,9 +101,14 @@ public sealed interface StreamReport {
       List<AppendedFiles> appends,
       long alignmentNanos,
       long maxBufferedBytes,
-      long snapshotNanos,
-      long cpuNanos)
-      implements Acknowledgement {}
+      long cpuNanos,
+      TaskPhases phases)
+      implements Acknowledgement {
+    /** Returns the time from the aligned barrier until the files were durable. */
+    public long snapshotNanos() {
+      return phases.computeNanos() + phases.writeNanos();
+    }
+  }
 
   /**
    * The changes of one key group in one checkpoint.
