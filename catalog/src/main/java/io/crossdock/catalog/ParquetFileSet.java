@@ -300,7 +300,10 @@ public final class ParquetFileSet {
       rowCountsByOffset.merge(
           rowGroup.startOffset(), mayMatch ? rowGroup.rowCount() : 0L, Long::sum);
     }
-    rowCountsByOffset.forEach((offset, rowCount) -> {
+    int rowGroupIndex = 0;
+    for (Map.Entry<Long, Long> rowGroup : rowCountsByOffset.entrySet()) {
+      long offset = rowGroup.getKey();
+      long rowCount = rowGroup.getValue();
       if (rowCount > 0) {
         long endOffset =
             Objects.requireNonNullElse(rowCountsByOffset.higherKey(offset), info.sizeBytes());
@@ -314,9 +317,10 @@ public final class ParquetFileSet {
                     endOffset,
                     rowCount,
                     null,
-                    projection)));
+                    projection).withRowGroupIndex(rowGroupIndex)));
       }
-    });
+      rowGroupIndex++;
+    }
     return splits;
   }
 

@@ -90,7 +90,7 @@ final class SplitPlanner {
                     vector,
                     projection,
                     file.firstRowId(),
-                    file.dataSequenceNumber())));
+                    file.dataSequenceNumber()).withRowGroupIndex(i)));
       }
     }
     return splits;

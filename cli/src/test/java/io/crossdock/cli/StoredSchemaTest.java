@@ -2,6 +2,10 @@ package io.crossdock.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.scheduler.stage.JobPlan;
+import io.crossdock.plan.KeyBounds;
+import io.crossdock.plan.Split;
+import java.util.Map;
 import com.google.common.collect.Sets;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
@@ -18,11 +22,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** At a release, copy {@code target/stored-schema.txt} to the resources and add its version. */
 class StoredSchemaTest {
-  /** OutputMigration and OutputUpgrade convert these components. */
+  /** OutputMigration, OutputUpgrade and JobPlan convert these components. */
   private static final Set<String> MIGRATED_LINES =
       Set.of(
           "EvaluationContext.functionVersion: int",
           "EvaluationContext.isStream: Boolean",
+          "JobPlan.splitsByScanId: Map<Integer, List<Split>>",
           "StreamPlan.aggregation: AggregationPlan",
           "StreamPlan.input: PlanNode");
 
@@ -46,6 +51,20 @@ class StoredSchemaTest {
     byte[] stored = RecordCodec.encode(new CachedStage(1, root, keys, 8, false, true, "layout"));
     assertThat(RecordCodec.decode(stored, Stage.class))
         .isEqualTo(new Stage(1, root, keys, 8, false, null, true, null));
+  }
+
+  private record SplitListPlan(
+      Map<Integer, List<Split>> splitsByScanId,
+      Map<Integer, List<KeyBounds>> keyBoundsByScanId,
+      int sizeFactor) {}
+
+  @Test
+  void storedSplitListsBecomeScanInputs() {
+    List<Split> splits = List.of(new Split.Series(0, 5), new Split.Series(5, 2));
+    byte[] stored = RecordCodec.encode(new SplitListPlan(Map.of(3, splits), Map.of(), 1));
+    JobPlan plan = RecordCodec.decode(stored, JobPlan.class);
+    assertThat(plan.getSplits(3)).isEqualTo(splits);
+    assertThat(RecordCodec.decode(RecordCodec.encode(plan), JobPlan.class)).isEqualTo(plan);
   }
 
   @ParameterizedTest

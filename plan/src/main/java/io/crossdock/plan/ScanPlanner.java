@@ -1,5 +1,6 @@
 package io.crossdock.plan;
 
+import io.crossdock.plan.scan.ScanInput;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,11 @@ public interface ScanPlanner {
 
   /** Returns, in a stable order, splits that cover all rows that can pass the scan's filter. */
   List<Split> planSplits(PlanNode.TableScan scan);
+
+  /** Returns the input that has the splits of {@link #planSplits}. */
+  default ScanInput planInput(PlanNode.TableScan scan) {
+    return ScanInput.ofSplits(planSplits(scan));
+  }
 
   /**
    * Returns the bounds of an integer, date or timestamp column for each file that has a split of

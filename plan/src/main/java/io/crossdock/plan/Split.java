@@ -49,6 +49,15 @@ public sealed interface Split {
   /** {@code count} values of a series, from the value at {@code firstIndex}. */
   record Series(long firstIndex, long count) implements Split {}
 
+  /** Selects the split's shard; see {@link io.crossdock.plan.scan.ShardSet}. */
+  default long getPlacementHash() {
+    return switch (this) {
+      case File(FileSplit file) -> file.getPlacementHash();
+      case Kafka kafka -> kafka.partitionId();
+      case Series series -> series.firstIndex() / Math.max(1, series.count());
+    };
+  }
+
   default long estimateRowCount() {
     return switch (this) {
       case File(FileSplit file) -> file.rowCount();

@@ -46,7 +46,7 @@ final class TaskMorsels {
   private final MorselQueue<PartitionRange> partitionQueue;
   private final @Nullable PlanNode partitionRoot;
 
-  TaskMorsels(PlanNode root, StartStage message, TaskAssignment assignment, int maxDriverCount) {
+  TaskMorsels(Connectors connectors, PlanNode root, StartStage message, TaskAssignment assignment, int maxDriverCount) {
     // A written file has adjacent rows of its source, which keeps its bounds narrow.
     allowsStealing = !(root instanceof PlanNode.TableWrite);
     Map<Integer, List<ScanMorsel>> morselsByScanId = new HashMap<>();
@@ -54,7 +54,7 @@ final class TaskMorsels {
       for (PlanNode.TableScan scan : root.findNodes(PlanNode.TableScan.class)) {
         List<Split> splits = assignment.splits().get(scan.scanId());
         if (splits != null && !scan.isReplicated()) {
-          morselsByScanId.put(scan.scanId(), Connectors.listMorsels(scan.source(), splits));
+          morselsByScanId.put(scan.scanId(), connectors.listMorsels(scan.source(), splits));
         }
       }
     }

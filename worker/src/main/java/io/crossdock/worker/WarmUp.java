@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.plan.SecretCipher;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.connectors.parquet.CopyOpener;
@@ -59,6 +60,7 @@ final class WarmUp {
             CopyOpener.DISABLED,
             shared.ioScheduler(),
             new MemoryPool(CACHE_BYTES),
+            new SecretCipher(shared.config().nodeSecret()),
             shared.config().isColumnCacheEnabled());
     worker =
         new WorkerContext(

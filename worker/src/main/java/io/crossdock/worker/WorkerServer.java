@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.plan.SecretCipher;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.ClusterCache;
 import io.crossdock.exchange.SegmentId;
@@ -145,6 +146,7 @@ public final class WorkerServer implements AutoCloseable {
             copyReaders,
             ioScheduler,
             memoryPool,
+            new SecretCipher(config.nodeSecret()),
             config.isColumnCacheEnabled());
     SegmentStore store =
         new SegmentStore(

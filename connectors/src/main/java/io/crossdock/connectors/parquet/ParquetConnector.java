@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.connectors.Connector;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.execution.join.RuntimeFilter;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Creates a worker's Parquet scans and table writes, and owns the cache that they share.
  * Thread-safe.
  */
-public final class ParquetConnector {
+public final class ParquetConnector implements Connector {
   private static final long MAX_READ_AHEAD_BYTES = 16 << 20;
   private static final int READ_AHEAD_POOL_DIVISOR = 64;
 
@@ -81,6 +82,13 @@ public final class ParquetConnector {
         context);
   }
 
+  /** All rows of a split with a hint must come from one file: the sorted copy, or its source. */
+  @Override
+  public boolean isDivisible(Split split) {
+    return ((Split.File) split).file().hint() == null;
+  }
+
+  @Override
   public SourceOperator createScan(
       PlanNode.TableScan scan,
       MorselSource morsels,

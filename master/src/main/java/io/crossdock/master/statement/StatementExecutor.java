@@ -610,12 +610,7 @@ public final class StatementExecutor {
         return MaterializedResult.ofRows(EXPLAIN_COLUMNS, List.of(), "EXPLAIN");
       }
       plan = write.get().job().plan();
-      JobPlan job =
-          new JobPlan(
-              plan.withProfiling(),
-              write.get().job().splitsByScanId(),
-              write.get().job().keyBoundsByScanId(),
-              write.get().job().sizeFactor());
+      JobPlan job = write.get().job().withPlan(plan.withProfiling());
       execution = () -> runWrite(sql, write.get(), job, scope, cancellation);
     } else {
       PlannedQuery query =

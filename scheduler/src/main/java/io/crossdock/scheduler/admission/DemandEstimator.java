@@ -98,7 +98,7 @@ public final class DemandEstimator {
 
   private static Map<String, Long> countRowsByPath(JobPlan plan, PlanNode.TableScan scan) {
     Map<String, Long> rowCounts = new HashMap<>();
-    for (Split split : plan.splitsByScanId().getOrDefault(scan.scanId(), List.of())) {
+    for (Split split : plan.getSplits(scan.scanId())) {
       if (split instanceof Split.File(FileSplit file)) {
         rowCounts.merge(file.path(), file.rowCount(), Long::sum);
       }

@@ -1,5 +1,6 @@
 package io.crossdock.scheduler.derived;
 
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expressions;
@@ -80,7 +81,7 @@ public final class DerivedScans {
     if (job.plan().getRootStage().root() instanceof PlanNode.TableWrite) {
       return job;
     }
-    Map<Integer, List<Split>> splitsByScanId = new HashMap<>(job.splitsByScanId());
+    Map<Integer, ScanInput> inputsByScanId = new HashMap<>(job.inputsByScanId());
     for (Stage stage : job.plan().stages()) {
 
       for (PlanNode.TableScan scan : stage.getScans()) {
@@ -94,12 +95,12 @@ public final class DerivedScans {
               applyFilter(
                   stage, scan, splits, scanPlanner, stage.id() != job.plan().getRootStage().id());
         }
-        splitsByScanId.put(scan.scanId(), splits);
+        inputsByScanId.put(scan.scanId(), ScanInput.ofSplits(splits));
       }
     }
     return new JobPlan(
         job.plan(),
-        splitsByScanId,
+        inputsByScanId,
         job.keyBoundsByScanId(),
         job.sizeFactor(),
         job.encodedPlanBytes());

@@ -2,6 +2,7 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.Split;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.FeatureFlag;
@@ -78,9 +79,8 @@ final class Hedging {
             .filter(StageRun::hasCompleteInputs)
             .allMatch(stage ->
                 stage.copyInputs == null && stage.countDrivers() == stage.countDriversOn(suspect))
-        || plan.splitsByScanId().values().stream()
-                .flatMap(List::stream)
-                .mapToDouble(Split::estimateRowCount)
+        || plan.inputsByScanId().values().stream()
+                .mapToDouble(ScanInput::estimateRowCount)
                 .sum()
             <= (double) (MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount);
   }

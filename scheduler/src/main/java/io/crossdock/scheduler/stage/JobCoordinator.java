@@ -2,6 +2,7 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.plan.scan.ScanInput;
 import com.google.common.collect.Iterables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
@@ -130,7 +131,7 @@ final class JobCoordinator {
         FeatureFlag.INLINE_REPORTS.isEnabled()
             && spec.plan().encodedPlanBytes() <= MAX_PLAN_BYTES_FOR_CHEAP_EVENTS
             && liveWorkers.size() <= MAX_WORKERS_FOR_CHEAP_EVENTS
-            && spec.plan().splitsByScanId().values().stream().mapToLong(List::size).sum()
+            && spec.plan().inputsByScanId().values().stream().mapToLong(ScanInput::countSplits).sum()
                 <= MAX_SPLITS_FOR_CHEAP_EVENTS;
     if (spec.durability() != null) {
       adoptEarlierEpochs(spec.durability());

@@ -185,16 +185,11 @@ public final class WorkerWarmer implements Membership.Listener {
 
   /** A view replaces its vectors at each checkpoint, so those of an earlier query are deleted. */
   private static JobPlan removeDeletionVectors(JobPlan plan) {
-    Map<Integer, List<Split>> splitsByScanId = new HashMap<>();
-    plan.splitsByScanId()
-        .forEach((scanId, splits) ->
-            splitsByScanId.put(
-                scanId,
-                splits.stream()
-                    .<Split>map(split ->
-                        new Split.File(((Split.File) split).file().withoutDeletionVector()))
-                    .toList()));
-    return new JobPlan(plan.plan(), splitsByScanId, plan.keyBoundsByScanId(), plan.sizeFactor());
+    return plan.mapSplits((_, splits) ->
+        splits.stream()
+            .<Split>map(split ->
+                new Split.File(((Split.File) split).file().withoutDeletionVector()))
+            .toList());
   }
 
   private static void discardResult(RunningJob job) throws InterruptedException {

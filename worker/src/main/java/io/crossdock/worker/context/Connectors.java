@@ -1,5 +1,10 @@
 package io.crossdock.worker.context;
 
+import io.crossdock.plan.SecretCipher;
+import io.crossdock.connectors.kafka.KafkaConnector;
+import io.crossdock.connectors.text.TextConnector;
+import io.crossdock.connectors.SeriesConnector;
+import io.crossdock.connectors.Connector;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.connectors.kafka.KafkaScanOperator;
 import io.crossdock.connectors.parquet.CopyOpener;
@@ -32,8 +37,9 @@ public final class Connectors {
   private static final int MAX_MORSELS_PER_SPLIT = 512;
 
   private final ParquetConnector parquet;
-  private final BlobStore blobStore;
-  private final IoScheduler ioScheduler;
+  private final Connector text;
+  private final Connector kafka;
+  private final Connector series = new SeriesConnector();
   private final BlobCache diskCache;
 
   public Connectors(
@@ -42,9 +48,10 @@ public final class Connectors {
       CopyOpener copyOpener,
       IoScheduler ioScheduler,
       MemoryPool memoryPool,
+      SecretCipher cipher,
       boolean isColumnCacheEnabled) {
-    this.blobStore = blobStore;
-    this.ioScheduler = ioScheduler;
+    text = new TextConnector(blobStore, ioScheduler);
+    kafka = new KafkaConnector(cipher);
     this.diskCache = diskCache;
     parquet =
         new ParquetConnector(
@@ -64,16 +71,22 @@ public final class Connectors {
     return parquet;
   }
 
+  private Connector getConnector(ScanSource source) {
+    return switch (source) {
+      case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ -> parquet;
+      case ScanSource.TextFiles _ -> text;
+      case ScanSource.Kafka _ -> kafka;
+      case ScanSource.Series _ -> series;
+    };
+  }
+
   /** Divides {@code splits} into morsels of about one row group, where their source allows that. */
-  public static List<ScanMorsel> listMorsels(ScanSource source, List<Split> splits) {
-    boolean isDivisible =
-        !(source instanceof ScanSource.TextFiles || source instanceof ScanSource.Kafka);
+  public List<ScanMorsel> listMorsels(ScanSource source, List<Split> splits) {
+    Connector connector = getConnector(source);
     List<ScanMorsel> morsels = new ArrayList<>();
     for (Split split : splits) {
-      // All rows of a split must come from one file: the sorted copy, or its source.
-      boolean hasHint = split instanceof Split.File(FileSplit file) && file.hint() != null;
       int partCount =
-          isDivisible && !hasHint
+          connector.isDivisible(split)
               ? Math.clamp(split.estimateRowCount() / MORSEL_ROW_COUNT, 1, MAX_MORSELS_PER_SPLIT)
               : 1;
       for (int partIndex = 0; partIndex < partCount; partIndex++) {
@@ -83,39 +96,13 @@ public final class Connectors {
     return morsels;
   }
 
-  /**
-   * Returns a scan of {@code morsels}, which may apply {@code runtimeFilters} to its output
-   * columns.
-   */
+  /** See {@link Connector#createScan}. */
   public SourceOperator createScan(
       PlanNode.TableScan scan,
       MorselSource morsels,
       List<RuntimeFilter> runtimeFilters,
       TaskContext context) {
-    return switch (scan.source()) {
-      case ScanSource.Series _ ->
-          SeriesSource.create(scan, morsels, context.getEvaluationContext());
-      case ScanSource.IcebergTable _, ScanSource.ParquetFiles _ ->
-          parquet.createScan(scan, morsels, runtimeFilters, context);
-      case ScanSource.TextFiles _ ->
-          morsels.scanEach(morsel ->
-              new TextScanOperator(scan, List.of(morsel.split()), blobStore, ioScheduler, context));
-      case ScanSource.Kafka _ ->
-          morsels.scanEach(morsel ->
-              new KafkaScanOperator(
-                  scan, takeSplits(morsel, morsels), context.createSecretCipher(), context));
-    };
-  }
-
-  /**
-   * Takes as many splits as {@code morsels} grants, because each operator connects to the brokers.
-   */
-  private static List<Split> takeSplits(ScanMorsel first, MorselSource morsels) {
-    List<Split> splits = new ArrayList<>();
-    for (ScanMorsel next = first; next != null; next = morsels.pollMorsel(1, true)) {
-      splits.add(next.split());
-    }
-    return splits;
+    return getConnector(scan.source()).createScan(scan, morsels, runtimeFilters, context);
   }
 
   /**

@@ -78,10 +78,6 @@ public final class TaskContext implements OperatorContext, AutoCloseable {
     return Math.min(worker.config().memoryBytes() / worker.config().coreCount() / 10, 512 << 20);
   }
 
-  public SecretCipher createSecretCipher() {
-    return new SecretCipher(worker.config().nodeSecret());
-  }
-
   @Override
   public String getJobId() {
     return spillPrefix.jobId();

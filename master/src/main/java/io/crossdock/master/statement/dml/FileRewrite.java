@@ -26,14 +26,13 @@ public record FileRewrite(QualifiedName tableName, List<String> locations) {
                 writeId, SqlParser.parseStatements(sql).getFirst(), List.of(), scope, cancellation)
             .orElseThrow();
     Set<String> selected = Set.copyOf(locations);
-    JobPlan job = copy.job();
-    Map<Integer, List<Split>> splits = new HashMap<>(job.splitsByScanId());
-    splits.replaceAll((_, all) ->
-        all.stream()
-            .filter(split -> selected.contains(((Split.File) split).file().path()))
-            .toList());
     return copy.withReplacedFiles(
-        locations, new JobPlan(job.plan(), splits, job.keyBoundsByScanId(), job.sizeFactor()));
+        locations,
+        copy.job()
+            .mapSplits((_, splits) ->
+                splits.stream()
+                    .filter(split -> selected.contains(((Split.File) split).file().path()))
+                    .toList()));
   }
 
   /** Returns the number of rows that the write must copy. */

@@ -39,26 +39,22 @@ final class RowChangePlanner {
 
   /** A file that statistics exclude from the search for changed rows is not rewritten. */
   private static JobPlan restrictSplits(JobPlan job) {
-    Map<Integer, List<Split>> splits = new HashMap<>(job.splitsByScanId());
     Set<String> searchedFiles = new HashSet<>();
-    List<Integer> rewriteScanIds = new ArrayList<>();
-    for (Stage stage : job.plan().stages()) {
-      for (PlanNode.TableScan scan : stage.getScans()) {
-        if (scan.source() instanceof ScanSource.IcebergTable table && table.readsRewrittenFiles()) {
-          rewriteScanIds.add(scan.scanId());
-        } else if (scan.columns().stream()
-            .anyMatch(column -> column.source().equals(TableColumn.FILE_PATH))) {
-          requireNonNull(splits.get(scan.scanId()))
-              .forEach(split -> searchedFiles.add(getPath(split)));
-        }
+    for (PlanNode.TableScan scan : job.listScans()) {
+      if (!readsRewrittenFiles(scan)
+          && scan.columns().stream()
+              .anyMatch(column -> column.source().equals(TableColumn.FILE_PATH))) {
+        job.getSplits(scan.scanId()).forEach(split -> searchedFiles.add(getPath(split)));
       }
     }
-    rewriteScanIds.forEach(scanId ->
-        splits.computeIfPresent(
-            scanId,
-            (_, all) ->
-                all.stream().filter(split -> searchedFiles.contains(getPath(split))).toList()));
-    return new JobPlan(job.plan(), splits, job.keyBoundsByScanId(), job.sizeFactor());
+    return job.mapSplits((scan, splits) ->
+        readsRewrittenFiles(scan)
+            ? splits.stream().filter(split -> searchedFiles.contains(getPath(split))).toList()
+            : splits);
+  }
+
+  private static boolean readsRewrittenFiles(PlanNode.TableScan scan) {
+    return scan.source() instanceof ScanSource.IcebergTable table && table.readsRewrittenFiles();
   }
 
   private static String getPath(Split split) {

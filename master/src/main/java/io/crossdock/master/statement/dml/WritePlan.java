@@ -457,7 +457,7 @@ public record WritePlan(
                 && source.metadataLocation().equals(table.metadataLocation()))
         .allMatch(scan ->
             current.hasSameScanInput(
-                scan, requireNonNull(job.splitsByScanId().get(scan.scanId()))));
+                scan, job.getSplits(scan.scanId())));
   }
 
   private QueryException createConflict(String reason) {

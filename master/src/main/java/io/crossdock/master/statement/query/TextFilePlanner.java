@@ -128,6 +128,7 @@ public final class TextFilePlanner {
               && source.columns().stream()
                   .allMatch(column ->
                       directoryValues.getOrDefault(column.name(), ScalarValue.ofNull()).isNull());
+      int partIndex = 0;
       for (FilePart part :
           isDivisible
               ? FilePart.divideFile(file, source.format(), partBytes)
@@ -142,7 +143,7 @@ public final class TextFilePlanner {
                 part.endOffset(),
                 1 + byteCount / ASSUMED_FIELD_BYTES / source.columns().size(),
                 null,
-                FileProjection.of(directoryValues, List.of())));
+                FileProjection.of(directoryValues, List.of())).withRowGroupIndex(partIndex++));
       }
     }
     return splits;

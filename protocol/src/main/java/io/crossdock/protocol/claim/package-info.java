@@ -1,0 +1,2 @@
+/** The messages with which workers claim the input of a stage. */
+package io.crossdock.protocol.claim;

@@ -1,0 +1,2 @@
+/** The messages that distribute the placement map. */
+package io.crossdock.protocol.placement;
