@@ -310,14 +310,15 @@ public final class ParquetFileSet {
         splits.add(
             new Split.File(
                 new FileSplit(
-                    info.location(),
-                    info.sizeBytes(),
-                    info.contentVersion(),
-                    offset,
-                    endOffset,
-                    rowCount,
-                    null,
-                    projection).withRowGroupIndex(rowGroupIndex)));
+                        info.location(),
+                        info.sizeBytes(),
+                        info.contentVersion(),
+                        offset,
+                        endOffset,
+                        rowCount,
+                        null,
+                        projection)
+                    .withRowGroupIndex(rowGroupIndex)));
       }
       rowGroupIndex++;
     }

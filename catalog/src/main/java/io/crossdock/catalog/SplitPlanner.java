@@ -81,16 +81,17 @@ final class SplitPlanner {
         splits.add(
             new Split.File(
                 new FileSplit(
-                    file.location(),
-                    sizeBytes,
-                    cacheVersion,
-                    start,
-                    end,
-                    rowCount,
-                    vector,
-                    projection,
-                    file.firstRowId(),
-                    file.dataSequenceNumber()).withRowGroupIndex(i)));
+                        file.location(),
+                        sizeBytes,
+                        cacheVersion,
+                        start,
+                        end,
+                        rowCount,
+                        vector,
+                        projection,
+                        file.firstRowId(),
+                        file.dataSequenceNumber())
+                    .withRowGroupIndex(i)));
       }
     }
     return splits;

@@ -2,19 +2,19 @@ package io.crossdock.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossdock.scheduler.stage.JobPlan;
-import io.crossdock.plan.KeyBounds;
-import io.crossdock.plan.Split;
-import java.util.Map;
 import com.google.common.collect.Sets;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.KeyBounds;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.rpc.RecordCodec;
+import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.vector.DataType;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

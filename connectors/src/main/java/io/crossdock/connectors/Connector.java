@@ -22,5 +22,9 @@ public interface Connector {
    * Returns the rows of {@code morsels} that pass the scan's filter. It may also apply {@code
    * runtimeFilters} to its output columns.
    */
-  SourceOperator createScan(PlanNode.TableScan scan, MorselSource morsels, List<RuntimeFilter> runtimeFilters, OperatorContext context);
+  SourceOperator createScan(
+      PlanNode.TableScan scan,
+      MorselSource morsels,
+      List<RuntimeFilter> runtimeFilters,
+      OperatorContext context);
 }

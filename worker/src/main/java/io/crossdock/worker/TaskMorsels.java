@@ -46,7 +46,12 @@ final class TaskMorsels {
   private final MorselQueue<PartitionRange> partitionQueue;
   private final @Nullable PlanNode partitionRoot;
 
-  TaskMorsels(Connectors connectors, PlanNode root, StartStage message, TaskAssignment assignment, int maxDriverCount) {
+  TaskMorsels(
+      Connectors connectors,
+      PlanNode root,
+      StartStage message,
+      TaskAssignment assignment,
+      int maxDriverCount) {
     // A written file has adjacent rows of its source, which keeps its bounds narrow.
     allowsStealing = !(root instanceof PlanNode.TableWrite);
     Map<Integer, List<ScanMorsel>> morselsByScanId = new HashMap<>();

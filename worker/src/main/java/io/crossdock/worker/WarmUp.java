@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.plan.SecretCipher;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.connectors.parquet.CopyOpener;
@@ -10,6 +9,7 @@ import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.FileSplit;

@@ -1,6 +1,5 @@
 package io.crossdock.worker;
 
-import io.crossdock.plan.SecretCipher;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.ClusterCache;
 import io.crossdock.exchange.SegmentId;
@@ -8,6 +7,7 @@ import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
 import io.crossdock.execution.operator.JoinInputCache;
 import io.crossdock.execution.scheduler.CpuScheduler;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.MasterList;

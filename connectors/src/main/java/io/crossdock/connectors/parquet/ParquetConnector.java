@@ -1,7 +1,7 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.connectors.Connector;
 import com.google.common.base.Ticker;
+import io.crossdock.connectors.Connector;
 import io.crossdock.connectors.cache.BlobCache;
 import io.crossdock.execution.join.RuntimeFilter;
 import io.crossdock.execution.operator.MorselSource;

@@ -29,7 +29,10 @@ public record ShardSet(int shardCount, long[] words) {
     BitSet bits = new BitSet();
     shards.forEach(bits::set);
     checkArgument(
-        bits.length() <= shardCount, "shard %s exceeds shardCount %s", bits.length() - 1, shardCount);
+        bits.length() <= shardCount,
+        "shard %s exceeds shardCount %s",
+        bits.length() - 1,
+        shardCount);
     return new ShardSet(shardCount, bits.toLongArray());
   }
 

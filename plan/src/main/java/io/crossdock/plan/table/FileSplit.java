@@ -1,8 +1,8 @@
 package io.crossdock.plan.table;
 
-import java.util.Objects;
-import java.util.List;
 import com.google.common.hash.Hashing;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +49,20 @@ public record FileSplit(
       @Nullable FileProjection projection,
       @Nullable Long firstRowId,
       @Nullable Long sequenceNumber) {
-    this(path, fileSizeBytes, contentVersion, startOffset, endOffset, rowCount, deletionVector,
-        projection, firstRowId, sequenceNumber, null, 0, List.of());
+    this(
+        path,
+        fileSizeBytes,
+        contentVersion,
+        startOffset,
+        endOffset,
+        rowCount,
+        deletionVector,
+        projection,
+        firstRowId,
+        sequenceNumber,
+        null,
+        0,
+        List.of());
   }
 
   /** Creates a split of a file without row lineage. */
@@ -86,24 +98,72 @@ public record FileSplit(
   }
 
   public FileSplit withRowGroupIndex(int newIndex) {
-    return new FileSplit(path, fileSizeBytes, contentVersion, startOffset, endOffset, rowCount, deletionVector,
-        projection, firstRowId, sequenceNumber, hint, newIndex, holderNames);
+    return new FileSplit(
+        path,
+        fileSizeBytes,
+        contentVersion,
+        startOffset,
+        endOffset,
+        rowCount,
+        deletionVector,
+        projection,
+        firstRowId,
+        sequenceNumber,
+        hint,
+        newIndex,
+        holderNames);
   }
 
   public FileSplit withHint(SplitHint newHint, long newRowCount) {
-    return new FileSplit(path, fileSizeBytes, contentVersion, startOffset, endOffset, newRowCount, deletionVector,
-        projection, firstRowId, sequenceNumber, newHint, rowGroupIndex, holderNames);
+    return new FileSplit(
+        path,
+        fileSizeBytes,
+        contentVersion,
+        startOffset,
+        endOffset,
+        newRowCount,
+        deletionVector,
+        projection,
+        firstRowId,
+        sequenceNumber,
+        newHint,
+        rowGroupIndex,
+        holderNames);
   }
 
   /** Returns the split of all row groups of this split's file. */
   public FileSplit extendToFile(long fileRowCount) {
-    return new FileSplit(path, fileSizeBytes, contentVersion, 0, fileSizeBytes, fileRowCount, deletionVector,
-        projection, firstRowId, sequenceNumber, null, 0, holderNames);
+    return new FileSplit(
+        path,
+        fileSizeBytes,
+        contentVersion,
+        0,
+        fileSizeBytes,
+        fileRowCount,
+        deletionVector,
+        projection,
+        firstRowId,
+        sequenceNumber,
+        null,
+        0,
+        holderNames);
   }
 
   public FileSplit withoutDeletionVector() {
-    return new FileSplit(path, fileSizeBytes, contentVersion, startOffset, endOffset, rowCount, null,
-        projection, firstRowId, sequenceNumber, null, rowGroupIndex, holderNames);
+    return new FileSplit(
+        path,
+        fileSizeBytes,
+        contentVersion,
+        startOffset,
+        endOffset,
+        rowCount,
+        null,
+        projection,
+        firstRowId,
+        sequenceNumber,
+        null,
+        rowGroupIndex,
+        holderNames);
   }
 
   /** Returns a split of all rows of an immutable file that are not in {@code deletionVector}. */

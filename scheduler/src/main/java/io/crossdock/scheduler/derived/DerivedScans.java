@@ -1,6 +1,5 @@
 package io.crossdock.scheduler.derived;
 
-import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.parquet.pruning.StatisticsFilter;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.Expressions;
@@ -9,6 +8,7 @@ import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.SplitHint;
 import io.crossdock.plan.table.TableColumn;

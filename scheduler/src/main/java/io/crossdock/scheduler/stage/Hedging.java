@@ -3,7 +3,6 @@ package io.crossdock.scheduler.stage;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.plan.scan.ScanInput;
-import io.crossdock.plan.Split;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
@@ -79,9 +78,7 @@ final class Hedging {
             .filter(StageRun::hasCompleteInputs)
             .allMatch(stage ->
                 stage.copyInputs == null && stage.countDrivers() == stage.countDriversOn(suspect))
-        || plan.inputsByScanId().values().stream()
-                .mapToDouble(ScanInput::estimateRowCount)
-                .sum()
+        || plan.inputsByScanId().values().stream().mapToDouble(ScanInput::estimateRowCount).sum()
             <= (double) (MAX_SHORT_SCAN_ROWS_PER_CORE * coreCount);
   }
 

@@ -2,12 +2,12 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.plan.scan.ScanInput;
 import com.google.common.collect.Iterables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage;
@@ -131,7 +131,9 @@ final class JobCoordinator {
         FeatureFlag.INLINE_REPORTS.isEnabled()
             && spec.plan().encodedPlanBytes() <= MAX_PLAN_BYTES_FOR_CHEAP_EVENTS
             && liveWorkers.size() <= MAX_WORKERS_FOR_CHEAP_EVENTS
-            && spec.plan().inputsByScanId().values().stream().mapToLong(ScanInput::countSplits).sum()
+            && spec.plan().inputsByScanId().values().stream()
+                    .mapToLong(ScanInput::countSplits)
+                    .sum()
                 <= MAX_SPLITS_FOR_CHEAP_EVENTS;
     if (spec.durability() != null) {
       adoptEarlierEpochs(spec.durability());

@@ -2,11 +2,9 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Maps;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonCreator;
-import io.crossdock.plan.scan.ScanInput;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.collect.Maps;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.KeyBounds;
@@ -15,6 +13,7 @@ import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that determines a job's answer: the stages, their time and their splits.
@@ -119,7 +119,8 @@ public record JobPlan(
   /** Returns this job with the input that {@code mapper} returns for each scan. */
   public JobPlan mapInputs(BiFunction<PlanNode.TableScan, ScanInput, ScanInput> mapper) {
     Map<Integer, ScanInput> inputs = new HashMap<>();
-    listScans().forEach(scan -> inputs.put(scan.scanId(), mapper.apply(scan, getInput(scan.scanId()))));
+    listScans()
+        .forEach(scan -> inputs.put(scan.scanId(), mapper.apply(scan, getInput(scan.scanId()))));
     return new JobPlan(plan, inputs, keyBoundsByScanId, sizeFactor, encodedPlanBytes);
   }
 

@@ -45,7 +45,10 @@ public final class RecentQueries {
   private long totalBytes;
 
   public void addQuery(JobPlan plan, long cpuMillis) {
-    List<Split> splits = plan.inputsByScanId().values().stream().flatMap(input -> input.listSplits().stream()).toList();
+    List<Split> splits =
+        plan.inputsByScanId().values().stream()
+            .flatMap(input -> input.listSplits().stream())
+            .toList();
     if (!splits.isEmpty()
         && splits.size() <= MAX_SPLIT_COUNT
         && splits.stream().allMatch(Split.File.class::isInstance)

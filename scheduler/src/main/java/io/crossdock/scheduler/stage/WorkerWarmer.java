@@ -187,8 +187,8 @@ public final class WorkerWarmer implements Membership.Listener {
   private static JobPlan removeDeletionVectors(JobPlan plan) {
     return plan.mapSplits((_, splits) ->
         splits.stream()
-            .<Split>map(split ->
-                new Split.File(((Split.File) split).file().withoutDeletionVector()))
+            .<Split>map(
+                split -> new Split.File(((Split.File) split).file().withoutDeletionVector()))
             .toList());
   }
 

@@ -116,7 +116,8 @@ class WorkerWarmerTest {
     JobPlan small = createPlan(1);
     String text = "x".repeat((int) (RecentQueries.MAX_TOTAL_BYTES / 10));
     JobPlan large =
-        small.withPlan(new DistributedPlan(small.plan().stages(), new EvaluationContext(0, 0, "UTC", text)));
+        small.withPlan(
+            new DistributedPlan(small.plan().stages(), new EvaluationContext(0, 0, "UTC", text)));
     for (int i = 0; i < 20; i++) {
       recentQueries.addQuery(large, RecentQueries.MIN_TOTAL_CPU_MILLIS);
     }

@@ -5,7 +5,6 @@ import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.SpillFile;
 import io.crossdock.execution.shuffle.SegmentSpillFile;
 import io.crossdock.plan.EvaluationContext;
-import io.crossdock.plan.SecretCipher;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.WorkloadClass;
 import io.crossdock.vector.memory.MemoryClass;

@@ -6,12 +6,9 @@ import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.plan.Split;
-import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.api.SqlParser;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Replaces some data files of a table by new files with the same rows. */

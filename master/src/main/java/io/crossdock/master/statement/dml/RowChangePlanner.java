@@ -1,22 +1,16 @@
 package io.crossdock.master.statement.dml;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.plan.Column;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
-import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.scheduler.stage.JobPlan;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Turns the logical plan of a row change into a write. */

@@ -455,9 +455,7 @@ public record WritePlan(
             scan.source() instanceof ScanSource.IcebergTable source
                 && !source.readsRewrittenFiles()
                 && source.metadataLocation().equals(table.metadataLocation()))
-        .allMatch(scan ->
-            current.hasSameScanInput(
-                scan, job.getSplits(scan.scanId())));
+        .allMatch(scan -> current.hasSameScanInput(scan, job.getSplits(scan.scanId())));
   }
 
   private QueryException createConflict(String reason) {

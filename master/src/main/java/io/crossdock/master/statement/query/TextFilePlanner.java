@@ -136,14 +136,15 @@ public final class TextFilePlanner {
         long byteCount = part.endOffset() - part.startOffset();
         splits.add(
             new FileSplit(
-                file.location(),
-                file.sizeBytes(),
-                file.contentVersion(),
-                part.startOffset(),
-                part.endOffset(),
-                1 + byteCount / ASSUMED_FIELD_BYTES / source.columns().size(),
-                null,
-                FileProjection.of(directoryValues, List.of())).withRowGroupIndex(partIndex++));
+                    file.location(),
+                    file.sizeBytes(),
+                    file.contentVersion(),
+                    part.startOffset(),
+                    part.endOffset(),
+                    1 + byteCount / ASSUMED_FIELD_BYTES / source.columns().size(),
+                    null,
+                    FileProjection.of(directoryValues, List.of()))
+                .withRowGroupIndex(partIndex++));
       }
     }
     return splits;
