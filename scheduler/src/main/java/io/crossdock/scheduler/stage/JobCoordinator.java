@@ -22,7 +22,6 @@ import io.crossdock.protocol.WorkerMessage.TaskFinished;
 import io.crossdock.protocol.derived.CopyExchange;
 import io.crossdock.rpc.EncodedMessage;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.time.Duration;
@@ -90,7 +89,7 @@ final class JobCoordinator {
   private long tickCount;
   private boolean mayHaveOrphanedReplicas;
   private boolean hasReleasedDiskSpace;
-  private boolean retainsOutputs = FeatureFlag.OUTPUT_RETENTION.isEnabled();
+  private boolean retainsOutputs = true;
 
   /** {@code eventSink} runs an action as an event of this job; any thread may call it. */
   JobCoordinator(
@@ -128,8 +127,7 @@ final class JobCoordinator {
   void startJob(Map<NodeAddress, WorkerSlots> liveWorkers) {
     workers.setLiveWorkers(liveWorkers);
     hasCheapEvents =
-        FeatureFlag.INLINE_REPORTS.isEnabled()
-            && spec.plan().encodedPlanBytes() <= MAX_PLAN_BYTES_FOR_CHEAP_EVENTS
+        spec.plan().encodedPlanBytes() <= MAX_PLAN_BYTES_FOR_CHEAP_EVENTS
             && liveWorkers.size() <= MAX_WORKERS_FOR_CHEAP_EVENTS
             && spec.plan().inputsByScanId().values().stream()
                     .mapToLong(ScanInput::countSplits)
@@ -287,7 +285,7 @@ final class JobCoordinator {
     boolean causesRerun = stages.get(producerStageId).handleUnreadableSegment(report.segment());
     dispatcher.requestDispatch();
     if ((causesRerun && task.hasCausedRerun)
-        || !stages.get(report.attempt().stageId()).canAwaitReplacement()) {
+        || !stages.get(report.attempt().stageId()).receivesCommits()) {
       cancelAndFailAttempt(report.attempt(), sender, FailureKind.LOST_INPUT, report.message());
     }
     task.hasCausedRerun |= causesRerun;
@@ -390,7 +388,7 @@ final class JobCoordinator {
 
   /** {@code isDiskShort} is true if any worker needs the space of outputs that nothing reads. */
   void handleTick(boolean isDiskShort) {
-    retainsOutputs = !isDiskShort && FeatureFlag.OUTPUT_RETENTION.isEnabled();
+    retainsOutputs = !isDiskShort;
     if (++tickCount == FINISH_DELAY_TICKS) {
       stages.forEach(stage -> stage.deployment.sendFinishMessages());
     }
