@@ -9,6 +9,7 @@ import io.crossdock.exchange.SegmentRef;
 import io.crossdock.plan.CpuShare;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.FileSplit;
@@ -59,6 +60,7 @@ final class WarmUp {
             CopyOpener.DISABLED,
             shared.ioScheduler(),
             new MemoryPool(CACHE_BYTES),
+            new SecretCipher(shared.config().nodeSecret()),
             shared.config().isColumnCacheEnabled());
     worker =
         new WorkerContext(

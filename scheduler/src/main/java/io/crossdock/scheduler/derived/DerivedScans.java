@@ -8,6 +8,7 @@ import io.crossdock.plan.ScanPlanner;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.Stage;
 import io.crossdock.plan.TableStatistics;
+import io.crossdock.plan.scan.ScanInput;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.plan.table.SplitHint;
 import io.crossdock.plan.table.TableColumn;
@@ -80,7 +81,7 @@ public final class DerivedScans {
     if (job.plan().getRootStage().root() instanceof PlanNode.TableWrite) {
       return job;
     }
-    Map<Integer, List<Split>> splitsByScanId = new HashMap<>(job.splitsByScanId());
+    Map<Integer, ScanInput> inputsByScanId = new HashMap<>(job.inputsByScanId());
     for (Stage stage : job.plan().stages()) {
 
       for (PlanNode.TableScan scan : stage.getScans()) {
@@ -94,12 +95,12 @@ public final class DerivedScans {
               applyFilter(
                   stage, scan, splits, scanPlanner, stage.id() != job.plan().getRootStage().id());
         }
-        splitsByScanId.put(scan.scanId(), splits);
+        inputsByScanId.put(scan.scanId(), ScanInput.ofSplits(splits));
       }
     }
     return new JobPlan(
         job.plan(),
-        splitsByScanId,
+        inputsByScanId,
         job.keyBoundsByScanId(),
         job.sizeFactor(),
         job.encodedPlanBytes());
