@@ -300,23 +300,28 @@ public final class ParquetFileSet {
       rowCountsByOffset.merge(
           rowGroup.startOffset(), mayMatch ? rowGroup.rowCount() : 0L, Long::sum);
     }
-    rowCountsByOffset.forEach((offset, rowCount) -> {
+    int rowGroupIndex = 0;
+    for (Map.Entry<Long, Long> rowGroup : rowCountsByOffset.entrySet()) {
+      long offset = rowGroup.getKey();
+      long rowCount = rowGroup.getValue();
       if (rowCount > 0) {
         long endOffset =
             Objects.requireNonNullElse(rowCountsByOffset.higherKey(offset), info.sizeBytes());
         splits.add(
             new Split.File(
                 new FileSplit(
-                    info.location(),
-                    info.sizeBytes(),
-                    info.contentVersion(),
-                    offset,
-                    endOffset,
-                    rowCount,
-                    null,
-                    projection)));
+                        info.location(),
+                        info.sizeBytes(),
+                        info.contentVersion(),
+                        offset,
+                        endOffset,
+                        rowCount,
+                        null,
+                        projection)
+                    .withRowGroupIndex(rowGroupIndex)));
       }
-    });
+      rowGroupIndex++;
+    }
     return splits;
   }
 

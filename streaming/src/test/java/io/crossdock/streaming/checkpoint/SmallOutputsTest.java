@@ -10,6 +10,7 @@ import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.streaming.placement.SmallOutputs;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,7 @@ class SmallOutputsTest {
             0,
             0,
             0,
-            0);
+            TaskPhases.NONE);
     return smallOutputs.recordCheckpoint(
         MetadataSnapshot.EMPTY.withEntries(StreamCatalog.OUTPUTS, outputs),
         List.of(smallOutputs.resizeOutput(view)),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.streaming.placement.SlowWorkerDetector.TaskTime;
 import java.time.Duration;
@@ -142,7 +143,8 @@ class WorkerSelectionTest {
                 -1,
                 Long.MAX_VALUE,
                 0,
-                0))
+                0,
+                TaskPhases.NONE))
         .toList();
   }
 }

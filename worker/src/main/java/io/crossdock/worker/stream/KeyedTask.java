@@ -23,6 +23,7 @@ import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.protocol.stream.StoredState;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.rpc.VersionRange;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
@@ -73,6 +74,7 @@ final class KeyedTask extends StreamTask {
       GateEvent.AlignedBarrier barrier,
       CheckpointInterval next,
       CompletableFuture<StateSnapshot> snapshot,
+      long waitNanos,
       long startNanos) {}
 
   KeyedTask(DeployedJob job, JobGraph.Node node, int keyGroup, StateBudget budget) {
@@ -285,6 +287,7 @@ final class KeyedTask extends StreamTask {
             next,
             operator.finishStep(
                 next.getNowMicros(id.outputId()), next.getWatermarkMicros(id.outputId())),
+            measureTriggerDelayNanos(),
             System.nanoTime());
     return true;
   }
@@ -292,6 +295,7 @@ final class KeyedTask extends StreamTask {
   private void forwardBarrier(KeyedOperator operator, FinishingStep step) {
     long checkpointId = step.barrier().checkpointId();
     long cpuNanos = takeCpuNanos();
+    long barrierNanos = System.nanoTime();
     List<RangeManifest> ranges = migration == null ? List.of() : migration.takeRemovedRanges();
     CompletableFuture<?> acknowledgement =
         job.watchFailure(
@@ -310,8 +314,11 @@ final class KeyedTask extends StreamTask {
                             appends,
                             step.barrier().alignmentNanos(),
                             step.barrier().maxBufferedBytes(),
-                            System.nanoTime() - step.startNanos(),
-                            cpuNanos)));
+                            cpuNanos,
+                            new TaskPhases(
+                                step.waitNanos(),
+                                barrierNanos - step.startNanos(),
+                                System.nanoTime() - barrierNanos))));
     progress.awaitAcknowledgement(acknowledgement);
     // No checkpoint would commit the merges that follow a rewrite.
     hasFinishedRewrite = node.output().isRewriting();
