@@ -46,7 +46,7 @@ final class CaseConverter {
   private static char convertPair(byte[] text, int position, boolean toUpper) {
     return (text[position] & 0xE0) == 0xC0 && Utf8.isContinuation(text[position + 1])
         ? (toUpper ? UPPER_PAIRS : LOWER_PAIRS)
-[(text[position] & 0x1F) << 6 | (text[position + 1] & 0x3F)]
+            [(text[position] & 0x1F) << 6 | (text[position + 1] & 0x3F)]
         : 0;
   }
 
@@ -65,7 +65,7 @@ final class CaseConverter {
           text[position] < 0 && position + 1 < end ? convertPair(text, position, toUpper) : 0;
       if (pair != 0) {
         text[position++] = (byte) (0xC0 | pair >> 6);
-text[position] = (byte) (0x80 | (pair & 0x3F));
+        text[position] = (byte) (0x80 | (pair & 0x3F));
       } else if (text[position] < 0) {
         int next = Utf8.skipSequence(text, position, end);
         if (next < 0 || !tryConvertSequence(text, position, next - position, toUpper)) {
