@@ -41,6 +41,19 @@ public final class BytesVector extends VariableWidthVector {
     data = sharedData;
   }
 
+  /** Like {@link #selectRows} for {@code count} consecutive rows. */
+  public BytesVector borrowRange(BytesVector source, int offset, int count) {
+    reset(count);
+    borrowData(source.data);
+    System.arraycopy(source.starts, offset, starts, 0, count);
+    System.arraycopy(source.lengths, offset, lengths, 0, count);
+    boolean[] nulls = source.getNulls();
+    if (nulls != null) {
+      System.arraycopy(nulls, offset, getMutableNulls(), 0, count);
+    }
+    return this;
+  }
+
   /**
    * Reserves {@code byteCount} bytes of the owned buffer and returns their offset in {@link
    * #getData()}.
@@ -57,6 +70,13 @@ public final class BytesVector extends VariableWidthVector {
     int start = dataSize;
     dataSize += (int) byteCount;
     return start;
+  }
+
+  /** Makes room for {@code byteCount} bytes in all, in a vector that does not borrow its data. */
+  public void ensureDataCapacity(int byteCount) {
+    if (byteCount > data.length) {
+      growData(byteCount);
+    }
   }
 
   private void growData(int capacity) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Computes 64-bit hashes of rows. Rows that {@link ValueOrder} finds equal have equal hashes, in
  * any encoding and process. All bits are mixed.
  *
- * <p>The function is part of the stored formats, because it assigns keys to key groups and fills
+ * <p>Except for {@link #createTransient}, the function is part of the stored formats, because it assigns keys to key groups and fills
  * distinct-count sketches. Changing it requires a migration.
  */
 public final class VectorHasher {
@@ -23,7 +23,8 @@ public final class VectorHasher {
   private static final long MIX_MULTIPLIER = 0xD6E8FEB86659FD93L;
   private static final long NULL_WORD = 0x5851F42D4C957F2DL;
 
-  private long[] words = new long[0];
+  private final boolean isTransient;
+private long[] words = new long[0];
   private DictionaryWords[] dictionaryWords = new DictionaryWords[0];
 
   /** The words of one column's current dictionary, computed once enough rows have used it. */
@@ -32,6 +33,22 @@ public final class VectorHasher {
     long[] words = new long[0];
     long rowCount;
     boolean isComputed;
+  }
+
+  public VectorHasher() {
+    this(false);
+  }
+
+  private VectorHasher(boolean isTransient) {
+    this.isTransient = isTransient;
+  }
+
+  /**
+   * Returns a hasher that is faster on long strings. Its hashes differ from those of the static
+   * methods and can change in any release, so they must not leave the process.
+   */
+  public static VectorHasher createTransient() {
+    return new VectorHasher(true);
   }
 
   /** Returns the hash of a one-column row that holds the INT or LONG {@code value}. */
@@ -78,7 +95,7 @@ public final class VectorHasher {
           combineWords(words, rowCount, hashes);
         }
         case ConstantVector constant -> {
-          Arrays.fill(words, 0, rowCount, computeWord(constant.getBase(), 0));
+          Arrays.fill(words, 0, rowCount, computeOwnWord(constant.getBase(), 0));
           combineWords(words, rowCount, hashes);
         }
         case DictionaryVector dictionary -> {
@@ -166,19 +183,31 @@ public final class VectorHasher {
         words[row] = entryWords[indexes[row]];
       }
     } else {
-      for (int row = 0; row < rowCount; row++) {
-        words[row] = computeWord(dictionary, indexes[row]);
+      if (dictionary instanceof BytesVector strings) {
+        strings.prefetchValues(indexes, 0, rowCount);
       }
+      for (int row = 0; row < rowCount; row++) { words[row] = computeOwnWord(dictionary, indexes[row]); }
     }
   }
 
-  private static void computeWords(FlatVector vector, int rowCount, long[] output) {
+  private long computeOwnWord(FlatVector vector, int row) {
+    return isTransient && vector instanceof BytesVector bytes && bytes.getType().hasByteOrder() && !bytes.isNull(row)
+        ? computeTransientWord(bytes.getData(), bytes.starts[row], bytes.lengths[row])
+        : computeWord(vector, row);
+  }
+
+  private void computeWords(FlatVector vector, int rowCount, long[] output) {
     switch (vector) {
       case LongVector longs -> System.arraycopy(longs.getValues(), 0, output, 0, rowCount);
       case IntVector ints -> {
         int[] values = ints.getValues();
         for (int row = 0; row < rowCount; row++) {
           output[row] = values[row];
+        }
+      }
+      case BytesVector bytes when isTransient && bytes.getType().hasByteOrder() -> {
+        for (int row = 0; row < rowCount; row++) {
+          output[row] = computeTransientWord(bytes.getData(), bytes.starts[row], bytes.lengths[row]);
         }
       }
       case BytesVector bytes when bytes.getType().hasByteOrder() -> {
@@ -263,6 +292,35 @@ public final class VectorHasher {
       word = foldProduct(word ^ (long) LONGS.get(data, position));
     }
     return foldProduct(word ^ (long) LONGS.get(data, end - Long.BYTES));
+  }
+
+  /**
+   * Like {@link #computeBytesWord}, with 32 bytes per step in two independent products. The loads of
+   * the last step overlap, so that the lengths from 8 to 32 take the same branches.
+   */
+  public static long computeTransientWord(byte[] data, int start, int length) {
+    if (length < Long.BYTES) {
+      return computeBytesWord(data, start, length);
+    }
+    int last = start + length - Long.BYTES;
+    long word = length * MULTIPLIER;
+    int position = start;
+    for (; position < last - 3 * Long.BYTES; position += 4 * Long.BYTES) {
+      word = mixWords(word, data, position, position + Long.BYTES, position + 2 * Long.BYTES, position + 3 * Long.BYTES);
+    }
+    int span = Math.min(last - start, 3 * Long.BYTES);
+    int step = (span + 1) / 3;
+ return mixWords(word, data, last - span, last - span + step, last - step, last);
+  }
+
+  /** Each word is also added, because a product is 0 if one of its factors is. */
+  private static long mixWords(long seed, byte[] data, int first, int second, int third, int fourth) {
+    return mixPair((long) LONGS.get(data, first) ^ seed, (long) LONGS.get(data, second) ^ MIX_MULTIPLIER)
+        + mixPair((long) LONGS.get(data, third) ^ NULL_WORD, (long) LONGS.get(data, fourth) ^ ~seed);
+  }
+
+  private static long mixPair(long left, long right) {
+    return ((left * right) ^ Math.multiplyHigh(left, right)) + left - right;
   }
 
   /** Reduces a number to a word that does not depend on its scale. */

@@ -87,7 +87,9 @@ public final class AggregationTable {
     return table.isIndexedDirectly();
   }
 
-  boolean hasCheapLookups() {
+  boolean internsValues() { return table.internsValues(); }
+
+boolean hasCheapLookups() {
     return table.isIndexedDirectly() || table.hasSeenRuns();
   }
 

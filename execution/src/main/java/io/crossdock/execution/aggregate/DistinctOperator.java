@@ -1,5 +1,6 @@
 package io.crossdock.execution.aggregate;
 
+import java.util.function.Consumer;
 import io.crossdock.execution.hash.DistinctCodes;
 import io.crossdock.execution.hash.KeyCodec;
 import io.crossdock.execution.operator.ColumnLayout;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * one word in {@link DistinctCodes}. The other keys go to the general operator of the node. So do
  * all keys of a final step that exceeds its memory, because only that operator can spill.
  */
-public final class DistinctOperator implements Operator {
+public final class DistinctOperator implements Operator, DeferredRows.Producer {
   /** A smaller input goes to the general operator. */
   private static final int MIN_SAMPLE_ROW_COUNT = 512;
 
@@ -80,6 +81,13 @@ public final class DistinctOperator implements Operator {
         && !node.groupKeys().isEmpty()
         && Set.copyOf(node.groupKeys()).containsAll(node.input().getOutputColumns())
         && node.input().getOutputTypes().stream().allMatch(KeyCodec::isSupported);
+  }
+
+  @Override
+  public void setDeferredRowsConsumer(Consumer<DeferredRows> consumer) {
+    if (general instanceof DeferredRows.Producer producer) {
+      producer.setDeferredRowsConsumer(consumer);
+    }
   }
 
   @Override

@@ -103,6 +103,11 @@ final class NodeAggregator implements AutoCloseable {
     return table.hasCheapLookups();
   }
 
+  /** Returns true if each row's key is hashed, and no dictionary or order makes that cheap. */
+  boolean hashesEachRow() {
+    return directTable == null && !table.hasCheapLookups() && !table.internsValues();
+  }
+
   boolean isIndexedDirectly() {
     return directTable != null || table.isIndexedDirectly();
   }
@@ -116,6 +121,11 @@ final class NodeAggregator implements AutoCloseable {
     if (table.getGroupCount() >= nextDirectGroupCount && directTable == null) {
       tryStartDirectTable();
     }
+  }
+
+  /** Adds an input batch, or with {@code isDrained} one of {@link #drainGroups}, to the hash table. */
+  void addToHashTable(RowBatch batch, boolean isDrained) {
+    addRows(step.readsStates() && !isDrained ? batch.selectColumns(stateBatchIndexes) : batch, isDrained || step.readsStates());
   }
 
   private void addRows(RowBatch batch, boolean hasStates) {

@@ -1,5 +1,9 @@
 package io.crossdock.execution.aggregate;
 
+import io.crossdock.execution.operator.SourceOperator;
+import java.util.List;
+import java.util.function.Consumer;
+import io.crossdock.execution.operator.Resources;
 import io.crossdock.execution.operator.Operator;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
@@ -10,21 +14,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregates rows to states in a bounded table, which it flushes when it is full. If the table
  * hardly reduces the row count, the operator bypasses it for a while and turns each row into a
- * state.
+ * state. While most rows add a group to a large table, they wait in {@link DeferredRows}.
  */
-public final class PartialAggregationOperator implements Operator {
+public final class PartialAggregationOperator implements Operator, DeferredRows.Producer {
   private static final int SAMPLE_GROUP_COUNT = 1 << 17;
   private static final int MAX_GROUP_COUNT = 1 << 20;
 
   /**
    * A full table that removes a smaller fraction of its rows costs more than their exchange would.
    */
-  private static final double MIN_REDUCTION = 0.3;
+  static final double MIN_REDUCTION = 0.3;
 
   /** To reach that mean, this fraction of a table's last rows must repeat a key. */
   private static final double MIN_FINAL_REPEAT_FRACTION = 0.5;
 
   private static final int BYPASS_ROWS_PER_SAMPLED_ROW = 16;
+
+  /** With more repeats, the table will soon stop growing, and then beats partitioning. */
+  private static final double MAX_DEFERRED_REPEAT_FRACTION = 0.55;
 
   /** The table's counts at one time, and the fraction of repeats since the previous sample. */
   private record Sample(int groupCount, long rowCount, double repeatFraction) {
@@ -37,6 +44,18 @@ public final class PartialAggregationOperator implements Operator {
   private final OperatorMemory memory;
   private final NodeAggregator aggregator;
   private @Nullable RowBatch bypassedBatch;
+  private @Nullable DeferredRows deferredRows;
+  private boolean allowsDeferral = true;
+
+  private @Nullable Consumer<DeferredRows> deferredRowsConsumer;
+
+  /** Set from the time that the deferred rows are complete until they are aggregated. */
+  private @Nullable PartitionAggregator replay;
+
+  private @Nullable SourceOperator replayedPartition;
+  private int nextPartition;
+
+
   private int maxGroupCount = MAX_GROUP_COUNT;
   private Sample lastSample = Sample.EMPTY;
   private long tableRowCount;
@@ -62,7 +81,7 @@ public final class PartialAggregationOperator implements Operator {
 
   @Override
   public boolean needsInput() {
-    return !isFlushing && bypassedBatch == null && !isInputFinished;
+    return !isFlushing && replay == null && bypassedBatch == null && !isInputFinished;
   }
 
   @Override
@@ -73,8 +92,12 @@ public final class PartialAggregationOperator implements Operator {
       bypassedBatch = aggregator.convertToStates(batch);
       return;
     }
-    aggregator.addBatch(batch);
     tableRowCount += batch.rowCount();
+    if (deferredRows != null) {
+      if (!deferredRows.addBatch(batch, maxTableBytes)) { startReplay(deferredRows); }
+      return;
+    }
+    aggregator.addBatch(batch);
     int groupCount = aggregator.getGroupCount();
     isOverLimit = aggregator.getHashTableBytes() > maxTableBytes;
     if (isOverLimit) {
@@ -92,7 +115,66 @@ public final class PartialAggregationOperator implements Operator {
     if ((hasFewRepeats || predictsFewRepeats(groupCount)) && !node.groupKeys().isEmpty()) {
       remainingBypassRowCount = BYPASS_ROWS_PER_SAMPLED_ROW * tableRowCount;
       isFlushing = true;
+    } else if (!isFlushing && prefersDeferral()) {
+      deferredRows = new DeferredRows(node, aggregator.getKeyIndexes(), context);
+ deferredRows.takeGroups(aggregator);
+      aggregator.releaseArrays();
+      memory.forceReserve(0);
     }
+  }
+
+  private boolean prefersDeferral() {
+    return allowsDeferral
+        && lastSample.groupCount() >= SAMPLE_GROUP_COUNT / 2
+        && lastSample.repeatFraction() < MAX_DEFERRED_REPEAT_FRACTION
+        && aggregator.getHashTableBytes() < maxTableBytes / 2
+        && aggregator.hashesEachRow()
+        && !context.getEvaluationContext().isStream();
+  }
+
+  @Override
+  public void setDeferredRowsConsumer(Consumer<DeferredRows> consumer) {
+    deferredRowsConsumer = consumer;
+  }
+
+  private void startReplay(DeferredRows rows) {
+    rows.seal();
+    context.addMetric("aggregation_deferred_rows", rows.getRowCount());
+    if (isInputFinished && deferredRowsConsumer != null) {
+      deferredRows = null;
+      deferredRowsConsumer.accept(rows);
+    } else {
+      replay = new PartitionAggregator(aggregator, maxTableBytes, context);
+      nextPartition = 0;
+    }
+  }
+
+  /** Returns true if a table of all groups, which further rows would find, is possible. */
+  private boolean fitsTable(long partitionGroupCount) {
+    return !isFlushing
+        && partitionGroupCount * DeferredRows.PARTITION_COUNT < maxGroupCount
+        && aggregator.getHashTableBytes() * DeferredRows.PARTITION_COUNT < maxTableBytes
+        && memory.tryReserve(aggregator.getHashTableBytes() * DeferredRows.PARTITION_COUNT);
+  }
+
+  private @Nullable RowBatch replayRows(DeferredRows rows, PartitionAggregator partitions) {
+    if (replayedPartition != null && !replayedPartition.isFinished()) {
+      return replayedPartition.pollOutput();
+    }
+    if (nextPartition < DeferredRows.PARTITION_COUNT) {
+      replayedPartition = partitions.openPartition(nextPartition, List.of(rows), List.of());
+      if (nextPartition++ == 1 && !partitions.isBypassing() && fitsTable(partitions.getOutputRowCount())) {
+        partitions.keepGroups();
+        allowsDeferral = false;
+      }
+      return null;
+    }
+    remainingBypassRowCount = partitions.isBypassing() ? BYPASS_ROWS_PER_SAMPLED_ROW * tableRowCount : 0;
+    isFlushing |= allowsDeferral;
+    deferredRows = null;
+    replay = null;
+    Resources.closeAll(rows, partitions);
+    return null;
   }
 
   /**
@@ -132,6 +214,10 @@ public final class PartialAggregationOperator implements Operator {
 
   @Override
   public @Nullable RowBatch pollOutput() {
+    if (deferredRows != null && replay == null && isFlushing) {
+      startReplay(deferredRows);
+    }
+    if (deferredRows != null && replay != null) { return replayRows(deferredRows, replay); }
     RowBatch output = bypassedBatch;
     bypassedBatch = null;
     if (isFlushing) {
@@ -140,7 +226,8 @@ public final class PartialAggregationOperator implements Operator {
         isFlushing = false;
         tableRowCount = 0;
         lastSample = Sample.EMPTY;
-        if (isOverLimit) {
+ allowsDeferral = true;
+ if (isOverLimit) {
           isOverLimit = false;
           aggregator.releaseArrays();
           memory.forceReserve(0);
@@ -160,7 +247,6 @@ public final class PartialAggregationOperator implements Operator {
     if (bypassedRowCount > 0) {
       context.addMetric("aggregation_bypassed_rows", bypassedRowCount);
     }
-    aggregator.close();
-    memory.close();
+    Resources.closeAll(deferredRows, replay, aggregator, memory);
   }
 }

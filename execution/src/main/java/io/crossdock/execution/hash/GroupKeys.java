@@ -140,19 +140,21 @@ final class GroupKeys {
     pendingValueBytes[column] = 0;
   }
 
-  /** Returns a range of one column in one of the two scratch vectors. */
+  /** Returns a range of one column in one of the two scratch vectors. Strings are borrowed. */
   ColumnVector readRange(
       int column, int offset, int count, FlatVector flat, DictionaryVector encoded) {
     GroupTable values = valueTables[column];
     flat.clear();
     if (values == null || !flat.getType().hasByteOrder()) {
+      if (flat instanceof BytesVector strings) {
+        return strings.borrowRange((BytesVector) columns.get(column), offset, count);
+      }
       flat.appendRange(columns.get(column), offset, count);
       return flat;
     }
     int[] ids = valueIds[column].getValues();
     if (values.getGroupCount() > groupCount / MIN_GROUPS_PER_VALUE) {
-      flat.appendRows(values.getKeyColumn(0), ids, offset, count);
-      return flat;
+      return flat.selectRows(values.getKeyColumn(0), Arrays.copyOfRange(ids, offset, offset + count), count);
     }
     FlatVector dictionary = dictionaries[column];
     if (dictionary == null || dictionary.getSize() != values.getGroupCount()) {

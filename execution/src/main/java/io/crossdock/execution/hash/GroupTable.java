@@ -1,5 +1,6 @@
 package io.crossdock.execution.hash;
 
+import java.util.stream.IntStream;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.DictionaryVector;
@@ -205,6 +206,11 @@ public final class GroupTable {
     return mode == Mode.ARRAY || mode == Mode.PAGED;
   }
 
+  /** Returns true if a column that is not an integer is looked up by the ids of its values. */
+  public boolean internsValues() {
+    return IntStream.range(0, types.size()).anyMatch(column -> keys.getValueTable(column) != null);
+  }
+
   /** Returns true if keys have arrived in runs, each of which needs only one lookup. */
   public boolean hasSeenRuns() {
     return runs != null;
@@ -244,8 +250,8 @@ public final class GroupTable {
     }
     packing = null;
     wordTable = null;
+    nextPagingGroupCount = pagedIndex == null ? nextPagingGroupCount : 0;
     pagedIndex = null;
-    nextPagingGroupCount = 0;
   }
 
   /**

@@ -21,7 +21,7 @@ public final class KeyLookup {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final GroupTable table;
-  private final VectorHasher hasher = new VectorHasher();
+  private final VectorHasher hasher = VectorHasher.createTransient();
 
   private @Nullable KeyLookup wordLookup;
   final @Nullable ValueInterner[] interners;

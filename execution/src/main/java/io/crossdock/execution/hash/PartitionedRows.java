@@ -1,5 +1,6 @@
 package io.crossdock.execution.hash;
 
+import io.crossdock.vector.BytesVector;
 import io.crossdock.execution.operator.BatchSource;
 import io.crossdock.execution.operator.OperatorContext;
 import io.crossdock.execution.operator.OperatorMemory;
@@ -29,24 +30,31 @@ public final class PartitionedRows implements AutoCloseable {
   private static final long MAX_CHUNK_BYTES = 192 << 10;
 
   private final List<DataType> types;
-  private final int[] keyIndexes;
-  private final int depth;
+  
+  
   private final OperatorContext context;
   private final OperatorMemory memory;
-  private final VectorHasher hasher = new VectorHasher();
+  
   private final @Nullable RowBuffer[] openChunks;
   private final long[] openChunkBytes;
   private final List<ArrayDeque<RowBuffer>> fullChunks = new ArrayList<>();
   private final long[] rowCounts;
-  private final int[] partitionEnds;
-  private long[] hashes = new long[0];
-  private int[] sortedRows = new int[0];
+  private final LocalPartitioner partitioner;
+
+  /** For each string column, the bytes of the last full chunk, which the next chunks reserve. */
+  private final int[] chunkDataBytes;
+
+  
+  
+
   private @Nullable SpillFile spillFile;
   private int fullChunkCount;
   private long retainedBytes;
+ private boolean allowsSpilling = true;
+ private boolean isOverLimit;
 
   /**
-   * Each {@code depth} has an independent hash function, so that a partition can be divided again.
+   * See {@link LocalPartitioner} for {@code depth}.
    */
   public PartitionedRows(
       List<DataType> types,
@@ -55,18 +63,32 @@ public final class PartitionedRows implements AutoCloseable {
       int depth,
       OperatorContext context) {
     this.types = types;
-    this.keyIndexes = keyIndexes;
-    this.depth = depth;
+    
+    partitioner = new LocalPartitioner(keyIndexes, partitionCount, depth);
     this.context = context;
     memory = new OperatorMemory(context);
     memory.setRevocable(true);
     openChunks = new RowBuffer[partitionCount];
     openChunkBytes = new long[partitionCount];
     rowCounts = new long[partitionCount];
-    partitionEnds = new int[partitionCount];
+    chunkDataBytes = new int[types.size()];
     for (int i = 0; i < partitionCount; i++) {
       fullChunks.add(new ArrayDeque<>());
     }
+  }
+
+  /** Keeps all rows in memory. The caller then adds no rows once {@link #isOverLimit} is true. */
+  public void disableSpilling() {
+    allowsSpilling = false;
+  }
+
+  /** Returns true if the pool has refused the memory of the last rows. */
+  public boolean isOverLimit() {
+    return isOverLimit;
+  }
+
+  public long getRetainedBytes() {
+    return retainedBytes;
   }
 
   /** Sends all rows to the spill file from now on. */
@@ -82,55 +104,38 @@ public final class PartitionedRows implements AutoCloseable {
    * no spill is pending.
    */
   public void addRows(RowBatch batch, int @Nullable [] rows, int count) {
-    sortByPartition(batch, rows, count);
-    int start = 0;
+    int[] sortedRows = partitioner.sortRows(batch, rows, count);
     for (int partition = 0; partition < rowCounts.length; partition++) {
-      rowCounts[partition] += partitionEnds[partition] - start;
-      while (start < partitionEnds[partition]) {
-        start += appendToChunk(partition, batch, start, partitionEnds[partition] - start);
+      int end = partitioner.getStart(partition + 1);
+      rowCounts[partition] += end - partitioner.getStart(partition);
+      for (int start = partitioner.getStart(partition); start < end; ) {
+        start += appendToChunk(partition, batch, sortedRows, start, end - start);
       }
     }
     if (spillFile != null) {
       memory.forceReserve(retainedBytes);
     } else if (!memory.tryReserve(retainedBytes)) {
-      startSpilling();
+      isOverLimit = true;
+      if (allowsSpilling) {
+        startSpilling();
+      } else {
+        memory.forceReserve(retainedBytes);
+      }
     }
   }
 
-  private void sortByPartition(RowBatch batch, int @Nullable [] rows, int count) {
-    if (hashes.length < batch.rowCount()) {
-      hashes = new long[batch.rowCount()];
-      sortedRows = new int[batch.rowCount()];
-    }
-    long[] partitions = hashes;
-    int[] ends = partitionEnds;
-    hasher.hashRows(batch.selectColumns(keyIndexes).columns(), batch.rowCount(), partitions);
-    for (int row = 0; row < batch.rowCount(); row++) {
-      partitions[row] =
-          VectorHasher.getPartition(VectorHasher.combineHash(partitions[row], depth), ends.length);
-    }
-    Arrays.fill(ends, 0);
-    for (int i = 0; i < count; i++) {
-      ends[(int) partitions[rows == null ? i : rows[i]]]++;
-    }
-    for (int partition = 0, start = 0; partition < ends.length; partition++) {
-      int size = ends[partition];
-      ends[partition] = start;
-      start += size;
-    }
-    for (int i = 0; i < count; i++) {
-      int row = rows == null ? i : rows[i];
-      sortedRows[ends[(int) partitions[row]]++] = row;
-    }
-  }
+  
 
   /** Appends a prefix of a range of the sorted rows, and returns its length. */
-  private int appendToChunk(int partition, RowBatch batch, int offset, int count) {
+  private int appendToChunk(int partition, RowBatch batch, int[] sortedRows, int offset, int count) {
     RowBuffer chunk = openChunks[partition];
     if (chunk == null) {
       chunk = new RowBuffer(types);
       for (int i = 0; i < types.size(); i++) {
         chunk.getColumn(i).ensureCapacity(CHUNK_ROW_COUNT);
+        if (chunk.getColumn(i) instanceof BytesVector strings) {
+          strings.ensureDataCapacity(chunkDataBytes[i] + chunkDataBytes[i] / 8);
+        }
       }
       openChunks[partition] = chunk;
     }
@@ -145,6 +150,10 @@ public final class PartitionedRows implements AutoCloseable {
       spillFile.append(partition, chunk.getBatch());
       chunk.clear();
     } else if (chunk.getRowCount() == CHUNK_ROW_COUNT || chunkBytes > MAX_CHUNK_BYTES) {
+      for (int i = 0; i < types.size(); i++) {
+        boolean isTypical = chunk.getRowCount() == CHUNK_ROW_COUNT && chunkBytes <= MAX_CHUNK_BYTES * 7 / 8;
+        chunkDataBytes[i] = isTypical && chunk.getColumn(i) instanceof BytesVector strings ? strings.getDataSize() : 0;
+      }
       closeChunk(partition);
     }
     return appendedCount;
@@ -255,6 +264,13 @@ public final class PartitionedRows implements AutoCloseable {
     return spillFile != null
         ? spillFile.openPartition(partition)
         : new BatchSource(fullChunks.get(partition).stream().map(RowBuffer::getBatch).iterator());
+  }
+
+  /** Opens and releases a partition of a buffer that cannot spill. */
+  public SourceOperator takePartition(int partition) {
+    List<RowBatch> batches = fullChunks.get(partition).stream().map(RowBuffer::getBatch).toList();
+    releasePartition(partition);
+    return new BatchSource(batches.iterator());
   }
 
   /** Frees the memory of a partition that will not be opened again. */

@@ -147,8 +147,7 @@ public final class ValueInterner {
         missingIndexes[missingCount++] = indexes[row];
       }
     }
-    missingEntries.clear();
-    missingEntries.appendRows(entries, missingIndexes, 0, missingCount);
+    missingEntries.selectRows(entries, missingIndexes, missingCount);
     resolveIds(missingEntries, missingCount, addsValues);
     for (int i = 0; i < missingCount; i++) {
       cachedIds[missingIndexes[i]] = ids.getInt(i) + ID_BIAS;

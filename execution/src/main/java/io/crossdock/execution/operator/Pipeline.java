@@ -40,7 +40,9 @@ public final class Pipeline implements SourceOperator {
     return operator.isReady() ? operator.pollOutput() : null;
   }
 
-  /** Returns whether the operator has received all of its input. */
+  public Operator getOperator() { return operator; }
+
+/** Returns whether the operator has received all of its input. */
   public boolean isSourceFinished() {
     return source == null;
   }

@@ -1,5 +1,8 @@
 package io.crossdock.execution.pipeline;
 
+import io.crossdock.execution.aggregate.DeferredRows;
+import io.crossdock.execution.aggregate.PartitionAggregator;
+import io.crossdock.execution.hash.LocalPartitioner;
 import io.crossdock.execution.hash.BucketSorter;
 import io.crossdock.execution.operator.DriverGroup;
 import io.crossdock.execution.operator.OperatorContext;
@@ -31,9 +34,10 @@ import org.jspecify.annotations.Nullable;
  * buckets, and each range is merged in a table that fits the CPU cache. The next stage merges the
  * same rows again, so any row may skip this step: one that does not fit in memory does, and so do
  * the remaining buckets if the drivers turn out to have different groups.
+ * A driver can also deposit {@link DeferredRows}, which are then aggregated only once.
  */
 public final class OutputMerger implements AutoCloseable {
-  private static final int BUCKET_COUNT = 64;
+  private static final int BUCKET_COUNT = DeferredRows.PARTITION_COUNT;
   private static final int ROWS_PER_RANGE = 1 << 15;
 
   /** A merge that keeps a larger fraction of its rows costs more than their exchange would. */
@@ -42,14 +46,16 @@ public final class OutputMerger implements AutoCloseable {
   /** Rows in the order of their buckets. Bucket {@code i} starts at {@code offsets[i]}. */
   private record Chunk(RowBatch rows, int[] offsets, long maxRowBytes) {}
 
-  private final @Nullable PlanNode mergeNode;
+  private final PlanNode root;
+private final @Nullable PlanNode mergeNode;
   private final DriverGroup drivers;
   private final OperatorContext context;
   private final CompletableFuture<Void> allDeposited = new CompletableFuture<>();
 
   // Guarded by this object's lock, and constant after allDeposited.
   private final List<Chunk> chunks = new ArrayList<>();
-  private final List<OperatorMemory> memories = new ArrayList<>();
+  private final List<DeferredRows> deferredRows = new ArrayList<>();
+private final List<OperatorMemory> memories = new ArrayList<>();
   private int finishedDriverCount;
   private int depositCount;
   private int rangeCount;
@@ -58,7 +64,8 @@ public final class OutputMerger implements AutoCloseable {
   private volatile boolean isIneffective;
 
   public OutputMerger(PlanNode root, DriverGroup drivers, OperatorContext context) {
-    this.drivers = drivers;
+    this.root = root;
+this.drivers = drivers;
     this.context = context;
     mergeNode =
         switch (root) {
@@ -87,12 +94,17 @@ public final class OutputMerger implements AutoCloseable {
       long rowCount = chunks.stream().mapToLong(chunk -> chunk.rows().rowCount()).sum();
       int maxRangeCount = mergeNode instanceof PlanNode.TopN ? 1 : BUCKET_COUNT;
       rangeCount = (int) Math.min(Math.ceilDiv(rowCount, ROWS_PER_RANGE), maxRangeCount);
-      isIneffective = depositCount == 1;
+      rangeCount = deferredRows.isEmpty() ? rangeCount : BUCKET_COUNT;
+isIneffective = depositCount == 1;
     }
     allDeposited.complete(null);
   }
 
-  private synchronized OperatorMemory createMemory() {
+  private synchronized void addDeferredRows(DeferredRows rows) { deferredRows.add(rows); }
+
+ private synchronized boolean hasDeferredRows() { return !deferredRows.isEmpty(); }
+
+private synchronized OperatorMemory createMemory() {
     memories.add(new OperatorMemory(context));
     return memories.getLast();
   }
@@ -100,7 +112,7 @@ public final class OutputMerger implements AutoCloseable {
   @Override
   public synchronized void close() {
     chunks.clear();
-    Resources.closeAll(memories);
+    Resources.closeAll(() -> Resources.closeAll(deferredRows), () -> Resources.closeAll(memories));
   }
 
   /** The rows that one driver passes on, and then the ranges that it merges. */
@@ -108,12 +120,13 @@ public final class OutputMerger implements AutoCloseable {
     private final PlanNode node;
     private final Depositor depositor;
     private @Nullable SourceOperator unopenedInput;
-    private boolean isDeposited;
+    private @Nullable PartitionAggregator partitionAggregator;
+private boolean isDeposited;
 
-    DriverOutput(PlanNode node, SourceOperator root) {
-      this.node = node;
-      depositor = new Depositor(node, root);
-      unopenedInput = new Pipeline(new SlicingSource(root, node.getOutputTypes()), depositor);
+    DriverOutput(PlanNode node, SourceOperator source) { this.node = node; depositor = new Depositor(node, source); unopenedInput = new Pipeline(new SlicingSource(source, node.getOutputTypes()), depositor);
+      if (source instanceof Pipeline pipeline && pipeline.getOperator() instanceof DeferredRows.Producer producer) {
+        producer.setDeferredRowsConsumer(OutputMerger.this::addDeferredRows);
+      }
     }
 
     @Override
@@ -129,7 +142,7 @@ public final class OutputMerger implements AutoCloseable {
       }
       if (!allDeposited.isDone()) {
         // The last driver merges a few rows in less time than it takes to wake another.
-        return depositor.deposit.size() > 1 ? SourceOperator.awaitFuture(allDeposited) : null;
+        return depositor.deposit.size() > 1 || hasDeferredRows() ? SourceOperator.awaitFuture(allDeposited) : null;
       }
       int index = nextRangeIndex.getAndIncrement();
       if (index >= rangeCount) {
@@ -138,6 +151,12 @@ public final class OutputMerger implements AutoCloseable {
       BucketReader reader =
           new BucketReader(
               node, index * BUCKET_COUNT / rangeCount, (index + 1) * BUCKET_COUNT / rangeCount);
+      if (!deferredRows.isEmpty()) {
+        if (partitionAggregator == null) {
+          partitionAggregator = new PartitionAggregator((PlanNode.Aggregate) root, context);
+        }
+        return partitionAggregator.openPartition(index, deferredRows, List.of(reader));
+      }
       return isIneffective
           ? reader
           : new Pipeline(
@@ -146,7 +165,7 @@ public final class OutputMerger implements AutoCloseable {
 
     @Override
     public void close() {
-      Resources.closeAll(super::close, unopenedInput);
+      Resources.closeAll(super::close, unopenedInput, partitionAggregator);
     }
   }
 
@@ -155,8 +174,7 @@ public final class OutputMerger implements AutoCloseable {
     final List<Chunk> deposit = new ArrayList<>();
     private final SourceOperator root;
     private final List<DataType> types;
-    private final RowPartitioner partitioner;
-    private final BucketSorter sorter = new BucketSorter();
+    private final LocalPartitioner partitioner;
     private final OperatorMemory memory = createMemory();
     private long retainedBytes;
     private boolean isFull;
@@ -166,7 +184,7 @@ public final class OutputMerger implements AutoCloseable {
       types = node.getOutputTypes();
       int keyCount =
           node instanceof PlanNode.Aggregate aggregate ? aggregate.groupKeys().size() : 0;
-      partitioner = new RowPartitioner(IntStream.range(0, keyCount).toArray(), BUCKET_COUNT, false);
+      partitioner = new LocalPartitioner(IntStream.range(0, keyCount).toArray(), BUCKET_COUNT, 0);
     }
 
     @Override
@@ -176,11 +194,11 @@ public final class OutputMerger implements AutoCloseable {
       if (isFull || !hasEndedInput || drivers.closeGroup() == 1) {
         return batch;
       }
-      int[] buckets = partitioner.computePartitions(batch).getValues();
+      
       RowBuffer rows = new RowBuffer(types);
       rows.appendRows(
           batch,
-          sorter.sortRows(buckets, batch.rowCount(), 0, 0, BUCKET_COUNT),
+          partitioner.sortRows(batch, null, batch.rowCount()),
           0,
           batch.rowCount());
       retainedBytes += rows.getRetainedBytes();
@@ -189,7 +207,7 @@ public final class OutputMerger implements AutoCloseable {
         return batch;
       }
       int[] offsets = new int[BUCKET_COUNT + 1];
-      Arrays.setAll(offsets, i -> i == BUCKET_COUNT ? batch.rowCount() : sorter.getStart(i));
+      Arrays.setAll(offsets, partitioner::getStart);
       deposit.add(new Chunk(rows.getBatch(), offsets, batch.getMaxRowBytes()));
       return null;
     }

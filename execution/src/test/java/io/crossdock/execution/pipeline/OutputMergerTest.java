@@ -1,5 +1,9 @@
 package io.crossdock.execution.pipeline;
 
+import io.crossdock.execution.testing.RandomColumn;
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.execution.operator.BatchSource;
@@ -57,18 +61,18 @@ class OutputMergerTest {
   /** Driver {@code i} reads {@code keyCount} keys from {@code i * keyStep}. */
   private DriverResult runDrivers(
       TestContext context, UnaryOperator<PlanNode> rootFactory, int keyCount, int keyStep) {
-    Random random = new Random(keyCount);
-    PlanNode input = new PlanNode.Values(List.of(new Column(0, "key", DataType.BIGINT)), List.of());
+    return runDrivers(context, rootFactory, DataType.BIGINT, i -> LongStream.range((long) i * keyStep, (long) i * keyStep + keyCount).mapToObj(TestRows::createRow).toList());
+  }
+
+  private DriverResult runDrivers(TestContext context, UnaryOperator<PlanNode> rootFactory, DataType keyType, IntFunction<List<List<Object>>> rowsByDriver) {
+    Random random = new Random(1);
+    PlanNode input = new PlanNode.Values(List.of(new Column(0, "key", keyType)), List.of());
     PlanNode root = rootFactory.apply(input);
     DriverResult result = new DriverResult(new ArrayList<>(), new HashMap<>());
     try (OutputMerger merger =
         new OutputMerger(root, new DriverGroup(DRIVER_COUNT, true), context)) {
       List<SourceOperator> drivers = new ArrayList<>();
-      for (long i = 0; i < DRIVER_COUNT; i++) {
-        List<List<Object>> rows =
-            LongStream.range(i * keyStep, i * keyStep + keyCount)
-                .mapToObj(TestRows::createRow)
-                .toList();
+      for (int i = 0; i < DRIVER_COUNT; i++) { List<List<Object>> rows = rowsByDriver.apply(i);
         rows.forEach(row -> result.expectedCounts().merge(row.get(0), 1L, Long::sum));
         BatchSource source =
             new BatchSource(
@@ -98,6 +102,38 @@ class OutputMergerTest {
   void returnsEachCommonGroupOnce(int keyCount) {
     DriverResult result = runDrivers(new TestContext(), OutputMergerTest::countRows, keyCount, 0);
     assertThat(result.rows()).hasSize(keyCount);
+    assertThat(result.sumCounts()).isEqualTo(result.expectedCounts());
+  }
+
+  /** The last driver has too few rows to defer any. */
+  private static IntFunction<List<List<Object>>> drawSparseKeys(DataType type, int rowCount) {
+    RandomColumn keys = new RandomColumn(type, 150_000, 0x9E3779B97F4A7C15L, 0.001);
+    Random random = new Random(rowCount);
+    return i -> Stream.generate(() -> TestRows.createRow(keys.generateValue(random))).limit(i == DRIVER_COUNT - 1 ? 9000 : rowCount).toList();
+  }
+
+  @Test
+  void aggregatesTheDeferredRowsOfAllDriversOnce() {
+    for (DataType type : List.of(DataType.BIGINT, DataType.TEXT)) {
+      TestContext context = new TestContext();
+      DriverResult result = runDrivers(context, OutputMergerTest::countRows, type, drawSparseKeys(type, 160_000));
+      assertThat(context.getMetric("aggregation_deferred_rows")).isPositive();
+      assertThat(result.rows()).hasSameSizeAs(result.expectedCounts().keySet());
+      assertThat(result.sumCounts()).isEqualTo(result.expectedCounts());
+    }
+  }
+
+  /** A driver that reaches the limit aggregates its own rows, and keeps the groups if they fit. */
+  @ParameterizedTest
+  @ValueSource(longs = {10 << 20, 20 << 20})
+  void aggregatesDeferredRowsThatExceedTheWorkingSet(long workingSetBytes) {
+    TestContext context = new TestContext();
+    context.setWorkingSetBytes(workingSetBytes);
+    List<List<Object>> block = drawSparseKeys(DataType.BIGINT, 400_000).apply(0);
+    List<List<Object>> rows = Collections.nCopies((int) (workingSetBytes / 2_800_000), block).stream().flatMap(List::stream).toList();
+    DriverResult result = runDrivers(context, OutputMergerTest::countRows, DataType.BIGINT, i -> i == 0 ? rows : List.of());
+    assertThat(context.getMetric("aggregation_deferred_rows")).isBetween(1L, rows.size() - 50_000L);
+    assertThat(result.rows().size()).isLessThan(rows.size() / 2);
     assertThat(result.sumCounts()).isEqualTo(result.expectedCounts());
   }
 

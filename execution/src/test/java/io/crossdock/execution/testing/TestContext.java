@@ -30,7 +30,8 @@ public final class TestContext implements OperatorContext {
   private final Map<String, Long> metrics = new HashMap<>();
   private final List<CompletableFuture<Void>> pendingWrites = new ArrayList<>();
   private int openSpillFileCount;
-  private long directTableBytes = getWorkingSetBytes();
+  private long workingSetBytes = OperatorContext.super.getWorkingSetBytes();
+ private long directTableBytes = workingSetBytes;
 
   public TestContext() {
     this(1L << 30, 4 << 20);
@@ -65,6 +66,11 @@ public final class TestContext implements OperatorContext {
   public long getDirectTableBytes() {
     return directTableBytes;
   }
+
+  @Override
+  public long getWorkingSetBytes() { return workingSetBytes; }
+
+  public void setWorkingSetBytes(long byteCount) { workingSetBytes = byteCount; }
 
   public void setDirectTableBytes(long byteCount) {
     directTableBytes = byteCount;

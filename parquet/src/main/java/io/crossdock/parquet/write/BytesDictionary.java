@@ -27,7 +27,7 @@ final class BytesDictionary {
     int[] lengths = input.getLengths();
     for (int row = 0; row < count; row++) {
       tags[row] =
-          VectorHasher.hashLong(VectorHasher.computeBytesWord(data, starts[row], lengths[row]))
+          VectorHasher.hashLong(VectorHasher.computeTransientWord(data, starts[row], lengths[row]))
               & TAG_MASK;
     }
     for (int row = 0; row < count; row++) {
