@@ -27,6 +27,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [The local cluster launcher](local-cluster.md)
 - [What the fixes after `5caccb41` cost](cost-of-fixes-after-5caccb41.md)
 - [Where the main job's time goes](time-breakdown.md)
+- [The trial on 8 separate workers](trial-runs.md)
 
 ## Masters and transactions
 

@@ -7,7 +7,7 @@ Both had 680 million events (20 GB, largely in the page cache), streams, the nig
 
 ```sh
 bin/crossdock bench mixed --preset dense --table-directory /var/tmp/dense --data-seed 52 --seed 911
-# In a second shell, from the end of the warm-up:
+# In a second shell, from the end of the warm-up. The script is in 75268793; bench mixed now prints this table itself.
 eval "$(bin/crossdock cluster env --directory /var/tmp/dense)"
 scripts/profile-stages.py record /var/tmp/dense 300 >samples.jsonl
 scripts/profile-stages.py report 'CREATE TABLE' <samples.jsonl

@@ -7,6 +7,10 @@ import io.crossdock.bench.command.BenchmarkCommand;
 import io.crossdock.bench.command.DataOptions;
 import io.crossdock.bench.command.FreightWorkload;
 import io.crossdock.bench.command.IntervalOptions;
+import io.crossdock.bench.data.NightlyJob;
+import io.crossdock.bench.profile.BreakdownText;
+import io.crossdock.bench.profile.ClusterProfiler;
+import io.crossdock.bench.profile.TimeBreakdown;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.OpenLoopDriver;
 import io.crossdock.bench.query.OpenLoopDriver.Arrival;
@@ -35,6 +39,7 @@ final class AnalystsCommand extends BenchmarkCommand {
       MixedReport.Latencies latency,
       MixedReport.BatchTimes batch,
       UsageMonitor.Usage usage,
+      List<TimeBreakdown> timeBreakdowns,
       List<Check> checks)
       implements Report {
     @Override
@@ -44,6 +49,7 @@ final class AnalystsCommand extends BenchmarkCommand {
         batch.appendText(text);
       }
       text.addUsage(usage);
+      BreakdownText.appendText(text, timeBreakdowns);
     }
   }
 
@@ -80,6 +86,7 @@ final class AnalystsCommand extends BenchmarkCommand {
       List<Execution> statements =
           new ArrayList<>(workload.warmUpCluster(client, analysts.jitRoundCount));
       RunClock clock = new RunClock();
+      ClusterProfiler profiler = new ClusterProfiler(cluster, clock);
       Future<List<Execution>> batch =
           Tasks.startTask(
               "batch",
@@ -94,6 +101,13 @@ final class AnalystsCommand extends BenchmarkCommand {
               .measureUsage(clock, interval.warmupSeconds, () -> clock.getSeconds() >= endSeconds);
       statements.addAll(Tasks.awaitTask(queries));
       statements.addAll(Tasks.awaitTask(batch));
+      List<TimeBreakdown> breakdowns =
+          profiler.summarizeRun(
+              Tasks.awaitTask(queries),
+              NightlyJob.selectJobRuns(Tasks.awaitTask(batch)),
+              interval.warmupSeconds,
+              endSeconds,
+              outputDirectory);
       List<Execution> idleStatements =
           runsBatchJob ? workload.getNightlyJob().runOnce(client) : List.of();
       statements.addAll(idleStatements);
@@ -108,6 +122,7 @@ final class AnalystsCommand extends BenchmarkCommand {
               Double.POSITIVE_INFINITY),
           MixedReport.BatchTimes.of(Tasks.awaitTask(batch), idleStatements, interval),
           usage,
+          breakdowns,
           checks);
     }
   }

@@ -11,13 +11,19 @@ import io.crossdock.bench.command.FreightWorkload;
 import io.crossdock.bench.command.IntervalOptions;
 import io.crossdock.bench.data.Dataset;
 import io.crossdock.bench.data.DuckDb;
+import io.crossdock.bench.data.NightlyJob;
+import io.crossdock.bench.profile.BreakdownText;
+import io.crossdock.bench.profile.ClusterProfiler;
+import io.crossdock.bench.profile.TimeBreakdown;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.OpenLoopDriver;
 import io.crossdock.bench.query.OpenLoopDriver.Arrival;
 import io.crossdock.bench.query.SqlClient;
 import io.crossdock.bench.report.Check;
+import io.crossdock.bench.report.CheckedSteps;
 import io.crossdock.bench.report.Distribution;
 import io.crossdock.bench.report.Report;
+import io.crossdock.bench.report.ReportText;
 import io.crossdock.bench.runtime.BenchmarkException;
 import io.crossdock.bench.runtime.Progress;
 import io.crossdock.bench.runtime.RunClock;
@@ -28,6 +34,7 @@ import io.crossdock.bench.stream.StreamOptions;
 import io.crossdock.bench.stream.StreamReport;
 import io.crossdock.bench.stream.StreamWorkload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -35,6 +42,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,8 +65,11 @@ final class MixedCommand extends BenchmarkCommand {
       List<Execution> dashboardQueries,
       List<Execution> batchStatements,
       double faultSeconds,
-      UsageMonitor.Usage usage,
-      StreamReport streams) {}
+      UsageMonitor.@Nullable Usage usage,
+      List<TimeBreakdown> timeBreakdowns,
+      @Nullable StreamReport streams) {}
+
+  private final CheckedSteps steps = new CheckedSteps();
 
   @Mixin private DataOptions dataOptions;
   @Mixin private IntervalOptions interval;
@@ -155,7 +166,7 @@ final class MixedCommand extends BenchmarkCommand {
         workload.loadMissingTables(cluster, client);
       }
       setupStatements = workload.warmUpCluster(client, analysts.jitRoundCount);
-      run = runLoad(cluster, workload, arrivals, dashboards);
+      run = runLoad(cluster, workload, arrivals, dashboards, outputDirectory);
       idleStatements = runOnIdleCluster(client, workload, run.queries());
     }
     List<Execution> statements =
@@ -170,21 +181,25 @@ final class MixedCommand extends BenchmarkCommand {
     writeStatementLog(outputDirectory, statements);
     List<Execution> duckDbQueries =
         comparesDuckDb
-            ? runOnDuckDb(
+            ? steps.runStep("DuckDB runs the analysts' load", () -> runOnDuckDb(
                 workload.getDataset(),
                 arrivals,
                 interval.selectMeasured(run.queries()),
                 cpus,
-                outputDirectory)
+                outputDirectory)).orElse(List.of())
             : List.of();
 
     MixedReport.BatchTimes batch =
         MixedReport.BatchTimes.of(run.batchStatements(), idleStatements, interval);
-    List<Check> checks = new ArrayList<>(workload.checkResults(statements, outputDirectory));
+    List<Check> checks = new ArrayList<>(steps.runStep("The results are compared with DuckDB's", () -> workload.checkResults(statements, outputDirectory)).orElse(List.of()));
     checks.add(Check.checkNoErrors(statements));
-    checks.add(run.streams().checkExactlyOnce());
-    checks.addAll(run.streams().checkTimeliness());
+    StreamReport streams = run.streams();
+    if (streams != null) {
+      checks.add(streams.checkExactlyOnce());
+      checks.addAll(streams.checkTimeliness());
+    }
     checks.add(batch.checkProgress(maxBatchSlowdown));
+    checks.addAll(steps.listFailedChecks());
     return new MixedReport(
         MixedReport.Latencies.of(
             interval.selectMeasured(run.queries()),
@@ -193,8 +208,9 @@ final class MixedCommand extends BenchmarkCommand {
             run.faultSeconds()),
         Distribution.ofLatencies(interval.selectMeasured(run.dashboardQueries()).stream()),
         batch,
-        run.streams(),
+        streams,
         run.usage(),
+        run.timeBreakdowns(),
         checks);
   }
 
@@ -202,16 +218,17 @@ final class MixedCommand extends BenchmarkCommand {
       TargetCluster cluster,
       FreightWorkload workload,
       List<Arrival> staticArrivals,
-      DashboardLoad dashboards)
+      DashboardLoad dashboards,
+      Path outputDirectory)
       throws SQLException, InterruptedException {
-    try (StreamWorkload streams =
-            new StreamWorkload(
-                cluster,
-                streamOptions,
-                hasRemoteProducer
-                    ? new RemoteProducer(
-                        cluster.getBootstrapServers(), faultOptions.requireStartTime())
-                    : null);
+    StreamWorkload streams =
+        new StreamWorkload(
+            cluster,
+            streamOptions,
+            hasRemoteProducer
+                ? new RemoteProducer(cluster.getBootstrapServers(), faultOptions.requireStartTime())
+                : null);
+    try (
         OpenLoopDriver driver =
             new OpenLoopDriver(cluster::createClient, analysts.connectionCount, Integer.MAX_VALUE);
         OpenLoopDriver dashboardDriver =
@@ -226,6 +243,7 @@ final class MixedCommand extends BenchmarkCommand {
       CpuAssignment.pinThisProcess(cluster.getCpus().driverCpus());
       faultOptions.waitForStartTime();
       RunClock clock = new RunClock();
+      ClusterProfiler profiler = new ClusterProfiler(cluster, clock);
       double endSeconds = interval.getEndSeconds();
       streams.startEvents(clock, seed, endSeconds, true);
       List<Arrival> arrivals = insertLiveQueries(staticArrivals, streams);
@@ -264,18 +282,63 @@ final class MixedCommand extends BenchmarkCommand {
       List<Execution> executions = Tasks.awaitTask(queries);
       List<Execution> dashboardQueries = Tasks.awaitTask(refreshes);
       List<Execution> batchStatements = Tasks.awaitTask(batch);
-      double faultSeconds = Tasks.awaitTask(fault);
-      streams.awaitCompletion();
-      CpuAssignment.pinThisProcess(cluster.getCpus().allCpus());
-      streams.addDashboardChecks(dashboards, dashboardQueries);
+      List<TimeBreakdown> breakdowns =
+          steps
+              .runStep(
+                  "The system tables show where the time goes",
+                  () -> summarizeProfile(profiler, executions, batchStatements, outputDirectory))
+              .orElse(List.of());
+      double faultSeconds =
+          steps
+              .runStep("The fault is injected and repaired", () -> Tasks.awaitTask(fault))
+              .orElse(interval.getFaultSeconds());
+      StreamReport streamReport =
+          steps
+              .runStep(
+                  "The producer finishes, and the views are compared with its events",
+                  () -> {
+                    streams.awaitCompletion();
+                    CpuAssignment.pinThisProcess(cluster.getCpus().allCpus());
+                    streams.addDashboardChecks(dashboards, dashboardQueries);
+                    return streams.verifyViews(executions, interval.warmupSeconds, faultSeconds);
+                  })
+              .orElse(null);
       return new LoadRun(
           executions,
           dashboardQueries,
           batchStatements,
           faultSeconds,
-          Tasks.awaitTask(usage),
-          streams.verifyViews(executions, interval.warmupSeconds, faultSeconds));
+          steps.runStep("The usage is measured", () -> Tasks.awaitTask(usage)).orElse(null),
+          breakdowns,
+          streamReport);
+    } finally {
+      steps.runStep(
+          "The views and the topic are dropped",
+          () -> {
+            streams.close();
+            return true;
+          });
     }
+  }
+
+  /** Also writes the tables to a file, which survives an interruption of the checks. */
+  private List<TimeBreakdown> summarizeProfile(
+      ClusterProfiler profiler,
+      List<Execution> queries,
+      List<Execution> batchStatements,
+      Path outputDirectory)
+      throws IOException, InterruptedException {
+    List<TimeBreakdown> breakdowns =
+        profiler.summarizeRun(
+            queries,
+            NightlyJob.selectJobRuns(batchStatements),
+            interval.warmupSeconds,
+            interval.getEndSeconds(),
+            outputDirectory);
+    ReportText text = new ReportText();
+    BreakdownText.appendText(text, breakdowns);
+    Files.writeString(outputDirectory.resolve("time-breakdown.txt"), text.toString());
+    return breakdowns;
   }
 
   /** Replaces evenly spaced arrivals, so that the other queries are those of a run without any. */

@@ -4,6 +4,8 @@ import io.crossdock.bench.cluster.UsageMonitor;
 import io.crossdock.bench.command.FreightWorkload;
 import io.crossdock.bench.command.IntervalOptions;
 import io.crossdock.bench.data.NightlyJob;
+import io.crossdock.bench.profile.BreakdownText;
+import io.crossdock.bench.profile.TimeBreakdown;
 import io.crossdock.bench.query.Execution;
 import io.crossdock.bench.query.Query;
 import io.crossdock.bench.report.Check;
@@ -17,14 +19,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The report of {@code bench mixed}. Times are in seconds. */
+/** The report of {@code bench mixed}. Times are in seconds. A part whose step has failed is null. */
 public record MixedReport(
     Latencies latency,
     Distribution dashboards,
     BatchTimes batch,
-    StreamReport streams,
-    UsageMonitor.Usage usage,
+    @Nullable StreamReport streams,
+    UsageMonitor.@Nullable Usage usage,
+    List<TimeBreakdown> timeBreakdowns,
     List<Check> checks)
     implements Report {
   private static final double AFTER_FAULT_SECONDS = 60;
@@ -172,7 +176,12 @@ public record MixedReport(
       text.addDistribution("all queries", dashboards);
     }
     batch.appendText(text);
-    streams.appendText(text);
-    text.addUsage(usage);
+    if (streams != null) {
+      streams.appendText(text);
+    }
+    if (usage != null) {
+      text.addUsage(usage);
+    }
+    BreakdownText.appendText(text, timeBreakdowns);
   }
 }

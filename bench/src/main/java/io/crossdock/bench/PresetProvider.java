@@ -41,8 +41,8 @@ final class PresetProvider implements IDefaultValueProvider {
     if (option.command().name().equals(NexmarkCommand.NAME)) {
       loadValues(values, NexmarkCommand.NAME);
     }
-    if (preset != Preset.REFERENCE) {
-      loadValues(values, preset.name());
+    for (Preset override : preset.listOverrides()) {
+      loadValues(values, override.name());
     }
     values.setProperty("preset", preset.name());
     return values.getProperty(option.longestName().substring(2));

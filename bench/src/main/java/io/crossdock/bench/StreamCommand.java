@@ -56,6 +56,7 @@ final class StreamCommand extends BenchmarkCommand {
       text.addValue("events per second", "%,.0f".formatted(eventsPerSecond));
       text.addValue("events per CPU-second", "%,.0f".formatted(eventsPerCpuSecond));
       text.addUsage(usage);
+      text.addCounters(usage);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.crossdock.exchange;
 
+import io.crossdock.storage.Counter;
 import io.crossdock.storage.DirectWriter;
+import io.crossdock.storage.IoClass;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.encoding.BlockCompression;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentWriter implements PartitionWriter, AutoCloseable {
   /** Chunks stay below half of G1's smallest region, so that they are not humongous objects. */
   static final int CHUNK_BYTES = 192 * 1024;
+
+  private static final Counter SEALED_BYTES = Counter.forName("segment_sealed_bytes");
 
   /** A frame at the offset {@code start} of a chunk whose position is not yet known. */
   private record Frame(int partition, int start, int length) {}
@@ -207,6 +211,9 @@ public final class SegmentWriter implements PartitionWriter, AutoCloseable {
     storeChunk();
     segment.seal(index);
     isSealed = true;
+    if (segment.getOptions().ioClass() != IoClass.CHECKPOINT) {
+      SEALED_BYTES.add(layout.sizeBytes);
+    }
     return store.startCopies(segment, partitionBytes, partitionRowCounts);
   }
 

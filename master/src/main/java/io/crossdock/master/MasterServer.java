@@ -69,6 +69,7 @@ import io.crossdock.scheduler.membership.WorkerVerifier;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import io.crossdock.scheduler.stage.RecentQueries;
 import io.crossdock.scheduler.stage.StageSummary;
+import io.crossdock.scheduler.stage.StageWorkerRow;
 import io.crossdock.scheduler.stage.WorkerWarmer;
 import io.crossdock.sql.api.SqlPlanner;
 import io.crossdock.storage.BlobStore;
@@ -284,6 +285,9 @@ public final class MasterServer implements AutoCloseable {
     systemCatalog.addTable(
         new SystemTable<>(
             "finished_stages", StageSummary.class, true, scheduler.getStageHistory()::listStages));
+    systemCatalog.addTable(
+        new SystemTable<>(
+            "stage_workers", StageWorkerRow.class, true, scheduler.getStageHistory()::listWorkerRows));
     systemCatalog.addTable(
         new SystemTable<>(
             "resource_groups",

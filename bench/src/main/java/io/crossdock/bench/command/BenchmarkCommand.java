@@ -51,8 +51,8 @@ public abstract class BenchmarkCommand implements Callable<Integer> {
 
   @Option(
       names = "--preset",
-      paramLabel = "reference|large|dense|cluster|demo",
-      description = "The values of the options that state no default (default: reference).")
+      paramLabel = "NAME",
+      description = "The values of the options that state no default: reference (default), large, dense or demo; on separate machines trial, cluster, wide, full or thousand.")
   @Nullable Preset preset;
 
   @Option(

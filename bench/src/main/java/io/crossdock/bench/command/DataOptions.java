@@ -40,9 +40,8 @@ public final class DataOptions {
   @Option(
       names = "--history-parts",
       paramLabel = "N",
-      defaultValue = "1",
       description =
-          "The cluster multiplies the generated history by this (default: 1). Not for 'bench sql'.")
+          "The cluster multiplies the generated history by this. Not for 'bench sql'.")
   private int historyPartCount;
 
   @Option(

@@ -53,6 +53,9 @@ public final class ReportText {
     addValue("tasks rerun", Long.toString(usage.rerunTaskCount()));
     addValue("shuffled", "%,d MB".formatted(usage.shuffledBytes() >> 20));
     addValue("spilled", "%,d MB".formatted(usage.spilledBytes() >> 20));
+  }
+
+  public void addCounters(UsageMonitor.Usage usage) {
     usage
         .workerCounters()
         .forEach((name, value) ->
@@ -95,7 +98,7 @@ public final class ReportText {
 
   private void addCells(String label, List<String> cells) {
     text.append(
-            ("%-30s".formatted(label)
+            ("%-34s".formatted(label)
                     + cells.stream().map("%10s"::formatted).collect(Collectors.joining()))
                 .stripTrailing())
         .append('\n');

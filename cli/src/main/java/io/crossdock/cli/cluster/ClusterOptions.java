@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.crossdock.cli.cluster.ClusterSpec.BlobStoreKind;
 import io.crossdock.cli.command.ByteSizeConverter;
 import io.crossdock.cli.command.CommandException;
+import io.crossdock.cli.command.CpuListConverter;
 import io.crossdock.cli.node.MasterCommand;
 import java.util.LinkedHashMap;
 import java.util.List;

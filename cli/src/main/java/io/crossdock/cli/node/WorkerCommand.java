@@ -145,6 +145,7 @@ public final class WorkerCommand implements Callable<Integer> {
                 node.tls.createContext(),
                 batchShare),
             Duration.ofSeconds(warmUpSeconds));
+    ResourceCounters.registerCounters(host, node.dataDirectory);
     HeapExhaustionHandler.installHandler(worker);
     HeartbeatWatchdog.startWatchdog(worker);
     CompletableFuture<Integer> signalExitCode = StopSignals.installHandlers();

@@ -176,15 +176,18 @@ public final class SystemTableReader {
     }
     return switch (tableName) {
       case "stages", "finished_stages" -> filterStages(rows);
-      case "tasks" -> {
-        Set<String> jobIds =
-            readVisibleRows("stages").stream()
-                .map(stage -> stage.getText("job_id"))
-                .collect(Collectors.toSet());
-        yield rows.stream().filter(task -> jobIds.contains(task.getText("job_id"))).toList();
-      }
+      case "tasks" -> filterByVisibleJobs(rows, "stages");
+      case "stage_workers" -> filterByVisibleJobs(rows, "finished_stages");
       default -> rows;
     };
+  }
+
+  private List<Row> filterByVisibleJobs(List<Row> rows, String stageTableName) {
+    Set<String> jobIds =
+        readVisibleRows(stageTableName).stream()
+            .map(stage -> stage.getText("job_id"))
+            .collect(Collectors.toSet());
+    return rows.stream().filter(row -> jobIds.contains(row.getText("job_id"))).toList();
   }
 
   /**
@@ -236,7 +239,7 @@ public final class SystemTableReader {
   private boolean canReadWholeRow(String tableName, Row row) {
     return switch (tableName) {
       // readVisibleRows has removed the others.
-      case "stages", "finished_stages", "tasks" -> true;
+      case "stages", "finished_stages", "stage_workers", "tasks" -> true;
       // A role cannot be dropped while it owns a durable job or a stream, which are the jobs with a
       // name.
       case "jobs", "streams" ->

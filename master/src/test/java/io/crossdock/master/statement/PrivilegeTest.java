@@ -323,10 +323,14 @@ class PrivilegeTest {
     }
     runSql(user, sql);
     assertThat(runSql(user, "TABLE system.finished_stages")).isEmpty();
+    assertThat(runSql(user, "TABLE system.stage_workers")).isEmpty();
 
     runSql(admin, "GRANT SELECT ON t TO " + userName);
     assertThat(runSql(user, "EXPLAIN ANALYZE " + sql)).anyMatch(line -> line.contains("rows="));
     waitUntil(() -> !runSql(user, "TABLE system.finished_stages").isEmpty());
+    assertThat(runSql(user, "SELECT job_id FROM system.stage_workers WHERE task_count > 0"))
+        .isNotEmpty()
+        .isSubsetOf(runSql(user, "SELECT job_id FROM system.finished_stages"));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.crossdock.plan.OperatorMetrics;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.TaskMetrics;
 import io.crossdock.vector.QueryException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ final class JobStatistics {
   private final List<StageMetrics> stageMetrics;
   private final long[] stageElapsedNanos;
   private final Map<Integer, String> slowestWorkersByStage = new HashMap<>();
+  private final StageWorkers stageWorkers;
 
   /** From heartbeats. They count if the job ends before the attempt's own report. */
   private final Map<AttemptId, TaskMetrics> runningMetrics = new HashMap<>();
@@ -34,6 +36,7 @@ final class JobStatistics {
   JobStatistics(JobSpec spec, List<StageRun> stages) {
     this.spec = spec;
     this.stages = stages;
+    stageWorkers = new StageWorkers(spec.jobId(), Instant.now(), System.nanoTime());
     stageMetrics = new ArrayList<>(Collections.nCopies(stages.size(), StageMetrics.ZERO));
     stageElapsedNanos = new long[stages.size()];
   }
@@ -62,6 +65,11 @@ final class JobStatistics {
       slowestWorkersByStage.put(attempt.stageId(), workerName);
     }
     recordMetrics(attempt, metrics);
+    stageWorkers.addAttempt(attempt.stageId(), workerName, metrics, lastEventNanos);
+  }
+
+  List<StageWorkerRow> listWorkerRows() {
+    return stageWorkers.listRows();
   }
 
   void recordFailedAttempt(TaskMetrics metrics) {
@@ -150,6 +158,7 @@ final class JobStatistics {
         TimeUnit.NANOSECONDS.toMillis(metrics.blockedNanos()),
         TimeUnit.NANOSECONDS.toMillis(metrics.maxElapsedNanos()),
         slowestWorkersByStage.get(stage.stage.id()),
+        StageTail.summarizeWorkers(stageWorkers.listRows(stage.stage.id())),
         spec.roleId(),
         spec.plan().plan().hasHiddenCounters());
   }

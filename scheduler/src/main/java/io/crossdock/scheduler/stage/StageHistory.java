@@ -6,7 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * The rows of {@code system.finished_stages}. The end of a job only enqueues its coordinator; a
+ * The rows of {@code system.finished_stages} and {@code system.stage_workers}. The end of a job only enqueues its coordinator; a
  * timer builds the rows, outside the scheduler's lock and the query's thread. Thread-safe.
  */
 public final class StageHistory {
@@ -17,6 +17,7 @@ public final class StageHistory {
   private final BoundedHistory<List<StageSummary>> history =
       new BoundedHistory<>(
           JOB_CAPACITY, stages -> stages.stream().anyMatch(StageHistory::isFailedOrSlow));
+  private final StageWorkerHistory workerHistory = new StageWorkerHistory();
 
   private static boolean isFailedOrSlow(StageSummary stage) {
     return stage.state() == JobState.FAILED || stage.elapsedMs() >= MIN_RETAINED_ELAPSED_MS;
@@ -32,8 +33,18 @@ public final class StageHistory {
   /** Replaces the enqueued coordinators with their rows, which frees their plans and tasks. */
   public synchronized void summarizeEndedJobs() {
     while (!endedJobs.isEmpty()) {
-      history.addEntry(endedJobs.remove().summarizeStages());
+      JobCoordinator job = endedJobs.remove();
+      List<StageSummary> stages = job.summarizeStages();
+      history.addEntry(stages);
+      workerHistory.addJob(
+          job.getStatistics().listWorkerRows(),
+          stages.stream().anyMatch(StageHistory::isFailedOrSlow));
     }
+  }
+
+  public synchronized List<StageWorkerRow> listWorkerRows() {
+    summarizeEndedJobs();
+    return workerHistory.listRows();
   }
 
   public synchronized List<StageSummary> listStages() {

@@ -41,6 +41,7 @@ public record StageSummary(
     long blockedMs,
     long slowestTaskMs,
     @Nullable String slowestWorker,
+    StageTail tail,
     @InternalColumn @Nullable String roleId,
     @InternalColumn boolean hasHiddenRows) {
   /** Separates the names in {@code operators} and {@code tableNames}. */

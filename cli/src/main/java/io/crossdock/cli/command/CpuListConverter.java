@@ -1,6 +1,5 @@
-package io.crossdock.cli.cluster;
+package io.crossdock.cli.command;
 
-import io.crossdock.cli.command.CommandException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,13 +8,13 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Parses a CPU list in the syntax of taskset, such as {@code 0-7,16}. */
-final class CpuListConverter {
+public final class CpuListConverter {
   private static final Pattern RANGE_PATTERN = Pattern.compile("(\\d{1,4})(?:-(\\d{1,4}))?");
 
   private CpuListConverter() {}
 
   /** Returns the CPU numbers in the given order; none for the text "none". */
-  static List<Integer> parseCpuList(String text) {
+  public static List<Integer> parseCpuList(String text) {
     Set<Integer> cpus = new LinkedHashSet<>();
     if (!text.equals("none")) {
       for (String range : text.split(",", -1)) {
