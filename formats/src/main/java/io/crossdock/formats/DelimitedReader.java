@@ -6,7 +6,6 @@ import com.google.common.annotations.VisibleForTesting;
 import io.crossdock.plan.TextFormat;
 import io.crossdock.plan.TextFormat.EmptyRows;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.FlatVector;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.RowBatch;
@@ -52,14 +51,7 @@ public final class DelimitedReader implements BatchReader {
   public DelimitedReader(
       TextInput input, FilePart part, TextFormat format, List<TableColumn> columns, ZoneId zone)
       throws IOException {
-    this(
-        input,
-        part,
-        format,
-        columns,
-        zone,
-        TextInput.MAX_SAMPLE_BYTES,
-        FeatureFlag.BYTE_PARSING.isEnabled());
+    this(input, part, format, columns, zone, TextInput.MAX_SAMPLE_BYTES, true);
   }
 
   @VisibleForTesting
