@@ -181,17 +181,28 @@ final class MixedCommand extends BenchmarkCommand {
     writeStatementLog(outputDirectory, statements);
     List<Execution> duckDbQueries =
         comparesDuckDb
-            ? steps.runStep("DuckDB runs the analysts' load", () -> runOnDuckDb(
-                workload.getDataset(),
-                arrivals,
-                interval.selectMeasured(run.queries()),
-                cpus,
-                outputDirectory)).orElse(List.of())
+            ? steps
+                .runStep(
+                    "DuckDB runs the analysts' load",
+                    () ->
+                        runOnDuckDb(
+                            workload.getDataset(),
+                            arrivals,
+                            interval.selectMeasured(run.queries()),
+                            cpus,
+                            outputDirectory))
+                .orElse(List.of())
             : List.of();
 
     MixedReport.BatchTimes batch =
         MixedReport.BatchTimes.of(run.batchStatements(), idleStatements, interval);
-    List<Check> checks = new ArrayList<>(steps.runStep("The results are compared with DuckDB's", () -> workload.checkResults(statements, outputDirectory)).orElse(List.of()));
+    List<Check> checks =
+        new ArrayList<>(
+            steps
+                .runStep(
+                    "The results are compared with DuckDB's",
+                    () -> workload.checkResults(statements, outputDirectory))
+                .orElse(List.of()));
     checks.add(Check.checkNoErrors(statements));
     StreamReport streams = run.streams();
     if (streams != null) {
@@ -228,8 +239,7 @@ final class MixedCommand extends BenchmarkCommand {
             hasRemoteProducer
                 ? new RemoteProducer(cluster.getBootstrapServers(), faultOptions.requireStartTime())
                 : null);
-    try (
-        OpenLoopDriver driver =
+    try (OpenLoopDriver driver =
             new OpenLoopDriver(cluster::createClient, analysts.connectionCount, Integer.MAX_VALUE);
         OpenLoopDriver dashboardDriver =
             new OpenLoopDriver(

@@ -21,7 +21,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The report of {@code bench mixed}. Times are in seconds. A part whose step has failed is null. */
+/**
+ * The report of {@code bench mixed}. Times are in seconds. A part whose step has failed is null.
+ */
 public record MixedReport(
     Latencies latency,
     Distribution dashboards,

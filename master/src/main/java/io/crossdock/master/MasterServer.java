@@ -287,7 +287,10 @@ public final class MasterServer implements AutoCloseable {
             "finished_stages", StageSummary.class, true, scheduler.getStageHistory()::listStages));
     systemCatalog.addTable(
         new SystemTable<>(
-            "stage_workers", StageWorkerRow.class, true, scheduler.getStageHistory()::listWorkerRows));
+            "stage_workers",
+            StageWorkerRow.class,
+            true,
+            scheduler.getStageHistory()::listWorkerRows));
     systemCatalog.addTable(
         new SystemTable<>(
             "resource_groups",

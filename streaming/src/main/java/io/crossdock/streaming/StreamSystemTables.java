@@ -1,11 +1,7 @@
 package io.crossdock.streaming;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import java.util.function.ToLongFunction;
-import java.util.function.Function;
-import java.util.Optional;
-import io.crossdock.streaming.placement.CheckpointPhases;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Maps;
 import io.crossdock.catalog.TableStore;
@@ -32,6 +28,7 @@ import io.crossdock.sql.QualifiedName;
 import io.crossdock.streaming.StreamService.Backlog;
 import io.crossdock.streaming.StreamService.SourceProgress;
 import io.crossdock.streaming.offset.TopicInspector;
+import io.crossdock.streaming.placement.CheckpointPhases;
 import io.crossdock.streaming.placement.JobHistory;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,13 +36,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that stream jobs contribute to system tables. */
@@ -62,7 +62,8 @@ final class StreamSystemTables {
       long durationMs,
       long alignmentMs,
       long maxBufferedBytes,
-      long snapshotBytes, @Nullable String error,
+      long snapshotBytes,
+      @Nullable String error,
       @Nullable Long triggerDelayMs,
       @Nullable Long sourceWaitMs,
       @Nullable Long sourceComputeMs,
@@ -102,8 +103,8 @@ final class StreamSystemTables {
           value.apply(times -> NANOSECONDS.toMillis(times.keyed().writeNanos())),
           value.apply(CheckpointPhases::acknowledgementMs),
           value.apply(CheckpointPhases::metadataMs),
-          value.apply(
-              times -> Math.max(0, summary.durationMs() - times.acknowledgementMs() - times.metadataMs())),
+          value.apply(times ->
+              Math.max(0, summary.durationMs() - times.acknowledgementMs() - times.metadataMs())),
           value.apply(CheckpointPhases::eventCount),
           value.apply(CheckpointPhases::fileCount),
           value.apply(CheckpointPhases::cpuMs),
@@ -173,7 +174,9 @@ final class StreamSystemTables {
           // The log has the last completed checkpoint, also one of another master or one whose
           // commit had an unknown outcome.
           SortedMap<Long, JobHistory.Checkpoint> checkpoints = new TreeMap<>();
-          history.getCheckpoints().forEach(known -> checkpoints.put(known.summary().checkpointId(), known));
+          history
+              .getCheckpoints()
+              .forEach(known -> checkpoints.put(known.summary().checkpointId(), known));
           log.getLocalSnapshot()
               .get(StreamCatalog.PROGRESS, jobId)
               .map(JobProgress::lastCheckpoint)
@@ -182,8 +185,10 @@ final class StreamSystemTables {
                       logged.checkpointId(),
                       new JobHistory.Checkpoint(logged, null),
                       (known, other) -> known.summary().error() == null ? known : other));
-          checkpoints.values().forEach(checkpoint -> rows.add(CheckpointRow.fromCheckpoint(jobId, checkpoint)));
-});
+          checkpoints
+              .values()
+              .forEach(checkpoint -> rows.add(CheckpointRow.fromCheckpoint(jobId, checkpoint)));
+        });
     return rows;
   }
 

@@ -52,7 +52,8 @@ public abstract class BenchmarkCommand implements Callable<Integer> {
   @Option(
       names = "--preset",
       paramLabel = "NAME",
-      description = "The values of the options that state no default: reference (default), large, dense or demo; on separate machines trial, cluster, wide, full or thousand.")
+      description =
+          "The values of the options that state no default: reference (default), large, dense or demo; on separate machines trial, cluster, wide, full or thousand.")
   @Nullable Preset preset;
 
   @Option(

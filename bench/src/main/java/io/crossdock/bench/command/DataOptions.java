@@ -40,8 +40,7 @@ public final class DataOptions {
   @Option(
       names = "--history-parts",
       paramLabel = "N",
-      description =
-          "The cluster multiplies the generated history by this. Not for 'bench sql'.")
+      description = "The cluster multiplies the generated history by this. Not for 'bench sql'.")
   private int historyPartCount;
 
   @Option(

@@ -148,7 +148,8 @@ public final class BreakdownText {
         "peer reads / cache reads",
         "peer_cache_read_bytes",
         "disk_cache_read_bytes");
-    appendRatio(text, breakdowns, "device reads / local reads", "device_read_bytes", LOCAL_READ_COUNTERS);
+    appendRatio(
+        text, breakdowns, "device reads / local reads", "device_read_bytes", LOCAL_READ_COUNTERS);
     appendRatio(
         text,
         breakdowns,

@@ -67,7 +67,8 @@ public final class ClusterProfiler {
         try {
           intervalSeconds =
               Math.max(
-                  MIN_SAMPLE_INTERVAL_SECONDS, sampleCounters(client) / MAX_COUNTER_ROWS_PER_SECOND);
+                  MIN_SAMPLE_INTERVAL_SECONDS,
+                  sampleCounters(client) / MAX_COUNTER_ROWS_PER_SECOND);
           if (isLastSample || startSeconds >= historySeconds) {
             historySeconds = startSeconds + HISTORY_INTERVAL_SECONDS;
             sampleHistory(client);
@@ -116,8 +117,7 @@ public final class ClusterProfiler {
     client.readRows(
         "SELECT * FROM system.finished_stages WHERE state = 'succeeded' AND worker_count > 0",
         row ->
-            stagesById.put(
-                row.getString("job_id") + "/" + row.getInt("stage_id"), readStage(row)));
+            stagesById.put(row.getString("job_id") + "/" + row.getInt("stage_id"), readStage(row)));
     client.readRows(
         "SELECT * FROM system.checkpoints WHERE state = 'completed'",
         row -> checkpoints.addCheckpoint(row, readSeconds(row, "completed_at")));

@@ -82,7 +82,8 @@ public record CoreTime(
   List<String> formatShares() {
     double totalSeconds = sumSeconds();
     return streamSeconds()
-        .mapToObj(seconds -> totalSeconds > 0 ? Math.round(100 * seconds / totalSeconds) + "%" : "-")
+        .mapToObj(
+            seconds -> totalSeconds > 0 ? Math.round(100 * seconds / totalSeconds) + "%" : "-")
         .toList();
   }
 }

@@ -91,7 +91,8 @@ public record StageProfile(
         .toList();
   }
 
-  private static StageProfile summarizeStage(List<Run> runs, CounterSeries counters, int coreCount) {
+  private static StageProfile summarizeStage(
+      List<Run> runs, CounterSeries counters, int coreCount) {
     CoreTime coreTime = CoreTime.ZERO;
     CoreTime lastWorkerCoreTime = CoreTime.ZERO;
     for (Run run : runs) {

@@ -37,7 +37,8 @@ public record TimeBreakdown(
   static TimeBreakdown of(String name, double beginSeconds, double endSeconds, Samples samples) {
     List<Execution> queries =
         samples.queries().stream()
-            .filter(query -> query.startSeconds() >= beginSeconds && query.startSeconds() < endSeconds)
+            .filter(
+                query -> query.startSeconds() >= beginSeconds && query.startSeconds() < endSeconds)
             .toList();
     Map<String, Distribution> latencyByClass = new LinkedHashMap<>();
     latencyByClass.put("all", Distribution.ofLatencies(queries.stream()));

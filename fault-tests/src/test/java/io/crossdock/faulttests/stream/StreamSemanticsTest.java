@@ -571,12 +571,14 @@ class StreamSemanticsTest {
     assertRows("SELECT * FROM first_view, count_view", "7|1");
     assertRows("SELECT * FROM count_view_errors");
     assertRows(
-        "SELECT DISTINCT c.state FROM system.checkpoints c JOIN system.jobs j USING (job_id) WHERE j.name = 'count_view' AND c.error IS NULL", "completed");
+        "SELECT DISTINCT c.state FROM system.checkpoints c JOIN system.jobs j USING (job_id) WHERE j.name = 'count_view' AND c.error IS NULL",
+        "completed");
     assertRows(
         """
         SELECT bool_and(acknowledgement_ms + metadata_ms + log_ms = duration_ms), sum(event_count) > 0, sum(file_count) > 0,
           max(keyed_wait_ms + keyed_compute_ms + keyed_write_ms) BETWEEN 1 AND max(acknowledgement_ms) + 1
-        FROM system.checkpoints c JOIN system.jobs j USING (job_id) WHERE j.name = 'count_view' AND c.error IS NULL""",
+        FROM system.checkpoints c JOIN system.jobs j USING (job_id) WHERE j.name = 'count_view' AND c.error IS NULL\
+        """,
         "t|t|t|t");
     assertSqlState("CREATE MATERIALIZED VIEW first_view AS SELECT v FROM managed", "42P07");
     assertSqlState("DROP SOURCE managed", "2BP01");

@@ -92,7 +92,19 @@ public final class SystemTableReader {
               "duration_ms",
               "alignment_ms",
               "max_buffered_bytes",
-              "snapshot_bytes", "trigger_delay_ms", "source_wait_ms", "source_compute_ms", "source_write_ms", "keyed_wait_ms", "keyed_compute_ms", "keyed_write_ms", "acknowledgement_ms", "metadata_ms", "log_ms", "file_count", "cpu_ms"));
+              "snapshot_bytes",
+              "trigger_delay_ms",
+              "source_wait_ms",
+              "source_compute_ms",
+              "source_write_ms",
+              "keyed_wait_ms",
+              "keyed_compute_ms",
+              "keyed_write_ms",
+              "acknowledgement_ms",
+              "metadata_ms",
+              "log_ms",
+              "file_count",
+              "cpu_ms"));
 
   private static final List<DataType.Field> COUNTER_COLUMNS =
       RecordColumns.getColumns(JobCounters.class, false);

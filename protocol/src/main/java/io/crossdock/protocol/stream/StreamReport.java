@@ -47,7 +47,9 @@ public sealed interface StreamReport {
       Map<String, Boolean> reachability,
       long recordMillis,
       long firstUnloadedId,
-      long eventCount, long cpuNanos, TaskPhases phases)
+      long eventCount,
+      long cpuNanos,
+      TaskPhases phases)
       implements Acknowledgement {}
 
   /**
@@ -90,10 +92,7 @@ public sealed interface StreamReport {
     }
   }
 
-  /**
-   * A keyed task has written its snapshot and its changes to the view.
-   
-   */
+  /** A keyed task has written its snapshot and its changes to the view. */
   record KeyGroupCheckpointed(
       JobEpoch job,
       long checkpointId,
@@ -102,7 +101,9 @@ public sealed interface StreamReport {
       List<AppendedFiles> appends,
       long alignmentNanos,
       long maxBufferedBytes,
-      long cpuNanos, TaskPhases phases) implements Acknowledgement {
+      long cpuNanos,
+      TaskPhases phases)
+      implements Acknowledgement {
     /** Returns the time from the aligned barrier until the files were durable. */
     public long snapshotNanos() {
       return phases.computeNanos() + phases.writeNanos();

@@ -6,8 +6,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * The rows of {@code system.finished_stages} and {@code system.stage_workers}. The end of a job only enqueues its coordinator; a
- * timer builds the rows, outside the scheduler's lock and the query's thread. Thread-safe.
+ * The rows of {@code system.finished_stages} and {@code system.stage_workers}. The end of a job
+ * only enqueues its coordinator; a timer builds the rows, outside the scheduler's lock and the
+ * query's thread. Thread-safe.
  */
 public final class StageHistory {
   private static final int JOB_CAPACITY = 1000;

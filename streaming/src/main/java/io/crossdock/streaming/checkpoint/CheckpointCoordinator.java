@@ -315,7 +315,7 @@ public final class CheckpointCoordinator {
   private void triggerCheckpoint() {
     Deployment current = getDeployment();
     long dueMillis = deadlineMillis;
-nextTriggerMillis = environment.getMonotonicMillis() + current.intervalMillis();
+    nextTriggerMillis = environment.getMonotonicMillis() + current.intervalMillis();
     long startMillis = environment.getEpochMillis();
     long checkpointId = interval.checkpointId();
     updateConfirmedTime();
@@ -329,7 +329,7 @@ nextTriggerMillis = environment.getMonotonicMillis() + current.intervalMillis();
             current.keyGroupWorkers(),
             current.rewrites().getOutputIds());
     pending.setTriggerDelay(environment.getMonotonicMillis() - dueMillis);
-StreamCommand trigger = new StreamCommand.TriggerCheckpoint(job, pending.getId(), interval);
+    StreamCommand trigger = new StreamCommand.TriggerCheckpoint(job, pending.getId(), interval);
     current.workers().forEach(worker -> environment.sendCommand(worker, trigger));
     transitionTo(
         State.CHECKPOINTING,
@@ -370,7 +370,7 @@ StreamCommand trigger = new StreamCommand.TriggerCheckpoint(job, pending.getId()
       case StreamReport.Acknowledgement acknowledgement -> {
         if (pending != null && pending.addAcknowledgement(acknowledgement)) {
           history.recordCpuTime(acknowledgement.cpuNanos());
-pending.recordAcknowledgementTime(environment.getEpochMillis());
+          pending.recordAcknowledgementTime(environment.getEpochMillis());
           if (pending.isFullyAcknowledged()) {
             commitCheckpoint(pending);
           }
@@ -530,7 +530,9 @@ pending.recordAcknowledgementTime(environment.getEpochMillis());
     LOGGER.warn("Stream job {} restarts from its last completed checkpoint: {}", job, error);
     history.recordFailure(error);
     if (pending != null) {
-      history.recordCheckpoint(pending.buildSummary(environment.getEpochMillis(), error), pending.buildPhases(getDeployment().workers()));
+      history.recordCheckpoint(
+          pending.buildSummary(environment.getEpochMillis(), error),
+          pending.buildPhases(getDeployment().workers()));
     }
     endEpoch();
   }

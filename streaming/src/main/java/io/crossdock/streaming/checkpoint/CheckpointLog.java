@@ -270,10 +270,12 @@ final class CheckpointLog {
                   erasedTableIds,
                   preparations);
       long swapStartNanos = System.nanoTime();
- if (!isPacked) { swap.accept(tables);
+      if (!isPacked) {
+        swap.accept(tables);
       } else {
-        tables.preparePacked(packPrefix + checkpoint.getId() + "/m" + packCount++, swap); }
- checkpoint.addMetadataTime(System.nanoTime() - swapStartNanos);
+        tables.preparePacked(packPrefix + checkpoint.getId() + "/m" + packCount++, swap);
+      }
+      checkpoint.addMetadataTime(System.nanoTime() - swapStartNanos);
       if (compaction != null
           && !requireNonNull(preparations.get(compaction.tableId())).includesCompaction()) {
         Garbage.addDirectory(transaction, compaction.directory());

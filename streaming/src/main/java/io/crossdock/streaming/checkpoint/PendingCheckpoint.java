@@ -1,8 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.rpc.NodeAddress;
-import io.crossdock.streaming.placement.CheckpointPhases;
-import io.crossdock.protocol.stream.TaskPhases;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -16,6 +13,9 @@ import io.crossdock.protocol.stream.StreamReport;
 import io.crossdock.protocol.stream.StreamReport.Acknowledgement;
 import io.crossdock.protocol.stream.StreamReport.KeyGroupCheckpointed;
 import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
+import io.crossdock.protocol.stream.TaskPhases;
+import io.crossdock.rpc.NodeAddress;
+import io.crossdock.streaming.placement.CheckpointPhases;
 import io.crossdock.streaming.placement.SlowWorkerDetector.TaskTime;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -287,7 +287,8 @@ final class PendingCheckpoint {
                 .sum()
             + keyGroups.stream()
                 .map(keyed -> keyed.changes().dataChanges())
-                .mapToLong(changes -> changes.addedFiles().size() + changes.deletionVectors().size())
+                .mapToLong(
+                    changes -> changes.addedFiles().size() + changes.deletionVectors().size())
                 .sum();
     return new CheckpointPhases(
         triggerDelayMillis,

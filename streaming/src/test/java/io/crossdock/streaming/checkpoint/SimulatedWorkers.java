@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.protocol.stream.TaskPhases;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.vector.SqlState;
 import java.util.ArrayList;
@@ -188,7 +188,10 @@ final class SimulatedWorkers {
             appends,
             Map.of(),
             recordMillis,
-            Long.MAX_VALUE, 0, 0, TaskPhases.NONE));
+            Long.MAX_VALUE,
+            0,
+            0,
+            TaskPhases.NONE));
   }
 
   private void runKeyedTasks(Tasks tasks) {
@@ -281,7 +284,10 @@ final class SimulatedWorkers {
                 FileChanges.NONE,
                 0),
             List.of(),
-            0, 0, 0, TaskPhases.NONE));
+            0,
+            0,
+            0,
+            TaskPhases.NONE));
   }
 
   private void compactFiles(StreamCommand.CompactFiles command, Consumer<StreamReport> master) {

@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.protocol.stream.TaskPhases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossdock.metadata.MetadataSnapshot;
@@ -11,6 +10,7 @@ import io.crossdock.protocol.stream.FileChanges;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.KeyGroupId;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.streaming.placement.SmallOutputs;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +57,10 @@ class SmallOutputsTest {
             new KeyGroupId("view", 1, 0),
             changes,
             List.of(),
-            0, 0, 0, TaskPhases.NONE);
+            0,
+            0,
+            0,
+            TaskPhases.NONE);
     return smallOutputs.recordCheckpoint(
         MetadataSnapshot.EMPTY.withEntries(StreamCatalog.OUTPUTS, outputs),
         List.of(smallOutputs.resizeOutput(view)),

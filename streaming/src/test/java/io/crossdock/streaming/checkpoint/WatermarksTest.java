@@ -1,6 +1,5 @@
 package io.crossdock.streaming.checkpoint;
 
-import io.crossdock.protocol.stream.TaskPhases;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamReport.OutputProgress;
 import io.crossdock.protocol.stream.StreamReport.SourceCheckpointed;
+import io.crossdock.protocol.stream.TaskPhases;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,7 +49,17 @@ class WatermarksTest {
             1);
     checkpoint.addAcknowledgement(
         new SourceCheckpointed(
-            new JobEpoch("job", 1), 1, 0, List.of(progress), List.of(), Map.of(), 0, 0, 0, 0, TaskPhases.NONE));
+            new JobEpoch("job", 1),
+            1,
+            0,
+            List.of(progress),
+            List.of(),
+            Map.of(),
+            0,
+            0,
+            0,
+            0,
+            TaskPhases.NONE));
     InMemoryMetadataLog log = new InMemoryMetadataLog();
     log.update(ClusterVersion::raiseVersion);
     log.update(transaction -> Watermarks.writeWatermarks(transaction, List.of(), checkpoint));

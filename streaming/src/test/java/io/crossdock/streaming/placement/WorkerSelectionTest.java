@@ -1,11 +1,11 @@
 package io.crossdock.streaming.placement;
 
-import io.crossdock.protocol.stream.TaskPhases;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.crossdock.protocol.stream.JobEpoch;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.rpc.NodeAddress;
 import io.crossdock.streaming.placement.SlowWorkerDetector.TaskTime;
 import java.time.Duration;
@@ -141,7 +141,10 @@ class WorkerSelectionTest {
                 List.of(),
                 Map.of("source", reachesKafka[i]),
                 -1,
-                Long.MAX_VALUE, 0, 0, TaskPhases.NONE))
+                Long.MAX_VALUE,
+                0,
+                0,
+                TaskPhases.NONE))
         .toList();
   }
 }

@@ -1,6 +1,5 @@
 package io.crossdock.worker.stream;
 
-import io.crossdock.protocol.stream.TaskPhases;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,6 +23,7 @@ import io.crossdock.protocol.stream.RangeManifest;
 import io.crossdock.protocol.stream.StoredState;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.rpc.VersionRange;
 import io.crossdock.vector.DataType;
 import io.crossdock.vector.RowBatch;
@@ -74,7 +74,8 @@ final class KeyedTask extends StreamTask {
       GateEvent.AlignedBarrier barrier,
       CheckpointInterval next,
       CompletableFuture<StateSnapshot> snapshot,
-      long waitNanos, long startNanos) {}
+      long waitNanos,
+      long startNanos) {}
 
   KeyedTask(DeployedJob job, JobGraph.Node node, int keyGroup, StateBudget budget) {
     this.job = job;
@@ -285,14 +286,16 @@ final class KeyedTask extends StreamTask {
             aligned,
             next,
             operator.finishStep(
-                next.getNowMicros(id.outputId()), next.getWatermarkMicros(id.outputId())), measureTriggerDelayNanos(), System.nanoTime());
+                next.getNowMicros(id.outputId()), next.getWatermarkMicros(id.outputId())),
+            measureTriggerDelayNanos(),
+            System.nanoTime());
     return true;
   }
 
   private void forwardBarrier(KeyedOperator operator, FinishingStep step) {
     long checkpointId = step.barrier().checkpointId();
     long cpuNanos = takeCpuNanos();
- long barrierNanos = System.nanoTime();
+    long barrierNanos = System.nanoTime();
     List<RangeManifest> ranges = migration == null ? List.of() : migration.takeRemovedRanges();
     CompletableFuture<?> acknowledgement =
         job.watchFailure(
@@ -311,7 +314,11 @@ final class KeyedTask extends StreamTask {
                             appends,
                             step.barrier().alignmentNanos(),
                             step.barrier().maxBufferedBytes(),
-                            cpuNanos, new TaskPhases(step.waitNanos(), barrierNanos - step.startNanos(), System.nanoTime() - barrierNanos))));
+                            cpuNanos,
+                            new TaskPhases(
+                                step.waitNanos(),
+                                barrierNanos - step.startNanos(),
+                                System.nanoTime() - barrierNanos))));
     progress.awaitAcknowledgement(acknowledgement);
     // No checkpoint would commit the merges that follow a rewrite.
     hasFinishedRewrite = node.output().isRewriting();

@@ -1,6 +1,5 @@
 package io.crossdock.worker.stream;
 
-import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.connectors.kafka.EndOffsetMonitor;
 import io.crossdock.connectors.kafka.MissingOffsetsException;
 import io.crossdock.execution.operator.Resources;
@@ -10,6 +9,7 @@ import io.crossdock.plan.SecretCipher;
 import io.crossdock.protocol.stream.CheckpointInterval;
 import io.crossdock.protocol.stream.StreamCommand;
 import io.crossdock.protocol.stream.StreamReport;
+import io.crossdock.protocol.stream.TaskPhases;
 import io.crossdock.vector.QueryException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -186,14 +186,14 @@ final class SourceTask extends StreamTask {
               .formatted(trigger.checkpointId(), checkpointId));
     }
     long waitNanos = measureTriggerDelayNanos();
- long startNanos = System.nanoTime();
-List<CompletableFuture<List<StreamReport.AppendedFiles>>> results = new ArrayList<>();
+    long startNanos = System.nanoTime();
+    List<CompletableFuture<List<StreamReport.AppendedFiles>>> results = new ArrayList<>();
     List<StreamReport.OutputProgress> offsets = takeProgress(trigger.nextInterval());
 
     addForEach(pipelines, pipeline -> results.add(pipeline.getStages().endInterval(steps)));
     steps.addAction(() -> {
       long cpuNanos = takeCpuNanos();
- long barrierNanos = System.nanoTime();
+      long barrierNanos = System.nanoTime();
       Map<String, Boolean> reachability = new HashMap<>();
       for (SharedReader reader : readers) {
         reader
@@ -226,7 +226,10 @@ List<CompletableFuture<List<StreamReport.AppendedFiles>>> results = new ArrayLis
                       reachability,
                       intervalRecordMillis,
                       firstUnloadedId,
-                      intervalEventCount, cpuNanos, new TaskPhases(waitNanos, barrierNanos - startNanos, System.nanoTime() - barrierNanos))))
+                      intervalEventCount,
+                      cpuNanos,
+                      new TaskPhases(
+                          waitNanos, barrierNanos - startNanos, System.nanoTime() - barrierNanos))))
           .exceptionally(failure -> {
             job.reportFailure(List.of(), failure);
             return null;
