@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Writes version-VERSION.tar.gz, a cluster directory that StoredFormatTest opens.
-# Usage: create-table-archive.sh VERSION LAUNCHER, where LAUNCHER is bin/crossdock in a checkout of commit 39e6f95 (version 2) or
-# 20858241 (version 3). It requires confluent-kafka and psycopg for python3, and that no test uses the ports from 6000.
+# Usage: create-table-archive.sh VERSION LAUNCHER BASE_PORT, where LAUNCHER is bin/crossdock in a checkout of commit 39e6f95 (version 2),
+# 20858241 (3) or 75268793 (5). It requires confluent-kafka and psycopg for python3, and that no test uses the ports from BASE_PORT.
 set -euo pipefail
 version=$1
 launcher=$2
+base_port=$3
 archive=$(cd "$(dirname "$0")" && pwd)/version-$version.tar.gz
 directory=/tmp/crossdock-format-$version
 
@@ -32,7 +33,7 @@ list_worker_pids() {
     python3 -c 'import json, sys; print(*(node["pid"] for node in json.load(sys.stdin) if node["role"] == "worker"))'
 }
 
-"$launcher" cluster start --directory $directory --base-port 6000 --masters 1 --workers 2 --worker-cores 2 \
+"$launcher" cluster start --directory $directory --base-port "$base_port" --masters 1 --workers 2 --worker-cores 2 \
   --worker-memory 768MB --brokers 1
 eval "$("$launcher" cluster env --directory $directory)"
 echo 'not json' | "$launcher" cluster send-events scans --directory $directory

@@ -1,9 +1,9 @@
-"""Writes version-4-state.tar.gz, a cluster directory and a backup with each kind of stream state, for UpgradedStateTest.
+"""Writes version-VERSION-state.tar.gz, a cluster directory and a backup with each kind of stream state, for UpgradedStateTest.
 
-Usage: create_state_archive.py LAUNCHER, with bin/crossdock of a checkout of 5caccb41. The script requires psycopg and confluent-kafka.
+Usage: create_state_archive.py VERSION LAUNCHER BASE_PORT, with bin/crossdock of a checkout of 5caccb41 (version 4) or 75268793 (5).
+The script requires psycopg and confluent-kafka, and that no test uses the ports from BASE_PORT.
 """
 
-import fcntl
 import json
 import re
 import shutil
@@ -15,7 +15,6 @@ from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 from create_function_archive import RESOURCE_DIRECTORY, Cluster, wait_until
 
-DIRECTORY = Path("/tmp/crossdock-format-4-state")
 # The test sends the events with the following indexes.
 EVENT_COUNT = 20
 LATENESS = "WITH (allowed_lateness = '1 hour')"
@@ -80,25 +79,23 @@ def create_objects(cluster: Cluster) -> None:
     wait_until(lambda: execute(offsets).fetchall() == [(EVENT_COUNT,)])
     states = "SELECT name, state, unpublished_checkpoints > 0 FROM system.streams WHERE name LIKE 'publish%' ORDER BY 1"
     wait_until(lambda: execute(states).fetchall() == [("publish_orders", "failed", True), ("publish_totals", "running", False)])
-    for statement in ("PAUSE JOB paused_view", "DROP SINK dropped_sink", f"BACKUP TO '{DIRECTORY}/backup'"):
+    for statement in ("PAUSE JOB paused_view", "DROP SINK dropped_sink", f"BACKUP TO '{cluster.directory}/backup'"):
         execute(statement)
 
 
-def main(launcher: str) -> None:
-    options = "--base-port 6000 --masters 1 --workers 1 --worker-cores 2 --worker-memory 2GB --brokers 1"
-    cluster = Cluster(DIRECTORY, launcher, *options.split())
+def main(version: str, launcher: str, base_port: str) -> None:
+    directory = Path(f"/tmp/crossdock-format-{version}-state")
+    options = f"--base-port {base_port} --masters 1 --workers 1 --worker-cores 2 --worker-memory 2GB --brokers 1"
+    cluster = Cluster(directory, launcher, *options.split())
     try:
         create_objects(cluster)
     finally:
         cluster.run_command("stop")
-    archive = RESOURCE_DIRECTORY / "version-4-state.tar.gz"
+    archive = RESOURCE_DIRECTORY / f"version-{version}-state.tar.gz"
     contents = ["cluster.json", "secrets", "state", "nodes", "blobs", "backup"]
-    subprocess.run(["tar", "-czSf", archive, "--directory", DIRECTORY, "--exclude", "nodes/worker-*", *contents], check=True)
-    shutil.rmtree(DIRECTORY)
+    subprocess.run(["tar", "-czSf", archive, "--directory", directory, "--exclude", "nodes/worker-*", *contents], check=True)
+    shutil.rmtree(directory)
 
 
 if __name__ == "__main__":
-    # The tests hold this lock while they use the archives' ports.
-    with open("/tmp/crossdock-format-1.lock", "w") as lock_file:
-        fcntl.lockf(lock_file, fcntl.LOCK_EX)
-        main(*sys.argv[1:])
+    main(*sys.argv[1:])

@@ -49,7 +49,7 @@ class StoredSchemaTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4})
+  @ValueSource(ints = {3, 4, 5})
   void keepsEveryNameAndTypeOfARelease(int version) throws Exception {
     Set<String> currentLines = StoredSchema.describeSchema();
     Files.write(Path.of("target/stored-schema.txt"), currentLines);

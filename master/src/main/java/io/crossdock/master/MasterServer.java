@@ -395,16 +395,6 @@ public final class MasterServer implements AutoCloseable {
   }
 
   private boolean tryClaimWarehouse(WarehouseOwnership warehouse, MasterGroup masters) {
-    MetadataSnapshot snapshot = log.readSnapshot();
-    int version = ClusterVersion.getVersion(snapshot);
-    if (!snapshot.list(Role.KEYSPACE).isEmpty()
-        && !VersionRange.SUPPORTED.containsVersion(version)) {
-      failure.complete(
-          new IllegalStateException(
-              "the cluster has version %d, but this master supports %s. Finalize the upgrade to an intermediate release first"
-                  .formatted(version, VersionRange.SUPPORTED)));
-      return false;
-    }
     try {
       warehouse.claimWarehouse(masters::hasRegisteredPeer);
       return true;

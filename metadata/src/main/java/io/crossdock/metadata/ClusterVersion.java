@@ -19,9 +19,11 @@ public record ClusterVersion(int value) {
 
   /** Logs the highest version of this build. Requires that every node supports it. */
   public static void raiseVersion(MetadataTransaction transaction) {
-    transaction.put(
-        KEYSPACE,
-        KEY,
-        new ClusterVersion(Math.max(getVersion(transaction), VersionRange.SUPPORTED.maxVersion())));
+    raiseVersion(transaction, VersionRange.SUPPORTED.maxVersion());
+  }
+
+  /** Logs {@code version}, unless the cluster has a higher one. */
+  public static void raiseVersion(MetadataTransaction transaction, int version) {
+    transaction.put(KEYSPACE, KEY, new ClusterVersion(Math.max(getVersion(transaction), version)));
   }
 }

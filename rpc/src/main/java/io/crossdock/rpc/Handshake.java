@@ -121,7 +121,7 @@ final class Handshake {
       return version.getAsInt();
     }
     String cause =
-        "the peer supports cluster %s, but this node supports %s. Stop the nodes of the earlier release and upgrade them"
+        "the peer supports cluster %s, but this node supports %s. These releases cannot run together: stop all nodes, upgrade each, and start them again"
             .formatted(peerVersions, VersionRange.SUPPORTED);
     long minute = TimeUnit.NANOSECONDS.toMinutes(System.nanoTime());
     if (LAST_REFUSAL_MINUTE.getAndSet(minute) != minute) {

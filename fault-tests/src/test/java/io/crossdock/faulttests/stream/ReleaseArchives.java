@@ -1,5 +1,7 @@
 package io.crossdock.faulttests.stream;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.testing.StreamFixture;
@@ -13,26 +15,36 @@ import org.junit.jupiter.api.function.ThrowingConsumer;
 
 /** Starts the cluster directories that the scripts in {@code formats} wrote with the releases. */
 final class ReleaseArchives {
-  /** The stored metadata has absolute paths, and all archives have the same fixed ports. */
+  /** The stored metadata has absolute paths and fixed ports. This file has a byte for each port. */
   private static final Path LOCK_FILE = Path.of("/tmp/crossdock-format-1.lock");
 
   private ReleaseArchives() {}
 
   static void checkArchive(String version, ThrowingConsumer<StreamFixture> check) throws Throwable {
     Path directory = Path.of("/tmp/crossdock-format-" + version);
+    String archiveOption = "--file=src/test/resources/formats/version-%s.tar.gz".formatted(version);
     try (FileChannel lockChannel =
         FileChannel.open(LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      lockChannel.lock();
+      lockChannel.lock(readBasePort(archiveOption), /* size= */ 1, /* shared= */ false);
       LocalCluster.deleteDirectory(directory);
       CommandResult.readOutput(
           List.of(
               "tar",
               "--extract",
-              "--file=src/test/resources/formats/version-%s.tar.gz".formatted(version),
+              archiveOption,
               "--directory=" + Files.createDirectories(directory)));
       try (StreamFixture fixture = new StreamFixture(TestCluster.startIn(directory, List.of()))) {
         check.accept(fixture);
       }
     }
+  }
+
+  private static int readBasePort(String archiveOption) throws IOException {
+    return new ObjectMapper()
+        .readTree(
+            CommandResult.readOutput(
+                List.of("tar", "--extract", "--to-stdout", archiveOption, "cluster.json")))
+        .get("base_port")
+        .asInt();
   }
 }

@@ -76,12 +76,11 @@ class ReplannedStreamTest {
           assertThat(fixture.waitForFailure("wrong_lookup")).contains("correlated", "SWAP");
           String createView =
               "CREATE MATERIALIZED VIEW rebuilt AS SELECT code, (SELECT max(name) FROM hubs h WHERE h.hub_id <= s.hub_id) FROM scans s";
-          fixture.assertRefused(createView, "55000");
           fixture.executeSql(
               "CREATE TABLE divisors AS SELECT 0 AS v",
               "CREATE MATERIALIZED VIEW quotients AS SELECT 1 / v FROM divisors",
               "REFRESH MATERIALIZED VIEW quotients");
-          fixture.executeSql("ALTER CLUSTER FINALIZE UPGRADE", createView, "DELETE FROM divisors");
+          fixture.executeSql(createView, "DELETE FROM divisors");
           fixture.waitForRows("TABLE quotients_errors");
           fixture.waitUntilCommitted("rebuilt");
           fixture.executeSql(

@@ -1,5 +1,7 @@
 package io.crossdock.faulttests.stream;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.crossdock.faulttests.stream.ReleaseArchives.checkArchive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,10 +48,11 @@ class StoredFormatTest {
     checkArchive("2", StoredFormatTest::checkTableArchive);
   }
 
-  @Test
-  void opensTheDataOfTheThirdFormatVersion() throws Throwable {
+  @ParameterizedTest
+  @ValueSource(strings = {"3", "5"})
+  void opensTheDataOfALaterFormatVersion(String version) throws Throwable {
     checkArchive(
-        "3",
+        version,
         fixture -> {
           checkTableArchive(fixture);
           checkStateViews(fixture);

@@ -1,5 +1,7 @@
 package io.crossdock.faulttests.stream;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.crossdock.faulttests.stream.ReleaseArchives.checkArchive;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,22 +13,23 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.config.ConfigResource;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
  * Continues the cluster and the backup of {@code formats/create_state_archive.py}, which have each
- * kind of stream state of the fourth release.
+ * kind of stream state of the fourth and fifth release.
  */
 @Timeout(900)
 class UpgradedStateTest {
   private static final int ARCHIVED_EVENT_COUNT = 20;
 
-  @Test
-  void continuesTheClusterAndTheBackupOfTheFourthRelease() throws Throwable {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void continuesTheClusterAndTheBackupOfARelease(int version) throws Throwable {
     checkArchive(
-        "4-state",
+        version + "-state",
         fixture -> {
+          fixture.assertRows("SELECT DISTINCT cluster_version FROM system.node_versions", "6");
           fixture.assertRows(
               "SELECT name, state FROM system.streams WHERE state <> 'running'",
               "paused_view|paused",
@@ -53,7 +56,7 @@ class UpgradedStateTest {
   private static void checkBackup(Path backup) throws Exception {
     try (StreamFixture restored =
         new StreamFixture(
-            "fourth-release-backup", "--masters=1", "--workers=1", "--restore-from=" + backup)) {
+            "release-backup", "--masters=1", "--workers=1", "--restore-from=" + backup)) {
       restored.executeSql("RESUME JOB paused_view");
       checkOutputs(restored);
       checkJobs(restored);

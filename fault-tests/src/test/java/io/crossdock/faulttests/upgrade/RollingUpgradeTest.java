@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * The procedure of docs/upgrades.md. The later release is this build with another version range.
+ * The rolling upgrade of docs/upgrades.md, to a future release. The later release is this build with another version range.
  */
 @Timeout(900)
 class RollingUpgradeTest {
@@ -28,49 +28,49 @@ class RollingUpgradeTest {
   void upgradesOneNodeAtATimeAndCanGoBackUntilTheFinalization() throws Exception {
     try (TestCluster cluster = TestCluster.start("rolling-upgrade")) {
       cluster.executeSql("CREATE TABLE steps (name TEXT)", FINALIZE);
-      assertThat(cluster.queryRows(VERSIONS)).containsExactly("5|5");
+      assertThat(cluster.queryRows(VERSIONS)).containsExactly("6|6");
 
-      replaceNode(cluster, "master-1", 6);
+      replaceNode(cluster, "master-1", 7);
       for (String name : List.of("master-2", "master-3", "worker-1", "worker-2")) {
         assertThatThrownBy(() -> cluster.executeSql(FINALIZE))
-            .hasMessageContaining("supports at most version 5");
-        replaceNode(cluster, name, 6);
+            .hasMessageContaining("supports at most version 6");
+        replaceNode(cluster, name, 7);
       }
       try (Connection connection = cluster.openConnection();
           Statement statement = connection.createStatement()) {
         statement.execute("BEGIN; " + FINALIZE);
         cluster.killNode("master-1");
       }
-      assertThat(startNode(cluster, "master-1", 5, 5).exitCode())
+      assertThat(startNode(cluster, "master-1", 6, 6).exitCode())
           .as("a downgrade after a crash during the finalization")
           .isZero();
-      replaceNode(cluster, "master-1", 6);
-      assertThat(cluster.queryRows(VERSIONS)).containsExactly("6|5");
+      replaceNode(cluster, "master-1", 7);
+      assertThat(cluster.queryRows(VERSIONS)).containsExactly("7|6");
       cluster.executeSql(FINALIZE);
-      assertThat(cluster.queryRows(VERSIONS)).containsExactly("6|6");
+      assertThat(cluster.queryRows(VERSIONS)).containsExactly("7|7");
 
       checkRefusal(
           cluster,
           "worker-2",
-          5,
+          6,
           "master-1",
-          "supports at most version 5, but the cluster has version 6");
+          "supports at most version 6, but the cluster has version 7");
       checkRefusal(
           cluster,
           "worker-2",
-          4,
+          5,
           "master-1",
-          "the peer supports cluster version 4, but this node supports versions 5 to 6");
+          "the peer supports cluster version 5, but this node supports versions 6 to 7");
       checkRefusal(
           cluster,
           "master-3",
-          5,
+          6,
           "master-3",
-          "has format version 6, but this master supports version 5");
+          "has format version 7, but this master supports version 6");
       assertThatThrownBy(() -> cluster.executeSql(FINALIZE))
           .hasMessageContaining("master-3 does not answer");
-      checkRefusal(cluster, "worker-2", 7, "worker-2", "this node supports version 7");
-      assertThat(startNode(cluster, "master-3", 5, 6).exitCode()).isZero();
+      checkRefusal(cluster, "worker-2", 8, "worker-2", "this node supports version 8");
+      assertThat(startNode(cluster, "master-3", 6, 7).exitCode()).isZero();
       assertThat(cluster.queryRows("SELECT count(*) FROM steps")).containsExactly("6");
     }
   }
@@ -81,7 +81,7 @@ class RollingUpgradeTest {
     process.destroy();
     TestCluster.waitUntil(
         name + " has exited", () -> cluster.getCommands().getNode(name).pid() == null);
-    CommandResult start = startNode(cluster, name, 5, maxVersion);
+    CommandResult start = startNode(cluster, name, 6, maxVersion);
     assertThat(start.exitCode()).as(start.errorOutput()).isZero();
     cluster.executeSql(
         "INSERT INTO steps SELECT max('%s' || i) FROM generate_series(1, 100000) t(i)"

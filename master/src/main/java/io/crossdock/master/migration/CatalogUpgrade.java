@@ -1,5 +1,10 @@
 package io.crossdock.master.migration;
 
+import io.crossdock.metastore.stream.StreamCatalog;
+import io.crossdock.master.system.NodeVersions;
+import io.crossdock.metadata.ClusterVersion;
+import io.crossdock.rpc.VersionRange;
+import io.crossdock.metastore.catalog.Role;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.ddl.ViewDependencies;
@@ -86,6 +91,21 @@ public final class CatalogUpgrade {
         .upgradeOutputs(log);
     new DefectivePlanUpgrade(this::createScope).stopDefectiveOutputs(log);
     SinkTableUpgrade.unlockTables(log);
+    log.update(this::raiseToMinVersion);
+  }
+
+  /**
+   * Finalizes the upgrade from a release that cannot run beside this one. The handshake refuses its
+   * nodes, and from this entry on they refuse the log, whose new components they would drop.
+   */
+  private void raiseToMinVersion(MetadataTransaction transaction) {
+    int minVersion = VersionRange.SUPPORTED.minVersion();
+    if (ClusterVersion.getVersion(transaction) < minVersion
+        && !transaction.list(Role.KEYSPACE).isEmpty()) {
+      NodeVersions.raiseVersion(transaction, minVersion);
+      ViewDependencies.bindFunctions(createScope(transaction, List.of()));
+      StreamCatalog.trackInputNames(transaction);
+    }
   }
 
   private static boolean isUnboundView(MetadataView metadata, Relation relation) {

@@ -50,6 +50,11 @@ public record NodeVersions(MasterContext context, MasterGroup masters) {
                     version == null ? "does not answer" : "supports at most version " + version));
       }
     }
+    raiseVersion(transaction, targetVersion);
+  }
+
+  /** Stages {@code targetVersion}, which every node must support, and restarts the stream jobs. */
+  public static void raiseVersion(MetadataTransaction transaction, int targetVersion) {
     if (ClusterVersion.getVersion(transaction) < targetVersion) {
       // The tasks of a stream job keep the version of their deployment.
       transaction.list(StreamCatalog.OUTPUTS).values().stream()
@@ -57,7 +62,7 @@ public record NodeVersions(MasterContext context, MasterGroup masters) {
           .distinct()
           .forEach(jobId -> StreamJobs.advanceEpoch(transaction, jobId));
     }
-    ClusterVersion.raiseVersion(transaction);
+    ClusterVersion.raiseVersion(transaction, targetVersion);
   }
 
   private List<VersionRow> listVersions() {

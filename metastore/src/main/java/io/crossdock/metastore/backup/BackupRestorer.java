@@ -128,7 +128,7 @@ public final class BackupRestorer {
   }
 
   private void checkCompatibility(BackupManifest manifest) throws IOException {
-    if (!VersionRange.SUPPORTED.containsVersion(manifest.clusterVersion())) {
+    if (manifest.clusterVersion() > VersionRange.SUPPORTED.maxVersion()) {
       throw new IOException(
           "the backup has cluster version %d, but this master supports %s"
               .formatted(manifest.clusterVersion(), VersionRange.SUPPORTED));
