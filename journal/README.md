@@ -38,6 +38,7 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [One cluster per warehouse](warehouse-ownership.md)
 - [One cluster version](cluster-version.md)
 - [Opening the clusters of three releases](release-upgrades.md)
+- [Cluster version 6, and fewer feature flags](cluster-version-6.md)
 - [Changing the masters, and restarting while one is down](master-changes.md)
 - [Online backup](online-backup.md)
 - [Query history, audit log and resource groups](history-and-resource-groups.md)
