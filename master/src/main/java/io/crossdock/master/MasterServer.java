@@ -51,7 +51,6 @@ import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.TransportConfig;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandQueue;

@@ -3,8 +3,8 @@ package io.crossdock.rpc;
 import java.util.OptionalInt;
 
 /**
- * The cluster versions at which a build can run. Both bounds are inclusive. It also opens the stored
- * data of all lower versions. docs/upgrades.md says when to raise the bounds.
+ * The cluster versions at which a build can run. Both bounds are inclusive. It also opens the
+ * stored data of all lower versions. docs/upgrades.md says when to raise the bounds.
  */
 public record VersionRange(int minVersion, int maxVersion) {
   /** The first version that is negotiated and logged. */

@@ -1,11 +1,11 @@
 package io.crossdock.faulttests.stream;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.IOException;
 import io.crossdock.bench.cluster.CommandResult;
 import io.crossdock.bench.cluster.LocalCluster;
 import io.crossdock.testing.StreamFixture;
 import io.crossdock.testing.TestCluster;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * The rolling upgrade of docs/upgrades.md, to a future release. The later release is this build with another version range.
+ * The rolling upgrade of docs/upgrades.md, to a future release. The later release is this build
+ * with another version range.
  */
 @Timeout(900)
 class RollingUpgradeTest {

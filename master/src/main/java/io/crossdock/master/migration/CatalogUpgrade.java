@@ -1,10 +1,5 @@
 package io.crossdock.master.migration;
 
-import io.crossdock.metastore.stream.StreamCatalog;
-import io.crossdock.master.system.NodeVersions;
-import io.crossdock.metadata.ClusterVersion;
-import io.crossdock.rpc.VersionRange;
-import io.crossdock.metastore.catalog.Role;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.master.statement.ddl.ViewDependencies;
@@ -14,16 +9,21 @@ import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.master.statement.stream.OutputReplanner;
+import io.crossdock.master.system.NodeVersions;
+import io.crossdock.metadata.ClusterVersion;
 import io.crossdock.metadata.MetadataLog;
 import io.crossdock.metadata.MetadataSnapshot;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metadata.MetadataView;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.catalog.Role;
 import io.crossdock.metastore.catalog.ViewBinding;
 import io.crossdock.metastore.job.DurableJob;
 import io.crossdock.metastore.settings.SessionSettings;
+import io.crossdock.metastore.stream.StreamCatalog;
 import io.crossdock.plan.IdAllocator;
+import io.crossdock.rpc.VersionRange;
 import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
