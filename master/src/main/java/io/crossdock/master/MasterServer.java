@@ -1,5 +1,6 @@
 package io.crossdock.master;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
@@ -100,6 +101,9 @@ public final class MasterServer implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT = 4;
   private static final int SNAPSHOT_INTERVAL = 1_000;
 
+  /** The masters of one JVM share its loaded classes and compiled code. */
+  private static final AtomicBoolean HAS_WARMED_UP = new AtomicBoolean();
+
   private final MasterConfig config;
   private final NettyTransport transport;
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -137,10 +141,12 @@ public final class MasterServer implements AutoCloseable {
       throws IOException {
     this.config = config;
     this.transport = transport;
-    Thread.ofPlatform()
-        .daemon()
-        .name("planner-warm-up")
-        .start(() -> SqlPlanner.warmUp(RecordCodec::encode));
+    if (!HAS_WARMED_UP.getAndSet(true)) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("planner-warm-up")
+          .start(() -> SqlPlanner.warmUp(RecordCodec::encode));
+    }
 
     PackingBlobStore blobStore = new PackingBlobStore(BlobStores.create(config.s3()));
     log = new RaftMetadataLog(config, transport, blobStore, SNAPSHOT_INTERVAL);
