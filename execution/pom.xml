@@ -9,6 +9,10 @@
   <artifactId>crossdock-execution</artifactId>
   <description>Expressions, operators, keyed state and the CPU scheduler</description>
 
+  <properties>
+    <forkCount>0.15C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.crossdock</groupId>
@@ -44,12 +48,6 @@
             </goals>
           </execution>
         </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>0.1C</forkCount>
-        </configuration>
       </plugin>
     </plugins>
   </build>

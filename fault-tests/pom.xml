@@ -10,8 +10,8 @@
   <description>Tests on clusters of processes, with faults and overload</description>
 
   <properties>
-    <!-- Each test class runs a cluster, which needs about five cores. -->
-    <forkCount>0.25C</forkCount>
+    <!-- Each test class runs a cluster of about 4 GB, and mostly waits for its checkpoints and timeouts. -->
+    <forkCount>0.32C</forkCount>
   </properties>
 
   <dependencies>

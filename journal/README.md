@@ -159,4 +159,5 @@ describes the code of its time. [The manual](../README.md#documentation) describ
 - [Checking SQL results](sql-conformance.md)
 - [Random scripts against PostgreSQL](random-scripts.md)
 - [Test tiers](test-tiers.md)
+- [The time of the test suite](ci-time.md)
 - [Fixes that wait for a run of the whole suite](pending-fixes.md)

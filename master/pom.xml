@@ -9,6 +9,10 @@
   <artifactId>crossdock-master</artifactId>
   <description>Sessions, statements, durable jobs, system tables; the master process</description>
 
+  <properties>
+    <forkCount>0.22C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.crossdock</groupId>
@@ -65,12 +69,6 @@
             </goals>
           </execution>
         </executions>
-      </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>0.13C</forkCount>
-        </configuration>
       </plugin>
     </plugins>
   </build>

@@ -10,6 +10,7 @@
   <description>The masters' replicated key-value log, on Raft</description>
 
   <properties>
+    <forkCount>0.1C</forkCount>
     <ratis.version>3.3.0</ratis.version>
   </properties>
 
@@ -73,7 +74,15 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.1C</forkCount>
+          <properties>
+            <!-- Applies to the classes with @Execution(CONCURRENT), whose tests mostly wait for timeouts. -->
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
+              junit.jupiter.execution.parallel.config.strategy = fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism = 4
+            </configurationParameters>
+          </properties>
         </configuration>
       </plugin>
       <!-- Shares InMemoryMetadataLog, TestConfigs and the logging configuration with dependent modules. -->

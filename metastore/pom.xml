@@ -9,6 +9,10 @@
   <artifactId>crossdock-metastore</artifactId>
   <description>Stored records and their keyspaces, transactions, garbage collection</description>
 
+  <properties>
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.crossdock</groupId>
@@ -54,15 +58,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>0.1C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

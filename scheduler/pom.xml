@@ -9,6 +9,10 @@
   <artifactId>crossdock-scheduler</artifactId>
   <description>Membership, admission, stages and tasks</description>
 
+  <properties>
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.crossdock</groupId>
@@ -41,15 +45,4 @@
       </exclusions>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>0.1C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

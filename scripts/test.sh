@@ -17,6 +17,30 @@ list_skipped_tests() {
     sed -E 's/^[^:]*\.([^.:]+)\.xml: *<skipped/  \1:/; s/ type=.*Assumption failed://; s/ message="([^"]*)".*/ \1/' | sort -u
 }
 
+# Runs the command $3... on $2 cores, from the index $1 among the cores that this shell may use.
+run_on_cores() (
+  local first_index=$1 core_count=$2 process_id=$BASHPID cores range
+  shift 2
+  cores=$(for range in $(taskset --cpu-list --pid $process_id | sed 's/.*: //; s/,/ /g'); do seq "${range%-*}" "${range#*-}"; done)
+  taskset --cpu-list --pid "$(sed -n "$((first_index + 1)),$((first_index + core_count))p" <<<"$cores" | paste -sd, -)" $process_id >/dev/null
+  "$@"
+)
+
+# Prints the CPU seconds that the machine has used. Nodes are not children of this script, so `times` would omit them.
+read_machine_cpu_seconds() {
+  awk '$1 == "cpu" { printf "%d", ($2 + $3 + $4 + $7 + $8) / 100 }' /proc/stat 2>/dev/null || echo 0
+}
+
+# Runs the command $2..., and adds its times to $log_directory/phases. In this subshell, `wait` sees only the phase's jobs.
+run_phase() (
+  local name=$1 start_seconds=$SECONDS start_cpu_seconds
+  shift
+  start_cpu_seconds=$(read_machine_cpu_seconds)
+  "$@"
+  printf '%-18s from %4d s to %4d s; the machine used %5d CPU seconds meanwhile\n' "$name" $start_seconds $SECONDS \
+    $(($(read_machine_cpu_seconds) - start_cpu_seconds)) >>"$log_directory/phases"
+)
+
 # Runs Maven with the log $log_directory/$1.log. Prints the time of each test class, or the whole log after a failure.
 run_step() {
   local name=$1 log_file=$log_directory/$1.log start_seconds=$SECONDS
@@ -47,7 +71,7 @@ run_test_classes() {
     "-Dtest=$patterns" "-DtempDir=surefire-$name" "$@"
 }
 
-# Runs the classes of module $1, except class $2, longest first. Surefire records their durations in the statistics
+# Runs the classes of module $1, except the comma-separated classes $2, longest first. Surefire records their durations in the statistics
 # file; before the first run, the size of the source file is the estimate.
 run_module_tests() {
   local module=$1 statistics_file=$1/.surefire-durations patterns
@@ -55,7 +79,7 @@ run_module_tests() {
     list_test_files "$module" | xargs wc -c | sed -nE 's|^ *([0-9]+) .*/java/(.*)\.java$|1,\1,\2,all|p' | tr / . >"$statistics_file"
   fi
   patterns=$(list_test_files "$module" | sed 's|.*/java/||' | paste -sd, -)
-  run_test_classes "$module" "$module" "$patterns${2:+,!$2}" \
+  run_test_classes "$module" "$module" "$patterns${2:+,!${2//,/,!}}" \
     -Dsurefire.runOrder=balanced -Dsurefire.runOrder.statisticsFile.checksum=durations "${@:3}"
 }
 
@@ -64,10 +88,10 @@ wait_for_job_slot() {
   while (($(jobs -pr | wc -l) >= ($1 > 1 ? $1 : 1))); do sleep 0.2; done
 }
 
-# Prints the modules with unit tests. Those that set forkCount take longest and come first.
+# Prints the modules with unit tests. Those with the highest forkCount take longest and come first.
 list_unit_test_modules() {
   local pom_file
-  for pom_file in $(grep -l forkCount -- */pom.xml) $(grep -L forkCount -- */pom.xml); do
+  for pom_file in $(grep forkCount -- */pom.xml | LC_ALL=C sort -t '>' -k 2 -nr | cut -d : -f 1) $(grep -L forkCount -- */pom.xml); do
     [[ $pom_file =~ ^(sql|fault|compatibility)-tests/ || ! -d ${pom_file%/*}/src/test/java ]] || echo "${pom_file%/*}"
   done
 }
@@ -77,19 +101,59 @@ run_unit_and_sql_tests() {
   local module
   run_module_tests sql-tests '' "$@" &
   for module in $(list_unit_test_modules); do
-    wait_for_job_slot $((core_count / 5))
+    wait_for_job_slot $(((core_count + 2) / 3))
     run_module_tests "$module" &
   done
   wait
 }
 
-# These tests have timeouts and latency limits, so they do not run beside the CPU-bound unit and SQL tests.
-# FaultScenarioTest starts one cluster per five cores, and so fills the machine by itself.
+check_sources() {
+  run_step format --threads 0.25C spotless:check &
+  run_step static-analysis --threads 0.25C -Dcrossdock.buildDirectory=target/analysis test-compile
+  wait
+}
+
+compile_sources() {
+  # An incremental build can leave the classes of deleted source files.
+  rm -rf ./*/target/{classes,test-classes}
+  run_step compile --threads 0.25C -Dquick test-compile
+}
+
+# Most archives of earlier releases have the same fixed ports, so these classes would block the JVMs of other classes.
+list_archive_tests() {
+  grep -rl --include='*Test.java' checkArchive fault-tests/src/test/java | sed 's|.*/||; s|\.java$||' | paste -sd, -
+}
+
 run_fault_and_compatibility_tests() {
-  run_test_classes fault-scenarios fault-tests FaultScenarioTest
-  run_module_tests fault-tests FaultScenarioTest &
+  run_module_tests fault-tests "FaultScenarioTest,$(list_archive_tests)" &
   wait_for_job_slot $((core_count / 8))
   run_module_tests compatibility-tests
+  wait
+}
+
+# FaultScenarioTest starts one cluster per five cores and has latency limits, so it shares no core with another phase.
+# The other fault tests mostly wait. The CPU-bound unit and SQL tests run beside them, on only half of the cores.
+run_all_phases() {
+  local checks=(run_phase checks check_sources)
+  # On processes, the SQL tests also check that each worker stays within its heap.
+  local unit_tests=(run_phase unit-and-sql run_unit_and_sql_tests -Dcrossdock.clusterOptions=--worker-memory=768MB)
+  local scenarios=(run_phase fault-scenarios run_test_classes fault-scenarios fault-tests FaultScenarioTest)
+  local archives=(run_phase archives run_test_classes archives fault-tests "$(list_archive_tests)" -DforkCount=2)
+  local fault_tests=(run_phase fault-and-clients run_fault_and_compatibility_tests)
+  if ((core_count < 16)) || ! command -v taskset >/dev/null; then
+    "${checks[@]}"
+    "${unit_tests[@]}"
+    "${scenarios[@]}"
+    "${archives[@]}"
+    "${fault_tests[@]}"
+    return
+  fi
+  local scenario_core_count=$(((core_count - 1) / 5 * 5))
+  run_on_cores $scenario_core_count $((core_count - scenario_core_count)) "${checks[@]}" &
+  run_on_cores 0 $scenario_core_count "${scenarios[@]}"
+  run_on_cores 0 $((core_count / 2)) "${unit_tests[@]}" &
+  "${archives[@]}" &
+  "${fault_tests[@]}"
   wait
 }
 
@@ -105,21 +169,19 @@ exit_code=0
 if [[ $# -gt 0 && $* != --fast ]]; then
   ./mvnw --batch-mode --no-transfer-progress --threads 0.25C spotless:check verify "$@" || exit_code=$?
 else
-  run_step format --threads 0.25C spotless:check &
-  run_step static-analysis --threads 0.25C -Dcrossdock.buildDirectory=target/analysis test-compile &
-  # An incremental build can leave the classes of deleted source files.
-  rm -rf ./*/target/{classes,test-classes}
-  run_step compile --threads 0.25C -Dquick test-compile
+  if [[ $* == --fast ]]; then
+    run_phase checks check_sources &
+  fi
+  run_phase compile compile_sources
   if [[ -e $log_directory/failures ]]; then
     echo "No test runs, because the format check or the compilation has failed." >&2
   elif [[ $* == --fast ]]; then
-    run_unit_and_sql_tests
+    run_phase unit-and-sql run_unit_and_sql_tests
   else
-    # On processes, the SQL tests also check that each worker stays within its heap.
-    run_unit_and_sql_tests -Dcrossdock.clusterOptions=--worker-memory=768MB
-    run_fault_and_compatibility_tests
+    run_all_phases
   fi
-  printf '\nTotal time: %d s\n' $SECONDS
+  wait
+  printf '\n%s\nTotal time: %d s\n' "$(cat "$log_directory/phases")" $SECONDS
   if [[ -e $log_directory/failures ]]; then
     cat "$log_directory/failures"
     exit_code=1

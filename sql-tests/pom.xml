@@ -10,8 +10,8 @@
   <description>SQL results compared with files, PostgreSQL and DuckDB</description>
 
   <properties>
-    <!-- Each test class runs a cluster, which needs about five cores. -->
-    <forkCount>0.2C</forkCount>
+    <!-- Each test class runs a cluster, which needs about four cores. -->
+    <forkCount>0.22C</forkCount>
   </properties>
 
   <dependencies>

@@ -9,6 +9,10 @@
   <artifactId>crossdock-streaming</artifactId>
   <description>Checkpoints, placement and Kafka offsets of stream jobs</description>
 
+  <properties>
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.crossdock</groupId>
@@ -39,15 +43,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>0.1C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

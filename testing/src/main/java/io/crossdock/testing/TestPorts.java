@@ -25,7 +25,7 @@ public final class TestPorts {
   private static final int PORTS_PER_CLUSTER = 100;
   private static final int CLUSTERS_PER_JVM = 3;
   private static final int DEFAULT_FIRST_IN_PROCESS_PORT = 25_200;
-  private static final int IN_PROCESS_PORTS_PER_JVM = 50;
+  private static final int IN_PROCESS_PORTS_PER_JVM = 120;
   private static final int MAX_JVM_COUNT = 60;
 
   /** Has a byte for each port. Closing any channel of the file would release this JVM's locks. */
@@ -59,7 +59,7 @@ public final class TestPorts {
             .formatted(CLUSTERS_PER_JVM, firstPort));
   }
 
-  /** Returns a free loopback port for a server of this JVM. A port is reused after 49 others. */
+  /** Returns a free loopback port for a server of this JVM. A port is reused after 119 others. */
   public static synchronized int takeFreePort() throws IOException {
     if (firstInProcessPort == 0) {
       firstInProcessPort =

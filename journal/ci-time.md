@@ -1,0 +1,29 @@
+# The time of the test suite
+
+**Problem.** `.ci/run` took 21 minutes on an idle machine with 32 cores, and up to 36 beside other work. `scripts/test.sh --fast` took 435 s and 86 CPU-minutes on 28 cores.
+
+## Where the time went
+
+| Cause | Measurement | Change |
+| --- | --- | --- |
+| `master` had 3 JVMs for 1,164 s of classes, most of which wait for checkpoints and timeouts | 403 s, the longest module | 6 JVMs on 28 cores |
+| Only 5 modules ran at a time, and `metadata` started late | | A third of the core count, ordered by their number of JVMs |
+| `RaftMetadataLogTest` waits for elections, in 26 tests with their own clusters | 206 s | 4 tests at a time in one JVM: 64 s |
+| Every in-process master repeated the planner's warm-up | 18% of the Java samples of `master`'s tests | Once per JVM |
+| The 11 archives of earlier releases share their ports, so four classes held JVMs of `fault-tests` while they waited for one lock | Read from the code | Their own build; the lock is per port, and new archives get other ports |
+| The phases of the full run ran in sequence | | The static checks run on the cores that the scenarios leave, and the unit and SQL tests beside the other fault tests |
+
+## JVM options, not chosen
+
+Compiler threads used about a quarter of a test JVM's CPU time. One run each of four classes of `master` in one JVM, concurrently, at a load of 60 to 80 on 28 cores:
+
+| Options | CPU time | Wall time |
+| --- | ---: | ---: |
+| Default | 293 s | 273 s |
+| C2 thresholds about 20 times higher, parallel collector | 239 s | 328 s |
+| C1 only | Stopped at 311 s, in the second class | |
+
+Without C2 the Vector API allocates for every operation. The higher thresholds save 18% of the CPU time, but lengthen the run and test less compiled code.
+
+Starting 3 masters, 2 workers and a broker costs 60 CPU seconds: 10 per master, 8.4 per worker and 7.6 for the broker. Omitting the workers' warm-up would save 4 s each,
+but a restarted worker would then return 3 s sooner, which changes what the fault tests inject.
