@@ -6,12 +6,9 @@ import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.plan.Split;
-import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.api.SqlParser;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Replaces some data files of a table by new files with the same rows. */
@@ -26,14 +23,13 @@ public record FileRewrite(QualifiedName tableName, List<String> locations) {
                 writeId, SqlParser.parseStatements(sql).getFirst(), List.of(), scope, cancellation)
             .orElseThrow();
     Set<String> selected = Set.copyOf(locations);
-    JobPlan job = copy.job();
-    Map<Integer, List<Split>> splits = new HashMap<>(job.splitsByScanId());
-    splits.replaceAll((_, all) ->
-        all.stream()
-            .filter(split -> selected.contains(((Split.File) split).file().path()))
-            .toList());
     return copy.withReplacedFiles(
-        locations, new JobPlan(job.plan(), splits, job.keyBoundsByScanId(), job.sizeFactor()));
+        locations,
+        copy.job()
+            .mapSplits((_, splits) ->
+                splits.stream()
+                    .filter(split -> selected.contains(((Split.File) split).file().path()))
+                    .toList()));
   }
 
   /** Returns the number of rows that the write must copy. */
