@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import java.util.Objects;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.vector.QueryException;
@@ -47,14 +48,14 @@ public record ExternalConflicts(IcebergTable table, TableStore store) {
         .filter(version -> !version.hasSameContentAs(table, store))
         .anyMatch(version ->
             (mayReadAllFiles && files.getRemovedFiles().size() == table.countDataFiles())
-                || files.removesRowsAfter(version.sequenceNumber())
+                || files.removesRowsAfter(version.sequenceNumber(), table)
                 || hasLostFiles(version, files))) {
       throw createConflict("the overwritten rows have changed since the client loaded the table");
     }
   }
 
   /**
-   * Returns whether a file has left a partition that {@code files} changes since {@code version}.
+   * Returns whether a partition that {@code files} changes has lost rows since {@code version}.
    */
   private boolean hasLostFiles(LoadedVersion version, ExternalFiles files) {
     PartitionSet partitions = PartitionSet.create(table.getMetadata().specsById());
@@ -65,13 +66,15 @@ public record ExternalConflicts(IcebergTable table, TableStore store) {
     if (partitions.isEmpty()) {
       return false;
     }
+    IcebergTable loaded = version.tryLoad(table, store).orElse(table);
     Set<String> locations =
-        version.tryLoad(table, store).stream()
-            .flatMap(IcebergTable::streamDataFiles)
+        loaded
+            .streamDataFiles()
             .filter(file -> partitions.contains(file.specId(), file.partition()))
             .map(DataFile::location)
             .collect(Collectors.toSet());
-    return table.describeFiles(locations).size() < locations.size();
+    return table.describeFiles(locations).size() < locations.size()
+        || !table.findDeletionVectors(locations).equals(loaded.findDeletionVectors(locations));
   }
 
   /**
@@ -91,7 +94,7 @@ public record ExternalConflicts(IcebergTable table, TableStore store) {
 
   /**
    * Returns whether a scan of the version at {@code metadataLocation} that reports {@code
-   * fileCount} and {@code sizeBytes} can have read a file that has left the table since, or whether
+   * fileCount} and {@code sizeBytes} can have read a file that has lost rows since, or whether
    * that is unknown.
    */
   public boolean mayHaveScannedLostFile(String metadataLocation, long fileCount, long sizeBytes) {
@@ -104,7 +107,7 @@ public record ExternalConflicts(IcebergTable table, TableStore store) {
           version
               .streamDataFiles()
               .forEachOrdered(file ->
-                  (liveLocations.contains(file.location()) ? liveSizes : lostSizes)
+                  (liveLocations.contains(file.location()) && Objects.equals(version.findDeletionVectorLocation(file), table.findDeletionVectorLocation(file)) ? liveSizes : lostSizes)
                       .add(file.fileSizeInBytes()));
           return new FileTotals(fileCount, sizeBytes).mayIncludeAny(lostSizes, liveSizes);
         })

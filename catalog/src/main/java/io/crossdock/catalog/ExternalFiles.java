@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import org.apache.iceberg.DeleteFile;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Predicates;
@@ -79,6 +80,7 @@ public final class ExternalFiles {
     replacedManifests = List.copyOf(Sets.difference(before, after));
     Map<String, DataFile> oldFiles = readDataFiles(replacedManifests);
     removedFiles = Map.copyOf(Maps.filterKeys(oldFiles, Predicates.not(newFiles::containsKey)));
+    checkDeleteFiles(replacedManifests, Sets.difference(after, before));
     newFiles.keySet().removeAll(oldFiles.keySet());
     newFiles.keySet().forEach(staging::checkContainsFile);
     addedFiles = List.copyOf(newFiles.values());
@@ -94,12 +96,28 @@ public final class ExternalFiles {
     stagedLocations.add(location);
   }
 
-  private static Map<String, DataFile> readDataFiles(Collection<Manifest> manifests) {
-    List<Manifest> live = manifests.stream().filter(Manifest::hasLiveFiles).toList();
-    if (!live.stream().allMatch(Manifest::isDataManifest)) {
+  /** A client may remove a deletion vector only together with its data file. */
+  private void checkDeleteFiles(Collection<Manifest> before, Collection<Manifest> after) {
+    if (!listRemainingDeletes(before).equals(listRemainingDeletes(after))) {
       throw QueryException.createUnsupported(
           "a commit that adds or removes Iceberg delete files; use copy-on-write");
     }
+  }
+
+  private Set<String> listRemainingDeletes(Collection<Manifest> manifests) {
+    return Manifest.streamEntries(
+            manifests.stream()
+                .filter(manifest -> manifest.hasLiveFiles() && !manifest.isDataManifest())
+                .toList(),
+            List.of())
+        .flatMap(entries -> entries.deleteFiles().stream())
+        .filter(file -> file.contentOffset() == null || !removedFiles.containsKey(file.referencedDataFile()))
+        .map(file -> file.location() + "#" + file.contentOffset())
+        .collect(Collectors.toSet());
+  }
+
+  private static Map<String, DataFile> readDataFiles(Collection<Manifest> manifests) {
+    List<Manifest> live = manifests.stream().filter(manifest -> manifest.hasLiveFiles() && manifest.isDataManifest()).toList();
     Map<String, DataFile> files = new LinkedHashMap<>();
     IcebergTable.streamDataFiles(live).forEachOrdered(file -> files.put(file.location(), file));
     return files;
@@ -141,10 +159,13 @@ public final class ExternalFiles {
     return removedFiles.keySet();
   }
 
-  /** Returns whether a removed file has rows that were written after {@code sequenceNumber}. */
-  public boolean removesRowsAfter(long sequenceNumber) {
+  /** Returns whether a removed file has rows that were written or deleted after {@code sequenceNumber}. */
+  public boolean removesRowsAfter(long sequenceNumber, IcebergTable table) {
     return removedFiles.values().stream()
-        .anyMatch(file -> file.dataSequenceNumber() > sequenceNumber);
+        .anyMatch(file -> {
+          DeleteFile vector = table.findDeletionVector(file);
+          return (vector == null ? file.dataSequenceNumber() : vector.dataSequenceNumber()) > sequenceNumber;
+        });
   }
 
   public long getRemovedSizeBytes() {

@@ -87,22 +87,42 @@ public final class IcebergTable {
   /**
    * Returns whether {@code scan} of an earlier version, with {@code splits}, would read the same
    * rows of this one.
+   *
+   * @param ignoresDeletions whether it may also read fewer rows; the caller excludes a rollback
    */
-  public boolean hasSameScanInput(PlanNode.TableScan scan, List<Split> splits) {
-    return scan.columns().stream()
-            .map(PlanNode.ScanColumn::source)
-            .allMatch(scanned ->
-                columns.stream()
-                    .noneMatch(
-                        column -> column.fieldId() == scanned.fieldId() && !column.equals(scanned)))
-        && listPaths(new SplitPlanner(this, scan).planSplits(files -> new long[files.size()]))
-            .equals(listPaths(splits));
+  public boolean hasSameScanInput(
+      PlanNode.TableScan scan, List<Split> splits, boolean ignoresDeletions) {
+    if (scan.columns().stream()
+        .map(PlanNode.ScanColumn::source)
+        .anyMatch(scanned ->
+            columns.stream()
+                .anyMatch(
+                    column -> column.fieldId() == scanned.fieldId() && !column.equals(scanned)))) {
+      return false;
+    }
+    Set<ScannedFile> before = listScannedFiles(splits, ignoresDeletions);
+    Set<ScannedFile> after =
+        listScannedFiles(
+            new SplitPlanner(this, scan).planSplits(files -> new long[files.size()]),
+            ignoresDeletions);
+    return ignoresDeletions ? before.containsAll(after) : before.equals(after);
   }
 
-  private static Set<String> listPaths(List<Split> splits) {
+  private record ScannedFile(
+      String path, long sizeBytes, @Nullable DeletionVectorLocation deletionVector) {}
+
+  private static Set<ScannedFile> listScannedFiles(List<Split> splits, boolean omitsVectors) {
     return splits.stream()
-        .map(split -> ((Split.File) split).file().path())
+        .map(split -> ((Split.File) split).file())
+        .map(file ->
+            new ScannedFile(
+                file.path(), file.fileSizeBytes(), omitsVectors ? null : file.deletionVector()))
         .collect(Collectors.toSet());
+  }
+
+  /** Returns whether a row change writes deletion vectors, and not the changed files again. */
+  public boolean isMergeOnRead() {
+    return TableOptions.isMergeOnRead(metadata, countStoredRows());
   }
 
   public TableStatistics getStatistics() {
@@ -330,13 +350,32 @@ public final class IcebergTable {
 
   @Nullable DeletionVectorLocation findDeletionVectorLocation(DataFile file) {
     DeleteFile vector = findDeletionVector(file);
-    return vector == null
-        ? null
-        : new DeletionVectorLocation(
-            vector.location(),
-            vector.contentOffset(),
-            Math.toIntExact(vector.contentSizeInBytes()),
-            vector.recordCount());
+    return vector == null ? null : getLocation(vector);
+  }
+
+  /** Returns the vectors of those data files at {@code paths} that have one. */
+  public Map<String, DeletionVectorLocation> findDeletionVectors(Set<String> paths) {
+    Map<String, DeletionVectorLocation> locations = new HashMap<>();
+    for (String path : paths) {
+      DeleteFile vector = deletionVectors.get().get(path);
+      if (vector != null) {
+        locations.put(path, getLocation(vector));
+      }
+    }
+    return locations;
+  }
+
+  /** Returns the data files that have a deletion vector. */
+  public List<DataFileInfo> listFilesWithDeletedRows() {
+    return describeFiles(deletionVectors.get().keySet());
+  }
+
+  static DeletionVectorLocation getLocation(DeleteFile vector) {
+    return new DeletionVectorLocation(
+        vector.location(),
+        vector.contentOffset(),
+        Math.toIntExact(vector.contentSizeInBytes()),
+        vector.recordCount());
   }
 
   private Map<String, DeleteFile> indexDeletionVectors() {

@@ -37,7 +37,6 @@ final class PositionDeletes {
       TableColumn.of(MetadataColumns.DELETE_FILE_PATH.name(), DataType.TEXT);
   private static final TableColumn POSITION_COLUMN =
       TableColumn.of(MetadataColumns.DELETE_FILE_POS.name(), DataType.BIGINT);
-  private static final int FIRST_VERSION_WITH_VECTORS = 3;
 
   private PositionDeletes() {}
 
@@ -65,8 +64,7 @@ final class PositionDeletes {
     if (deleteFiles.isEmpty()) {
       return;
     }
-    staged.commit(
-        staged.current(), staged.current().upgradeToFormatVersion(FIRST_VERSION_WITH_VECTORS));
+    SnapshotWriter.enableDeletionVectors(staged);
     Table table = staged.getTable();
     RowDelta delta = table.newRowDelta().validateFromSnapshot(table.currentSnapshot().snapshotId());
     deleteFiles.forEach(delta::removeDeletes);

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import java.util.Optional;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.crossdock.plan.table.WrittenDeletionVector;
 import io.crossdock.vector.QueryException;
@@ -33,6 +34,8 @@ import org.apache.iceberg.types.Types.NestedField;
 
 /** Applies a {@link TableChange} as one Iceberg snapshot. */
 final class SnapshotWriter {
+  private static final int FIRST_VERSION_WITH_VECTORS = 3;
+
   private final IcebergTable base;
   private final TableMetadata metadata;
 
@@ -55,18 +58,21 @@ final class SnapshotWriter {
   /** Adds the snapshot of {@code change}, with {@code addedFiles} as its new manifest entries. */
   void commitSnapshot(StagedTable staged, TableChange change, List<DataFile> addedFiles) {
     List<DataFile> changedFiles = findChangedFiles(change);
+    if (!change.deletionVectors().isEmpty()) {
+      enableDeletionVectors(staged);
+    }
     if (change.replacesAllFiles()) {
       // Without a parent, the snapshot does not copy every old manifest to mark its files deleted.
       staged.commit(
           staged.current(),
           TableMetadata.buildFrom(staged.current()).removeRef(SnapshotRef.MAIN_BRANCH).build());
+    }
+    if (change.replacesAllFiles() && change.deletionVectors().isEmpty()) {
       OverwriteFiles overwrite =
           staged.getTable().newOverwrite().overwriteByRowFilter(Expressions.alwaysTrue());
       addedFiles.forEach(overwrite::addFile);
       commitUpdate(overwrite);
-    } else if (change.keepsRows()
-        && !changedFiles.isEmpty()
-        && changedFiles.stream().allMatch(file -> base.findDeletionVector(file) == null)) {
+    } else if (change.keepsRows() && !changedFiles.isEmpty()) {
       applyCompaction(staged.getTable(), change);
     } else if (change.isAppend()) {
       AppendFiles append = staged.getTable().newAppend();
@@ -81,9 +87,18 @@ final class SnapshotWriter {
   void applyCompaction(Table table, TableChange compaction) {
     RewriteFiles rewrite =
         table.newRewrite().validateFromSnapshot(table.currentSnapshot().snapshotId());
-    findChangedFiles(compaction).forEach(rewrite::deleteFile);
+    for (DataFile file : findChangedFiles(compaction)) {
+      rewrite.deleteFile(file);
+      Optional.ofNullable(base.findDeletionVector(file)).ifPresent(rewrite::deleteFile);
+    }
     convertFiles(compaction).forEach(rewrite::addFile);
     commitUpdate(rewrite);
+  }
+
+  /** A registered table can have an earlier format version. */
+  static void enableDeletionVectors(StagedTable staged) {
+    staged.commit(
+        staged.current(), staged.current().upgradeToFormatVersion(FIRST_VERSION_WITH_VECTORS));
   }
 
   static void commitUpdate(SnapshotUpdate<?> update) {
@@ -117,8 +132,8 @@ final class SnapshotWriter {
       Table table, TableChange change, List<DataFile> addedFiles, List<DataFile> changedFiles) {
     // The master's compare-and-swap detects conflicts, so no history is validated.
     RowDelta delta = table.newRowDelta();
-    if (metadata.currentSnapshot() != null) {
-      delta.validateFromSnapshot(metadata.currentSnapshot().snapshotId());
+    if (table.currentSnapshot() != null) {
+      delta.validateFromSnapshot(table.currentSnapshot().snapshotId());
     }
     Map<String, WrittenDeletionVector> newVectors = new HashMap<>();
     for (WrittenDeletionVector vector : change.deletionVectors()) {
@@ -127,7 +142,6 @@ final class SnapshotWriter {
             "a change has two deletion vectors for " + vector.dataFilePath());
       }
     }
-    change.removedFilePaths().forEach(newVectors::remove);
     for (DataFile file : addedFiles) {
       delta.addRows(file);
       WrittenDeletionVector vector = newVectors.get(file.location());
@@ -135,6 +149,7 @@ final class SnapshotWriter {
         delta.addDeletes(toDeleteFile(file, vector));
       }
     }
+    change.removedFilePaths().forEach(newVectors::remove);
     for (DataFile file : changedFiles) {
       DeleteFile oldVector = base.findDeletionVector(file);
       if (oldVector != null) {
@@ -167,6 +182,8 @@ final class SnapshotWriter {
           "data file %s was removed by a concurrent change of the table"
               .formatted(missingPaths.iterator().next()));
     }
+    files.forEach(
+        file -> change.checkReadVector(file.location(), base.findDeletionVectorLocation(file)));
     return files;
   }
 

@@ -19,6 +19,9 @@ public record TableLayout(IcebergTable table) {
    */
   private static final int TIER_BITS = 3;
 
+  /** So a compaction writes at most four rows for each deleted one. */
+  private static final double MAX_SPARSE_LIVE_FRACTION = 0.8;
+
   /** {@code name} is Iceberg's path of the partition, such as {@code event_time_day=2026-03-15}. */
   public record Partition(int specId, String name, List<DataFileInfo> files) {}
 
@@ -92,6 +95,21 @@ public record TableLayout(IcebergTable table) {
                         .count()
                     > 1)
         .toList();
+  }
+
+  /**
+   * Returns, by partition, the files of which a large fraction is deleted.
+   */
+  public List<List<DataFileInfo>> selectSparseFiles() {
+    return groupByPartition(
+        table.listFilesWithDeletedRows().stream()
+            .filter(file -> file.countLiveRows() <= MAX_SPARSE_LIVE_FRACTION * file.rowCount())
+            .toList());
+  }
+
+  public static List<List<DataFileInfo>> groupByPartition(List<DataFileInfo> files) {
+    return List.copyOf(
+        files.stream().collect(Collectors.groupingBy(DataFileInfo::partitionValues)).values());
   }
 
   private long getTargetSizeBytes() {

@@ -38,6 +38,17 @@ import org.jspecify.annotations.Nullable;
 final class TableOptions {
   private static final String IDENTIFIER = "\"(?:[^\"]|\"\")++\"|[\\p{L}_][\\p{L}\\d_$]*+";
   private static final String RETENTION_OPTION = "snapshot_retention";
+  private static final String UPDATE_MODE_OPTION = "update_mode";
+  private static final String UPDATE_MODE_PROPERTY = "crossdock.update-mode";
+  private static final String MERGE_ON_READ = "merge-on-read";
+  private static final List<String> UPDATE_MODES = List.of("auto", MERGE_ON_READ, "copy-on-write");
+
+  /**
+   * One row group. Rewriting it takes as long as writing a deletion vector, and leaves the table
+   * readable and writable for engines without format version 3.
+   */
+  private static final long MAX_COPY_ON_WRITE_ROW_COUNT = 1 << 17;
+
   private static final String SEPARATOR = "\\s*(?:,|$)";
   private static final Pattern PARTITION_TERM =
       Pattern.compile(
@@ -131,9 +142,10 @@ final class TableOptions {
               properties.put(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, parseSize(value));
           case RETENTION_OPTION ->
               properties.put(TableProperties.MAX_SNAPSHOT_AGE_MS, parseRetention(value));
+          case UPDATE_MODE_OPTION -> properties.put(UPDATE_MODE_PROPERTY, parseUpdateMode(value));
           default ->
               throw new IllegalArgumentException(
-                  "the table options are partitioning, sorted_by, compression, target_file_size_bytes and snapshot_retention");
+                  "the table options are partitioning, sorted_by, compression, target_file_size_bytes, snapshot_retention and update_mode");
         }
       } catch (IllegalArgumentException | ValidationException failure) {
         throw new QueryException(
@@ -144,6 +156,25 @@ final class TableOptions {
       }
     }
     return new Layout(spec, sortOrder, properties);
+  }
+
+  private static String parseUpdateMode(String value) {
+    String mode = value.toLowerCase(Locale.ROOT);
+    if (!UPDATE_MODES.contains(mode)) {
+      throw new IllegalArgumentException("expected auto, merge-on-read or copy-on-write");
+    }
+    return mode;
+  }
+
+  static boolean isMergeOnRead(TableMetadata metadata, long storedRowCount) {
+    String mode = getUpdateMode(metadata);
+    return mode.isEmpty() ? storedRowCount > MAX_COPY_ON_WRITE_ROW_COUNT : mode.equals(MERGE_ON_READ);
+  }
+
+  /** Returns the empty string for the default. */
+  private static String getUpdateMode(TableMetadata metadata) {
+    String mode = metadata.property(UPDATE_MODE_PROPERTY, "");
+    return mode.equals(UPDATE_MODES.getFirst()) ? "" : mode;
   }
 
   private static String parseRetention(String value) {
@@ -190,6 +221,7 @@ final class TableOptions {
       options.put(
           RETENTION_OPTION, new TableHistory(metadata).getRetention().toMillis() + " milliseconds");
     }
+    options.put(UPDATE_MODE_OPTION, getUpdateMode(metadata));
     options.values().removeIf(String::isEmpty);
     return options;
   }

@@ -309,11 +309,7 @@ public final class TableStore implements ScanPlanner {
    * which the warehouse is not mounted writes them to its own disk.
    */
   public void checkFilesVisible(TableChange change) {
-    checkFilesVisible(
-        Stream.concat(
-                change.addedFiles().stream().map(WrittenFile::path),
-                change.deletionVectors().stream().map(vector -> vector.location().path()))
-            .toList());
+    checkFilesVisible(change.listWrittenPaths());
   }
 
   /** Like {@link #checkFilesVisible(TableChange)}, for any files in the warehouse. */

@@ -1,5 +1,6 @@
 package io.crossdock.catalog;
 
+import io.crossdock.plan.table.WrittenDeletionVector;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
@@ -63,6 +64,13 @@ final class TransactionSnapshots {
         && snapshots.stream().noneMatch(TransactionSnapshots::removesRows)) {
       return Set.of();
     }
+    List<WrittenDeletionVector> vectors =
+        staged.toVersion().streamDeleteFiles()
+            .filter(vector -> vector.dataSequenceNumber() >= first.sequenceNumber())
+            .map(vector ->
+                new WrittenDeletionVector(
+                    vector.referencedDataFile(), IcebergTable.getLocation(vector), vector.fileSizeInBytes()))
+            .toList();
     TableMetadata.Builder reset = TableMetadata.buildFrom(staged.current());
     staged.commit(
         staged.current(),
@@ -76,13 +84,13 @@ final class TransactionSnapshots {
             new TableChange(
                 List.of(),
                 List.copyOf(removedLocations),
-                List.of(),
+                vectors,
                 parent == null && removesRows(first)),
             ManifestClustering.sortFiles(staged.current(), addedFiles));
     if (addedFiles.stream().anyMatch(file -> !staged.ownsFile(file.location()))) {
       staged.setProperties(ImportedFiles.recordImport(staged.current(), false));
     }
-    return addedFiles.stream().map(DataFile::location).collect(Collectors.toSet());
+    return Stream.concat(addedFiles.stream().map(DataFile::location), vectors.stream().map(vector -> vector.location().path())).collect(Collectors.toSet());
   }
 
   /**
@@ -103,7 +111,7 @@ final class TransactionSnapshots {
         .takeWhile(snapshot ->
             snapshot.sequenceNumber() > lastCommittedNumber
                 && staged.ownsFile(snapshot.manifestListLocation())
-                && !snapshot.summary().containsKey(SnapshotSummary.ADDED_DELETE_FILES_PROP))
+                && !snapshot.summary().containsKey(SnapshotSummary.REMOVED_POS_DELETE_FILES_PROP))
         .toList()
         .reversed()
         .stream()

@@ -325,6 +325,11 @@ final class VersionWriter {
   }
 
   private void removeDeletedBounds() {
+    // The entry of a removed vector has its partition values. Any snapshot drops such a manifest.
+    if (staged.listManifests(staged.current().currentSnapshot()).stream()
+        .anyMatch(manifest -> !manifest.isDataManifest() && !manifest.hasLiveFiles())) {
+      SnapshotWriter.commitUpdate(staged.getTable().newAppend());
+    }
     if (staged.listManifests(staged.current().currentSnapshot()).stream()
         .map(Manifest::getFile)
         .anyMatch(this::hasDeletedEntries)) {

@@ -252,17 +252,35 @@ public sealed interface PlanNode {
     public List<Column> listUsedColumns() {
       return changes == null
           ? columns
-          : concatenate(columns, List.of(changes.replacedFile(), changes.changedRowCount()));
+          : concatenate(columns, changes.listColumns());
     }
   }
 
   /**
    * The further input columns of a write that changes existing rows.
    *
-   * @param replacedFile NULL in a row to write. Any other row only names a file to remove
-   * @param changedRowCount never NULL; its sum is the count of the command tag
+   * @param replacedFile NULL in a row to write. Any other row only names a file: the path of one to
+   *     remove, or with {@code deletedPositions} its {@link TableColumn#FILE_VERSION}
+   * @param changedRowCount never NULL; its sum is the count of the command tag. A row with {@code
+   *     deletedPositions} counts once for each position
+   * @param deletedPositions null for a copy-on-write change. Otherwise the positions to add to the
+   *     file's deletion vector, as an array of bitmap words in any order: the high 32 bits of an
+   *     element are {@code position / 32}, and bit {@code position % 32} is set
    */
-  record ChangeColumns(Column replacedFile, Column changedRowCount) {}
+  record ChangeColumns(
+      Column replacedFile, Column changedRowCount, @Nullable Column deletedPositions) {
+    /** The inverse of {@link #listColumns}. */
+    public static ChangeColumns of(List<Column> columns) {
+      return new ChangeColumns(
+          columns.get(0), columns.get(1), columns.size() > 2 ? columns.get(2) : null);
+    }
+
+    public List<Column> listColumns() {
+      return deletedPositions == null
+          ? List.of(replacedFile, changedRowCount)
+          : List.of(replacedFile, changedRowCount, deletedPositions);
+    }
+  }
 
   default List<Column> getOutputColumns() {
     return switch (this) {

@@ -176,6 +176,7 @@ public final class ParquetConnector implements Connector {
             ioScheduler,
             context.getIoClass(),
             context.getJobId()),
+        new DeletionVectorWriter(write.target().directory(), blobStore, diskCache, ioScheduler, context),
         context,
         resultConsumer);
   }

@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import io.crossdock.plan.table.FileVersion;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.ColumnBounds;
@@ -78,6 +79,7 @@ final class ScanFile {
 
   private static boolean isMetadataColumn(TableColumn column) {
     return column.fieldId() == TableColumn.FILE_PATH.fieldId()
+        || column.fieldId() == TableColumn.FILE_VERSION.fieldId()
         || column.fieldId() == TableColumn.ROW_POSITION.fieldId();
   }
 
@@ -90,6 +92,10 @@ final class ScanFile {
 
   /** Returns the value in every row of a column that the file does not store. */
   ScalarValue getConstant(TableColumn column) {
+    if (column.equals(TableColumn.FILE_VERSION)) {
+      return ScalarValue.ofText(
+          new FileVersion(split.path(), footer.rowCount(), split.deletionVector()).formatText());
+    }
     Long inherited =
         column.equals(RowLineage.FILE_FIRST_ROW_ID)
             ? split.firstRowId()

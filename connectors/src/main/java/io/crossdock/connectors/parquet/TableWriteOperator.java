@@ -18,32 +18,35 @@ final class TableWriteOperator implements Operator {
   private static final long RESERVATION_STEP_BYTES = 1 << 20;
 
   private final TableWriter writer;
+  private final DeletionVectorWriter vectorWriter;
   private final int[] columnIndexes;
   private final OperatorContext context;
   private final MemoryReservation reservation;
   private final Consumer<WriteResult> resultConsumer;
-  private @Nullable CompletableFuture<List<WrittenFile>> result;
+  private @Nullable CompletableFuture<WriteResult> result;
   private boolean isFinished;
   private final @Nullable ChangeCollector changes;
 
   TableWriteOperator(
       PlanNode.TableWrite write,
       TableWriter writer,
+      DeletionVectorWriter vectorWriter,
       OperatorContext context,
       Consumer<WriteResult> resultConsumer) {
     this.writer = writer;
+    this.vectorWriter = vectorWriter;
     this.columnIndexes =
         write.columns().stream().mapToInt(write.input().getOutputColumns()::indexOf).toArray();
     this.context = context;
     this.changes =
-        write.changes() == null ? null : new ChangeCollector(write.input(), write.changes());
+        write.changes() == null ? null : new ChangeCollector(write.input(), write.changes(), vectorWriter);
     this.reservation = context.createReservation();
     this.resultConsumer = resultConsumer;
   }
 
   @Override
   public boolean needsInput() {
-    return result == null && !writer.hasPendingPart() && writer.getBlockedFuture() == null;
+    return result == null && !writer.hasPendingPart() && getBlockingFuture() == null;
   }
 
   @Override
@@ -51,12 +54,14 @@ final class TableWriteOperator implements Operator {
     RowBatch rows = changes == null ? batch : changes.collectChanges(batch);
     writer.bufferBatch(rows.selectColumns(columnIndexes));
     reservation.forceResize(
-        Math.ceilDiv(writer.getRetainedBytes(), RESERVATION_STEP_BYTES) * RESERVATION_STEP_BYTES);
+        Math.ceilDiv(writer.getRetainedBytes() + vectorWriter.getRetainedBytes(), RESERVATION_STEP_BYTES) * RESERVATION_STEP_BYTES);
   }
 
   @Override
   public void finishInput() {
-    result = writer.finish();
+    result = changes == null
+            ? writer.finish().thenApply(files -> new WriteResult(files, List.of(), files.stream().mapToLong(WrittenFile::rowCount).sum()))
+            : changes.finishWrite(writer.finish());
   }
 
   @Override
@@ -64,13 +69,12 @@ final class TableWriteOperator implements Operator {
     if (writer.hasPendingPart()) {
       writer.encodeNextPart();
     } else if (result != null && result.isDone() && !isFinished) {
-      List<WrittenFile> files = result.join();
-      resultConsumer.accept(
-          changes == null
-              ? new WriteResult(
-                  files, List.of(), files.stream().mapToLong(WrittenFile::rowCount).sum())
-              : changes.createResult(files));
-      context.addMetric("written_bytes", files.stream().mapToLong(WrittenFile::sizeBytes).sum());
+      WriteResult written = result.join();
+      resultConsumer.accept(written);
+      context.addMetric(
+          "written_bytes",
+          written.files().stream().mapToLong(WrittenFile::sizeBytes).sum()
+              + written.deletionVectors().stream().mapToLong(vector -> vector.location().length()).sum());
       isFinished = true;
     }
     return null;
@@ -84,7 +88,8 @@ final class TableWriteOperator implements Operator {
   @Override
   public @Nullable CompletableFuture<?> getBlockingFuture() {
     if (result == null) {
-      return writer.getBlockedFuture();
+      CompletableFuture<?> future = writer.getBlockedFuture();
+      return future == null ? vectorWriter.getBlockedFuture() : future;
     }
     return result.isDone() ? null : result;
   }
@@ -92,6 +97,7 @@ final class TableWriteOperator implements Operator {
   @Override
   public void close() {
     writer.close();
+    vectorWriter.close();
     reservation.close();
   }
 }

@@ -232,7 +232,7 @@ final class ExternalCommit {
           new FileWrites.Write(
               transaction.getPreparingChangeIndex(),
               new TableChange(
-                  List.of(), List.copyOf(files.getRemovedLocations()), List.of(), false));
+                  List.of(), List.copyOf(files.getRemovedLocations()), List.of(), false).withReadVectorsOf(scope.loadTable(table)));
       transaction.stageChange(view ->
           transaction
               .getFileWrites()
@@ -335,7 +335,7 @@ final class ExternalCommit {
                 || (!update.overwritesPartitions()
                     && conflicts.mayHaveLostPartition(version.metadataLocation())))
             && mayReadOtherFiles(scan, files, conflicts);
-    if (mayRestoreRows || files.removesRowsAfter(version.sequenceNumber())) {
+    if (mayRestoreRows || files.removesRowsAfter(version.sequenceNumber(), scope.loadTable(table))) {
       throw createConflict("the overwritten rows have changed since the client's query read them");
     }
   }

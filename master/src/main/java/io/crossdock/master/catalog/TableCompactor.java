@@ -32,7 +32,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs on the leader: merges the small files that frequent statements leave in a table. */
+/** Runs on the leader: merges the small files that frequent statements leave in a table, and rewrites those with many deleted rows. */
 public final class TableCompactor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableCompactor.class);
   private static final Duration INTERVAL = Duration.ofSeconds(30);
@@ -47,6 +47,9 @@ public final class TableCompactor implements AutoCloseable {
 
   /** The lowest file count of each table id since its manifests were read. */
   private final Map<String, Long> examinedFileCounts = new HashMap<>();
+
+  /** The number of deleted rows of each table id when none of its files needed a rewrite. */
+  private final Map<String, Long> examinedDeletionCounts = new HashMap<>();
 
   public TableCompactor(StatementServices services) {
     this.services = services;
@@ -69,9 +72,9 @@ public final class TableCompactor implements AutoCloseable {
             .toList();
     countedVersions.retainAll(
         tables.stream().map(Relation::metadataLocation).collect(Collectors.toSet()));
-    examinedFileCounts
-        .keySet()
-        .retainAll(tables.stream().map(Relation::id).collect(Collectors.toSet()));
+    Set<String> tableIds = tables.stream().map(Relation::id).collect(Collectors.toSet());
+    examinedFileCounts.keySet().retainAll(tableIds);
+    examinedDeletionCounts.keySet().retainAll(tableIds);
     for (Relation table : tables) {
       String location = requireNonNull(table.metadataLocation());
       if (log.isLeader() && !countedVersions.contains(location)) {
@@ -91,6 +94,7 @@ public final class TableCompactor implements AutoCloseable {
     Instant now = Instant.now();
     StatementScope scope;
     long fileCount;
+    boolean examinesSizes;
     List<List<DataFileInfo>> groups;
     try (SnapshotPins.Pin _ = services.context().pins().acquirePin()) {
       scope =
@@ -104,18 +108,37 @@ public final class TableCompactor implements AutoCloseable {
               _ -> {});
       IcebergTable version = scope.loadTable(scope.getWritableTable(name));
       fileCount = version.countDataFiles();
-      if (fileCount < MIN_FILE_COUNT
-          || fileCount < examinedFileCounts.getOrDefault(table.id(), 0L) + MIN_FILE_COUNT / 4) {
-        examinedFileCounts.computeIfPresent(table.id(), (_, count) -> Math.min(count, fileCount));
-        return;
+      long examinedFileCount = Math.min(fileCount, examinedFileCounts.getOrDefault(table.id(), 0L));
+      examinedFileCounts.put(table.id(), examinedFileCount);
+      groups = selectSparseFiles(table.id(), version);
+      // The version that follows a rewrite is examined in the next round.
+      examinesSizes =
+          groups.isEmpty() && fileCount >= Math.max(MIN_FILE_COUNT, examinedFileCount + MIN_FILE_COUNT / 4);
+      if (examinesSizes) {
+        groups = new TableLayout(version).selectSmallFiles(MIN_FILE_COUNT);
       }
-      groups = new TableLayout(version).selectSmallFiles(MIN_FILE_COUNT);
     }
     cancellation = new Cancellation();
     new RewriteCommitter(name, true)
         .commitGroups(
             "-- Automatic compaction of " + table.getQualifiedName(), groups, scope, cancellation);
-    examinedFileCounts.put(table.id(), fileCount - groups.stream().mapToInt(List::size).sum());
+    if (examinesSizes) {
+      examinedFileCounts.put(table.id(), fileCount - groups.stream().mapToInt(List::size).sum());
+    }
+  }
+
+  private List<List<DataFileInfo>> selectSparseFiles(String tableId, IcebergTable version) {
+    long deletedRowCount = version.countStoredRows() - version.countRows();
+    if (deletedRowCount == examinedDeletionCounts.getOrDefault(tableId, 0L)) {
+      return List.of();
+    }
+    List<List<DataFileInfo>> groups = new TableLayout(version).selectSparseFiles();
+    if (groups.isEmpty()) {
+      examinedDeletionCounts.put(tableId, deletedRowCount);
+    } else {
+      examinedDeletionCounts.remove(tableId);
+    }
+    return groups;
   }
 
   @Override

@@ -295,8 +295,10 @@ public final class StatementExecutor {
       default -> {
         if (parsed.statement() instanceof Statement.Call call) {
           Procedures.findColumnErasure(call)
-              .ifPresent(
-                  erasure -> eraseDroppedColumns(parsed.sql(), erasure, scope, cancellation));
+              .ifPresent(erasure -> {
+                new RowErasure(erasure.tableName()).rewriteFiles(parsed.sql(), scope, transaction, cancellation);
+                eraseDroppedColumns(parsed.sql(), erasure, scope.withTransaction(transaction.getView()), cancellation);
+              });
         }
         // A staged change resolves its names again after a conflict, so it is authorized again.
         transaction.stageChange(view ->

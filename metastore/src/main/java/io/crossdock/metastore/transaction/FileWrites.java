@@ -1,5 +1,7 @@
 package io.crossdock.metastore.transaction;
 
+import io.crossdock.plan.table.DeletionVectorLocation;
+import io.crossdock.plan.table.WrittenDeletionVector;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.TableChange;
@@ -50,7 +52,7 @@ public final class FileWrites {
     private final List<Write> writes;
     private final TableCommit commit;
 
-    /** The data files that one of the writes adds and a later one removes. */
+    /** The files that one of the writes adds and a later one removes or replaces. */
     private final List<String> intermediateFiles = new ArrayList<>();
 
     private final List<String> preparedFiles = new ArrayList<>();
@@ -62,19 +64,36 @@ public final class FileWrites {
       this.writes = List.copyOf(writes);
       Map<String, WrittenFile> addedFiles = new LinkedHashMap<>();
       List<String> removedPaths = new ArrayList<>();
+      Map<String, WrittenDeletionVector> vectors = new LinkedHashMap<>();
+      Map<String, DeletionVectorLocation> readVectors = new HashMap<>();
       for (Write write : writes) {
+        for (String path : write.change.listChangedPaths()) {
+          WrittenDeletionVector earlier = vectors.remove(path);
+          if (earlier != null || addedFiles.containsKey(path)) {
+            write.change.checkReadVector(path, earlier == null ? null : earlier.location());
+          } else {
+            Optional.ofNullable(requireNonNull(write.change.readVectors()).get(path))
+                .ifPresent(vector -> readVectors.put(path, vector));
+          }
+        }
         for (String path : write.change.removedFilePaths()) {
-          (addedFiles.remove(path) == null ? removedPaths : intermediateFiles).add(path);
+          if (addedFiles.remove(path) == null) {
+            removedPaths.add(path);
+          }
         }
         write.change.addedFiles().forEach(file -> addedFiles.put(file.path(), file));
+        write.change.deletionVectors().forEach(vector -> vectors.put(vector.dataFilePath(), vector));
+        intermediateFiles.addAll(write.change.listWrittenPaths());
       }
       TableChange change =
           new TableChange(
               List.copyOf(addedFiles.values()),
               removedPaths,
-              List.of(),
+              List.copyOf(vectors.values()),
               writes.getFirst().change.replacesAllFiles(),
-              writes.stream().allMatch(write -> write.change.keepsRows()));
+              writes.stream().allMatch(write -> write.change.keepsRows()),
+              readVectors);
+      intermediateFiles.removeAll(Set.copyOf(change.listWrittenPaths()));
       commit =
           new TableCommit(
               owner, tableStore, new TableEdit.WriteFiles(change, getMerge(writes.getFirst())));
@@ -178,15 +197,18 @@ public final class FileWrites {
   }
 
   private Batch mergeWrites(List<Write> writes) {
-    for (Write write : writes) {
-      if (write.batch != null) {
-        supersededFiles.addAll(write.batch.preparedFiles);
-        write.batch = null;
-      }
-    }
+    writes.forEach(this::discardVersion);
     Batch batch = new Batch(writes);
     writes.getFirst().batch = batch;
     return batch;
+  }
+
+  /** Makes the commit delete the version that starts with {@code write}, which has a successor. */
+  public void discardVersion(Write write) {
+    if (write.batch != null) {
+      supersededFiles.addAll(write.batch.preparedFiles);
+      write.batch = null;
+    }
   }
 
   void flushAllTables(MetadataTransaction view) {

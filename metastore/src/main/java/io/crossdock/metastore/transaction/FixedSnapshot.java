@@ -28,6 +28,7 @@ record FixedSnapshot(SnapshotPins.Pin pin, MetadataSnapshot snapshot) implements
         .withKeyspaceOf(snapshot, Relations.KEYSPACE)
         .withKeyspaceOf(snapshot, Relations.SCHEMAS)
         .withKeyspaceOf(snapshot, Relations.LAST_REWRITES)
+        .withKeyspaceOf(snapshot, Relations.LAST_ROLLBACKS)
         .withKeyspaceOf(snapshot, ReplacedTables.KEYSPACE)
         .withKeyspaceOf(snapshot, ViewBinding.KEYSPACE)
         .withEntries(Grants.KEYSPACE, deriveGrants(latest))

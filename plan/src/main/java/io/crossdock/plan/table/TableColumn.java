@@ -23,6 +23,10 @@ public record TableColumn(
   public static final TableColumn FILE_PATH =
       new TableColumn(Integer.MAX_VALUE - 1, "_file", DataType.TEXT, false, List.of());
 
+  /** A scan can produce this column: the {@link FileVersion#formatText} of the row's data file. */
+  public static final TableColumn FILE_VERSION =
+      new TableColumn(Integer.MAX_VALUE - 197, "_file_version", DataType.TEXT, false, List.of());
+
   /** A scan can produce this column: the index of the row in its data file. */
   public static final TableColumn ROW_POSITION =
       new TableColumn(Integer.MAX_VALUE - 2, "_pos", DataType.BIGINT, false, List.of());

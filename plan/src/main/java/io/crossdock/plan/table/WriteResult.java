@@ -9,15 +9,21 @@ import java.util.Map;
  * The uncommitted result of a task or job that writes a table.
  *
  * @param replacedFiles the data files that the commit removes
+ * @param deletionVectors each includes the rows of the vector that the job has read
  * @param changedRowCount the count of the command tag
  */
 public record WriteResult(
-    List<WrittenFile> files, List<String> replacedFiles, long changedRowCount) {
+    List<WrittenFile> files, List<String> replacedFiles, List<WrittenDeletionVector> deletionVectors, long changedRowCount) {
+  /** Creates a result without deletion vectors. */
+  public WriteResult(List<WrittenFile> files, List<String> replacedFiles, long changedRowCount) {
+    this(files, replacedFiles, List.of(), changedRowCount);
+  }
 
   public static WriteResult combineResults(List<WriteResult> results) {
     return new WriteResult(
         mergeSketches(results.stream().flatMap(result -> result.files().stream()).toList()),
         results.stream().flatMap(result -> result.replacedFiles().stream()).toList(),
+        results.stream().flatMap(result -> result.deletionVectors().stream()).toList(),
         results.stream().mapToLong(WriteResult::changedRowCount).sum());
   }
 

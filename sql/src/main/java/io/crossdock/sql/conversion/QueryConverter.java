@@ -84,8 +84,8 @@ public final class QueryConverter {
         rows, tableColumns.stream().map(TableColumn::name).toList(), rows.getOutputColumns());
   }
 
-  public LogicalPlan convertRowChange(AnalyzedRowChange change) {
-    PlanNode rows = new RowChangeConverter(context, change).convertChange();
+  public LogicalPlan convertRowChange(AnalyzedRowChange change, boolean writesDeletionVectors) {
+    PlanNode rows = new RowChangeConverter(context, change, writesDeletionVectors).convertChange();
     List<Column> columns = rows.getOutputColumns();
     return createPlan(rows, columns.stream().map(Column::name).toList(), columns);
   }

@@ -8,6 +8,7 @@ import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.conversion.ChangeWriter.RowAddress;
 import io.crossdock.sql.Statement.RowAction;
 import io.crossdock.sql.Statement.RowCommand;
 import io.crossdock.sql.decorrelation.LogicalNodes;
@@ -29,19 +30,19 @@ import org.apache.calcite.rex.RexNode;
 
 /**
  * Plans which rows an UPDATE, DELETE, MERGE or REPLACE WHERE changes and inserts. The source and
- * each condition are evaluated once. {@link FileRewriter} applies the changes to the table's files.
+ * each condition are evaluated once. {@link ChangeWriter} applies the changes to the table's files.
  */
 final class RowChangeConverter {
   private final QueryContext context;
   private final AnalyzedRowChange change;
   private final RowCommand command;
   private final RelationConverter relations;
-  private final FileRewriter rewriter;
+  private final ChangeWriter writer;
   private final AssignmentConverter assignments;
-  private final FileRewriter.TargetScan target;
+  private final ChangeWriter.TargetScan target;
   private final List<Clause> clauses;
 
-  RowChangeConverter(QueryContext context, AnalyzedRowChange change) {
+  RowChangeConverter(QueryContext context, AnalyzedRowChange change, boolean writesDeletionVectors) {
     this.context = context;
     this.change = change;
     command = change.syntax().command();
@@ -50,9 +51,10 @@ final class RowChangeConverter {
         (PlanNode.TableScan)
             relations.convertNode(change.getFromClause(MatchKind.NOT_MATCHED_BY_SOURCE)).node();
     List<TableColumn> columns = table.columns().stream().map(PlanNode.ScanColumn::source).toList();
-    rewriter = new FileRewriter(context, (ScanSource.IcebergTable) table.source(), columns);
+    ScanSource.IcebergTable source = (ScanSource.IcebergTable) table.source();
+    writer = writesDeletionVectors ? new MergeOnReadWriter(context, source, columns) : new CopyOnWriteWriter(context, source, columns);
     assignments = new AssignmentConverter(context, columns);
-    target = rewriter.createSearchScan();
+    target = writer.createSearchScan();
     context.coercions.modifiers.copyModifiers(table.getOutputColumns(), target.values());
     clauses =
         Stream.of(MatchKind.values()).flatMap(match -> change.listClauses(match).stream()).toList();
@@ -90,16 +92,16 @@ final class RowChangeConverter {
     if (!hasSource
         && !AlgebraNodes.containsSubquery(condition)
         && Repeatability.isRepeatable(matches)) {
-      return rewriter.rewriteByPredicate(
+      return writer.applyByPredicate(
           target,
           (PlanNode.Filter) matches,
-          command == RowCommand.UPDATE ? rewriter.createUpdatedRows(rows, target, values) : null,
+          command == RowCommand.UPDATE ? writer.createUpdatedRows(rows, target.address(), values) : null,
           command != RowCommand.INSERT);
     }
     PlanNode changes =
-        rewriter.createChanges(
-            rows, target.file(), target.position(), command != RowCommand.UPDATE, values);
-    return rewriter.rewriteByPosition(
+        writer.createChanges(
+            rows, target.address(), command != RowCommand.UPDATE, values);
+    return writer.applyByPosition(
         hasSource ? keepOneChangePerRow(changes) : changes,
         listUpdatedNames(),
         command != RowCommand.INSERT);
@@ -112,7 +114,7 @@ final class RowChangeConverter {
         Stream.of(
                 source.fields(),
                 target.values(),
-                List.of(target.file(), target.position(), sourceMark))
+                target.address().listColumns(), List.of(sourceMark))
             .flatMap(List::stream)
             .toList();
     context.registerFromItems(change.getFromClause(MatchKind.MATCHED), inputs);
@@ -123,9 +125,9 @@ final class RowChangeConverter {
             target.node(),
             inputs,
             change.getLeadingCondition(MatchKind.MATCHED));
-    List<Column> fields = join.fields().subList(0, inputs.indexOf(target.file()));
-    Column file = join.fields().get(inputs.indexOf(target.file()));
-    Column position = join.fields().get(inputs.indexOf(target.position()));
+    int addressIndex = inputs.indexOf(target.address().file());
+    List<Column> fields = join.fields().subList(0, addressIndex);
+    RowAddress address = RowAddress.of(join.fields().subList(addressIndex, inputs.size()));
 
     PlanBuilder builder = new PlanBuilder(context, join.node());
     Column clauseIndex =
@@ -133,7 +135,7 @@ final class RowChangeConverter {
             new Expression.Case(
                 List.of(
                     new Expression.When(
-                        new Expression.IsNull(position),
+                        new Expression.IsNull(address.position()),
                         selectClause(MatchKind.NOT_MATCHED_BY_TARGET, builder, fields)),
                     new Expression.When(
                         new Expression.IsNull(join.fields().getLast()),
@@ -169,13 +171,12 @@ final class RowChangeConverter {
       List<Expression> values = convertValues(clause, rows, copiedFields);
       RowAction action = clause.syntax().action();
       if (action == RowAction.INSERT) {
-        branches.add(rewriter.createInsertedRows(rows.getNode(), values, FileRewriter.ONE_ROW));
+        branches.add(writer.createInsertedRows(rows.getNode(), values, ChangeWriter.ONE_ROW));
       } else {
         changes.add(
-            rewriter.createChanges(
+            writer.createChanges(
                 rows.getNode(),
-                copier.getCopy(file),
-                copier.getCopy(position),
+                RowAddress.of(copier.getCopies(address.listColumns())),
                 action == RowAction.DELETE,
                 values));
       }
@@ -183,10 +184,10 @@ final class RowChangeConverter {
     if (!changes.isEmpty()) {
       branches.addAll(
           0,
-          rewriter.rewriteByPosition(
+          writer.applyByPosition(
               keepOneChangePerRow(context.concatenateRows(changes)), listUpdatedNames(), true));
     }
-    return branches.isEmpty() ? List.of(rewriter.createEmptyRows()) : branches;
+    return branches.isEmpty() ? List.of(writer.createEmptyRows()) : branches;
   }
 
   private ConvertedPlan convertSource() {
@@ -266,10 +267,10 @@ final class RowChangeConverter {
   private PlanNode keepOneChangePerRow(PlanNode changes) {
     Column number = context.createColumn("match_number", DataType.BIGINT);
     return new PlanNode.Filter(
-        LogicalNodes.addRowNumber(changes, FileRewriter.getRowKey(changes), List.of(), number),
+        LogicalNodes.addRowNumber(changes, RowAddress.of(changes.getOutputColumns()).getKey(), List.of(), number),
         command == RowCommand.MERGE
             ? context.coercions.createCall("check_single_match", List.of(number))
-            : new Expression.Comparison(ComparisonOperator.EQUAL, number, FileRewriter.ONE_ROW));
+            : new Expression.Comparison(ComparisonOperator.EQUAL, number, ChangeWriter.ONE_ROW));
   }
 
   private PlanNode convertNewRows(List<String> columnNames) {
@@ -280,7 +281,7 @@ final class RowChangeConverter {
         createConverter(scope, builder, rows.getOutputColumns())
             .convertCondition(change.getLeadingCondition(scope), "WHERE");
     // As a filter, the check could move below a join that removes the row.
-    return rewriter.createInsertedRows(
+    return writer.createInsertedRows(
         builder.getNode(),
         rows.getOutputColumns(),
         context.coercions.createCall("check_replacement_row", List.of(condition)));

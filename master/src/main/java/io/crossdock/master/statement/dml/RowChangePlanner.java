@@ -1,5 +1,6 @@
 package io.crossdock.master.statement.dml;
 
+import io.crossdock.plan.JoinType;
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.plan.Column;
@@ -21,14 +22,38 @@ final class RowChangePlanner {
   static JobPlan planJob(PlannedQuery rows, WriteTarget target, StatementScope scope) {
     PlanNode input = rows.logical().root();
     List<Column> columns = input.getOutputColumns();
-    int storedCount = columns.size() - 2;
+    WriteTarget lineageTarget = target.withRowLineage();
+    int storedCount = lineageTarget.columns().size();
     PlanNode write =
         new PlanNode.TableWrite(
             input,
-            target.withRowLineage(),
+            lineageTarget,
             columns.subList(0, storedCount),
-            new PlanNode.ChangeColumns(columns.get(storedCount), columns.getLast()));
+            PlanNode.ChangeColumns.of(columns.subList(storedCount, columns.size())));
     return restrictSplits(scope.resolveSplits(rows.distribute(write, scope)));
+  }
+
+  /**
+   * Returns whether the logical plan {@code rows} changes each row of the version at {@code
+   * metadataLocation} regardless of the others. A row that it leaves unchanged then has no effect on
+   * its result. An outer join can detect the absence of a row, as a MERGE that inserts does.
+   */
+  static boolean isRowLocal(PlanNode rows, String metadataLocation) {
+    return listScans(rows, metadataLocation).stream()
+            .allMatch(scan ->
+                scan.columns().stream()
+                    .anyMatch(column -> column.source().equals(TableColumn.FILE_VERSION)))
+        && rows.findNodes(PlanNode.Join.class).stream()
+            .filter(join -> join.type() == JoinType.LEFT || join.type() == JoinType.FULL)
+            .allMatch(join -> listScans(join.right(), metadataLocation).isEmpty());
+  }
+
+  static List<PlanNode.TableScan> listScans(PlanNode plan, String metadataLocation) {
+    return plan.findNodes(PlanNode.TableScan.class).stream()
+        .filter(scan ->
+            scan.source() instanceof ScanSource.IcebergTable source
+                && source.metadataLocation().equals(metadataLocation))
+        .toList();
   }
 
   /** A file that statistics exclude from the search for changed rows is not rewritten. */

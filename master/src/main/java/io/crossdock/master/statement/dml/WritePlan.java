@@ -1,5 +1,7 @@
 package io.crossdock.master.statement.dml;
 
+import java.util.Map;
+import io.crossdock.metadata.Keyspace;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.IcebergTable;
@@ -58,6 +60,8 @@ import org.jspecify.annotations.Nullable;
  * @param replacedFiles the files that a stored plan of the first release removes. The tasks of
  *     later plans report them
  * @param lastRewrite for a REPLACE, the committed rewrite of the target that preceded planning
+ * @param lastRollback likewise, the committed rollback
+ * @param isRowLocal see {@link RowChangePlanner#isRowLocal}
  * @param commandTag the tag of a row change in a stored plan of the first release
  */
 public record WritePlan(
@@ -71,6 +75,8 @@ public record WritePlan(
     @Nullable String replacedLocation,
     List<String> replacedFiles,
     Relations.@Nullable Rewrite lastRewrite,
+    Relations.@Nullable Rewrite lastRollback,
+    boolean isRowLocal,
     @Nullable String commandTag,
     Statement.@Nullable RowCommand rowCommand,
     JobPlan job) {
@@ -210,10 +216,7 @@ public record WritePlan(
     boolean hasAllScans = evaluator == null || !evaluator.hasScanned(readLocation);
     boolean readsTable =
         !hasAllScans
-            || input.findNodes(PlanNode.TableScan.class).stream()
-                .anyMatch(scan ->
-                    scan.source() instanceof ScanSource.IcebergTable source
-                        && source.metadataLocation().equals(readLocation));
+            || !RowChangePlanner.listScans(input, readLocation).isEmpty();
     JobPlan job =
         rowCommand != null
             ? RowChangePlanner.planJob(query, target, scope)
@@ -231,6 +234,8 @@ public record WritePlan(
         replacedLocation,
         List.of(),
         scope.transaction().getSnapshot().get(Relations.LAST_REWRITES, table.id()).orElse(null),
+        scope.transaction().getSnapshot().get(Relations.LAST_ROLLBACKS, table.id()).orElse(null),
+        rowCommand != null && RowChangePlanner.isRowLocal(input, location),
         null,
         rowCommand,
         job);
@@ -252,6 +257,8 @@ public record WritePlan(
         replacedLocation,
         locations,
         lastRewrite,
+        lastRollback,
+        isRowLocal,
         commandTag,
         rowCommand,
         copyJob);
@@ -314,15 +321,23 @@ public record WritePlan(
               .formatted(table.name()));
     }
     FileWrites fileWrites = owner.getFileWrites();
-    FileWrites.Write write =
-        new FileWrites.Write(
-            owner.getPreparingChangeIndex(),
-            new TableChange(
-                files,
-                removedFiles,
-                List.of(),
-                mode == Mode.OVERWRITE,
-                mode == Mode.APPEND && !replacedFiles.isEmpty()));
+    TableChange change =
+        new TableChange(
+            files,
+            removedFiles,
+            result.deletionVectors(),
+            mode == Mode.OVERWRITE,
+            mode == Mode.APPEND && !replacedFiles.isEmpty(),
+            Map.of());
+    PendingWrite write =
+        new PendingWrite(
+            owner,
+            tableStore,
+            this,
+            change.listChangedPaths().isEmpty()
+                ? change
+                : change.withReadVectorsOf(tableStore.loadTable(requireNonNull(table.metadataLocation()))),
+            mayHaveStrayFiles);
     List<TableColumn> filledColumns =
         job.plan().stages().stream()
             .flatMap(stage -> stage.root().findNodes(PlanNode.TableWrite.class).stream())
@@ -330,15 +345,6 @@ public record WritePlan(
             .filter(column -> !column.isMetadata())
             .filter(column -> files.stream().anyMatch(file -> mayHaveValues(file, column)))
             .toList();
-    List<Garbage> orphanFiles =
-        mayHaveStrayFiles
-            ? owner.prepareGarbage(
-                new Garbage(
-                    List.of(),
-                    List.of(fileDirectory),
-                    files.stream().map(WrittenFile::path).toList()),
-                table)
-            : List.of();
     boolean hasKnownReads = hasAllScans && !owner.getReads().hasQueried(table);
     return transaction -> {
       if (transaction.get(WriteIntent.KEYSPACE, writeId).isEmpty()) {
@@ -372,17 +378,11 @@ public record WritePlan(
         IcebergTable version = tableStore.loadTable(requireNonNull(target.metadataLocation()));
         checkColumnsExist(filledColumns, version);
         if (mode == Mode.REPLACE) {
-          // The flush of pending writes fails if a file that they do not add is missing.
-          recordRewrite(
-              transaction,
-              fileWrites.hasPendingWrites(table.id()) ? List.of() : removedFiles,
-              hasKnownReads,
-              version);
+          recordRewrite(transaction, write, fileWrites.hasPendingWrites(table.id()), hasKnownReads, version);
         }
       }
-      fileWrites.addWrite(transaction, target, write);
+      write.addTo(transaction, target);
       transaction.remove(WriteIntent.KEYSPACE, writeId);
-      orphanFiles.forEach(garbage -> garbage.addTo(transaction));
     };
   }
 
@@ -426,36 +426,47 @@ public record WritePlan(
   /**
    * Rewrites of one table are serializable. An append that commits first is ordered after the
    * rewrite, which leaves its rows as they are. Another rewrite that commits first may have read
-   * such an append, so this one is then ordered at its commit, and its input must be unchanged.
+   * such an append, so this one is then ordered at its commit, and its input must be unchanged, apart from deleted rows on which it does not depend.
    */
   private void recordRewrite(
       MetadataTransaction transaction,
-      List<String> removedFiles,
+      PendingWrite write,
+      boolean hasPendingWrites,
       boolean hasKnownReads,
       IcebergTable current) {
-    Set<String> removedPaths = Set.copyOf(removedFiles);
-    if ((followsOtherRewrite(transaction) && !(hasKnownReads && hasSameInput(current)))
-        || current.describeFiles(removedPaths).size() < removedPaths.size()) {
+    // The flush of pending writes fails if a file that they do not add is missing.
+    boolean isValid = hasPendingWrites || write.findsChangedFiles(current);
+    if (isValid && followsOtherRewrite(transaction)) {
+      // Only a rollback restores deleted rows.
+      boolean ignoresDeletions =
+          isRowLocal && !followsOther(Relations.LAST_ROLLBACKS, lastRollback, transaction);
+      isValid = hasKnownReads && hasSameInput(current, ignoresDeletions) && write.tryRebase(current);
+    }
+    if (!isValid) {
       throw new RewriteConflictException(table.name());
     }
     transaction.put(Relations.LAST_REWRITES, table.id(), new Relations.Rewrite(writeId));
   }
 
   private boolean followsOtherRewrite(MetadataTransaction transaction) {
-    return !transaction
-        .getSnapshot()
-        .get(Relations.LAST_REWRITES, table.id())
-        .equals(Optional.ofNullable(lastRewrite));
+    return followsOther(Relations.LAST_REWRITES, lastRewrite, transaction);
   }
 
-  private boolean hasSameInput(IcebergTable current) {
+  private boolean followsOther(
+      Keyspace<Relations.Rewrite> lastCommits,
+      Relations.@Nullable Rewrite planned,
+      MetadataTransaction transaction) {
+    return !transaction.getSnapshot().get(lastCommits, table.id()).equals(Optional.ofNullable(planned));
+  }
+
+  private boolean hasSameInput(IcebergTable current, boolean ignoresDeletions) {
     return job.plan().stages().stream()
         .flatMap(stage -> stage.getScans().stream())
         .filter(scan ->
             scan.source() instanceof ScanSource.IcebergTable source
                 && !source.readsRewrittenFiles()
                 && source.metadataLocation().equals(table.metadataLocation()))
-        .allMatch(scan -> current.hasSameScanInput(scan, job.getSplits(scan.scanId())));
+        .allMatch(scan -> current.hasSameScanInput(scan, job.getSplits(scan.scanId()), ignoresDeletions));
   }
 
   private QueryException createConflict(String reason) {

@@ -109,9 +109,7 @@ public final class AliasRemover {
               node.columns().stream().map(this::resolveColumn).toList(),
               node.changes() == null
                   ? null
-                  : new PlanNode.ChangeColumns(
-                      resolveColumn(node.changes().replacedFile()),
-                      resolveColumn(node.changes().changedRowCount())));
+                  : PlanNode.ChangeColumns.of(node.changes().listColumns().stream().map(this::resolveColumn).toList()));
       case PlanNode node -> node;
     };
   }

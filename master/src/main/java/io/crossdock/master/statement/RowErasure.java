@@ -1,0 +1,78 @@
+package io.crossdock.master.statement;
+
+import io.crossdock.vector.QueryException;
+import io.crossdock.metastore.catalog.Relations;
+import java.util.List;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import java.util.Set;
+import io.crossdock.metadata.Cancellation;
+import io.crossdock.catalog.DataFileInfo;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.catalog.TableLayout;
+import io.crossdock.master.statement.dml.FileRewrite;
+import io.crossdock.vector.SqlState;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.master.statement.query.StatementScope;
+import io.crossdock.catalog.IcebergTable;
+/** Rewrites the files of a table that have a deletion vector, and so the values of deleted rows. */
+record RowErasure(QualifiedName tableName) {
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** {@code sql} is shown as the statement of the jobs. */
+  void rewriteFiles(
+      String sql, StatementScope scope, SqlTransaction transaction, Cancellation cancellation) {
+    Relation table =
+        Relations.getRelation(
+            scope.transaction(), scope.resolveSchema(tableName), tableName.name());
+    // The job of a view rewrites its files, and an error table is copy-on-write.
+    if (table.kind() != Relation.Kind.TABLE || table.isErrorTable()) {
+      return;
+    }
+    if (Relations.findRelation(scope.transaction().getSnapshot(), table.schemaName(), table.name())
+        .filter(table::equals)
+        .isPresent()) {
+      commitSeparately(sql, scope, transaction, cancellation);
+      return;
+    }
+    // A separate commit would conflict with this transaction's changes of the table.
+    List<String> locations = listPaths(scope.loadTable(table).listFilesWithDeletedRows());
+    if (!locations.isEmpty()) {
+      new StatementExecutor(scope.services(), transaction)
+          .rewriteFiles(sql, new FileRewrite(tableName, locations), scope, cancellation);
+    }
+  }
+
+  /** Rows that are deleted during the rewrites can remain. */
+  private void commitSeparately(
+      String sql, StatementScope scope, SqlTransaction transaction, Cancellation cancellation) {
+    List<DataFileInfo> files = loadLatestVersion(scope).listFilesWithDeletedRows();
+    for (int attempt = 0; !files.isEmpty(); attempt++) {
+      if (attempt == MAX_ATTEMPT_COUNT) {
+        throw new QueryException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not erase the deleted rows of table %s: other transactions keep changing data file %s"
+                .formatted(tableName, files.getFirst().path()));
+      }
+      transaction.getStatementPin().narrowTo(List.of());
+      new RewriteCommitter(tableName, false)
+          .commitGroups(sql, TableLayout.groupByPartition(files), scope, cancellation);
+      transaction.getStatementPin().widen();
+      transaction.getReads().discardStatementReads();
+      transaction.refreshView();
+      files = loadLatestVersion(scope).describeFiles(Set.copyOf(listPaths(files)));
+    }
+  }
+
+  /** The view of a REPEATABLE READ transaction lacks later commits. */
+  private IcebergTable loadLatestVersion(StatementScope scope) {
+    StatementScope latest =
+        scope.withTransaction(
+            new MetadataTransaction(scope.services().context().log().getLocalSnapshot()));
+    return latest.loadTable(latest.getWritableTable(tableName));
+  }
+
+  private static List<String> listPaths(List<DataFileInfo> files) {
+    return files.stream().map(DataFileInfo::path).toList();
+  }
+}
