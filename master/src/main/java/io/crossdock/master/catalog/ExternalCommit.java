@@ -3,6 +3,7 @@ package io.crossdock.master.catalog;
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.master.statement.StatementHandlers;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import io.crossdock.catalog.ExternalConflicts;
@@ -449,7 +450,7 @@ final class ExternalCommit {
     StatementScope scope = createScope();
     Statement creation = new Statement.CreateTable(name, false, List.of(), Map.of());
     transaction.stageChange(
-        view -> StatementAuthorizer.authorizeStatement(creation, scope.withTransaction(view)));
+        view -> StatementHandlers.authorizeStatement(creation, scope.withTransaction(view)));
     Relation table =
         CatalogStatements.createTableEntry(
             name,

@@ -98,7 +98,7 @@ public final class UuidFileUpgrade implements AutoCloseable {
         pendingTableIds.remove(current.id());
       } else {
         transaction.stageChange(view -> checkNotInUse(view, current));
-        new StatementExecutor(services, transaction)
+        new StatementExecutor(services, transaction).getWriteRunner()
             .rewriteFiles(
                 "-- Rewrite the files with UUID bounds of " + table.getQualifiedName(),
                 new FileRewrite(name, locations),

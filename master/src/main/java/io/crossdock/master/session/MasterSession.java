@@ -1,5 +1,7 @@
 package io.crossdock.master.session;
 
+import io.crossdock.master.statement.WriteRunner;
+import io.crossdock.master.statement.StatementHandlers;
 import com.google.common.collect.Sets;
 import io.crossdock.master.result.ClientHandle;
 import io.crossdock.master.result.CopyChannel;
@@ -79,6 +81,7 @@ final class MasterSession implements Session {
     final SqlTransaction changes = new SqlTransaction(services.context(), Instant.now(), user);
     final StatementExecutor executor =
         new StatementExecutor(services, changes, copyChannel, analysisCache);
+    final WriteRunner writes = executor.getWriteRunner();
     final List<Savepoint> savepoints = new ArrayList<>();
     final Cursors cursors = new Cursors();
     final long startIndex = services.context().log().getLocalSnapshot().getIndex();
@@ -224,7 +227,7 @@ final class MasterSession implements Session {
     if (transaction != null) {
       transaction.lastRewrite = null;
     }
-    if (StatementExecutor.isSmallInsert(parsed)
+    if (WriteRunner.isSmallInsert(parsed)
         && (parsed.parameterCount() > 0 || transaction == null)) {
       StatementResult result =
           audit.<@Nullable StatementResult>auditStatement(
@@ -344,7 +347,7 @@ final class MasterSession implements Session {
         parsed.statement() instanceof Statement.Explain explain
             ? explain.statement()
             : parsed.statement();
-    return StatementExecutor.isReadOnly(statement) || SqlTransaction.isTableWrite(statement)
+    return StatementHandlers.isReadOnly(statement) || SqlTransaction.isTableWrite(statement)
         ? parsed.sql()
         : parsed.sql().split("\\W", 2)[0];
   }
@@ -423,7 +426,7 @@ final class MasterSession implements Session {
     Savepoint savepoint = open.savepoints.getLast();
     Sets.difference(openResults, savepoint.openResults()).forEach(result -> result.abort(reason));
     open.cursors.closeCursorsFrom(savepoint.cursorCount());
-    open.executor.discardInserts();
+    open.writes.discardInserts();
     open.changes.rollBackTo(savepoint.mark(), reason);
     audit.finishStatements(savepoint.id(), reason.getSqlState());
     settings = savepoint.settings();
@@ -432,13 +435,13 @@ final class MasterSession implements Session {
 
   private @Nullable StatementResult tryBufferInsert(
       ParsedStatement parsed, List<Expression.Literal> parameters) {
-    StatementExecutor executor = getTransaction().executor;
+    WriteRunner writes = getTransaction().writes;
     if (settings.isReadOnly()) {
       return null;
-    } else if (executor.isInsertBufferFull()) {
+    } else if (writes.isInsertBufferFull()) {
       flushInserts();
     }
-    InsertBuffer buffer = executor.getInsertBuffer();
+    InsertBuffer buffer = writes.getInsertBuffer();
     try (OpenResult result = new OpenResult()) {
       // A repetition needs no quorum read: the flush checks the table and the privilege after one.
       StatementScope scope =
@@ -447,12 +450,12 @@ final class MasterSession implements Session {
               : createScope(parsed.statement(), true);
       return CancellationCheck.runCancellable(
           result.cancellation::throwIfCancelled,
-          () -> executor.tryBufferInsert(parsed, parameters, scope, result.cancellation));
+          () -> writes.tryBufferInsert(parsed, parameters, scope, result.cancellation));
     }
   }
 
   private void flushInserts() {
-    InsertBuffer buffer = transaction == null ? null : transaction.executor.getInsertBuffer();
+    InsertBuffer buffer = transaction == null ? null : transaction.writes.getInsertBuffer();
     if (buffer != null) {
       // After a failure, the rollback aborts the result, which cancels its job.
       OpenResult result = new OpenResult();
@@ -464,7 +467,7 @@ final class MasterSession implements Session {
             true,
             createdSavepointCount,
             () -> {
-              open.executor.flushInserts(
+              open.writes.flushInserts(
                   createScope(insert.statement(), true), result.cancellation);
               return true;
             });
@@ -499,7 +502,7 @@ final class MasterSession implements Session {
       commitTransaction();
     }
     OpenTransaction open = getTransaction();
-    if (settings.isReadOnly() && !StatementExecutor.isReadOnly(parsed.statement())) {
+    if (settings.isReadOnly() && !StatementHandlers.isReadOnly(parsed.statement())) {
       throw new QueryException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute a write in a read-only transaction");
     }
@@ -703,7 +706,7 @@ final class MasterSession implements Session {
           flushInserts();
           commitChanges(open);
         };
-    InsertBuffer buffer = open.executor.getInsertBuffer();
+    InsertBuffer buffer = open.writes.getInsertBuffer();
     if (buffer == null
         || open.changes.hasChanges()
         || open.changes.holdsResources()
@@ -732,7 +735,7 @@ final class MasterSession implements Session {
         audit.commitTransaction(open.changes, cancellation);
         return;
       } catch (WritePlan.RewriteConflictException conflict) {
-        if (rewrite == null || attempt == StatementExecutor.MAX_REWRITE_ATTEMPTS) {
+        if (rewrite == null || attempt == WriteRunner.MAX_REWRITE_ATTEMPTS) {
           throw conflict;
         }
         open.changes.rollBackTo(rewrite.mark(), conflict);

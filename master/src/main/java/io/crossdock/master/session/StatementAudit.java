@@ -1,5 +1,7 @@
 package io.crossdock.master.session;
 
+import io.crossdock.master.statement.authorization.AuditRule;
+import io.crossdock.master.statement.StatementHandlers;
 import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.history.ClusterHistory;
 import io.crossdock.metadata.Cancellation;
@@ -47,24 +49,21 @@ public final class StatementAudit {
   /** Runs {@code action}, which describes or executes {@code parsed}. */
   public <T extends @Nullable Object> T auditStatement(
       ParsedStatement parsed, boolean isExecution, long savepointId, Supplier<T> action) {
-    boolean isAudited = isExecution && isAudited(parsed.statement());
+    AuditRule.Timing timing = isExecution ? StatementHandlers.getAuditRule(parsed.statement()).timing() : AuditRule.Timing.NEVER;
     T result;
     try {
       result = action.get();
     } catch (RuntimeException e) {
       SqlState state = QueryException.from(e).getSqlState();
-      if (isAudited || state == SqlState.INSUFFICIENT_PRIVILEGE) {
+      if (timing != AuditRule.Timing.NEVER || state == SqlState.INSUFFICIENT_PRIVILEGE) {
         recordStatement(redactSql(parsed, true), state);
       }
       throw e;
     }
-    if (isAudited
-        && (parsed.statement() instanceof Statement.ClusterCommand
-            || parsed.statement() instanceof Statement.CopyTo
-            || parsed.statement() instanceof Statement.Query)) {
+    if (timing == AuditRule.Timing.IMMEDIATELY) {
       recordStatement(redactSql(parsed, false), null);
       history.waitForFlush();
-    } else if (isAudited) {
+    } else if (timing == AuditRule.Timing.AT_COMMIT) {
       pendingStatements.add(new PendingStatement(redactSql(parsed, false), savepointId));
     }
     return result;
@@ -100,63 +99,9 @@ public final class StatementAudit {
         AuditEvent.Kind.STATEMENT, userName, clientAddress, sqlPrefix + sql, failure);
   }
 
-  private static boolean isAudited(Statement statement) {
-    return switch (statement) {
-      case Statement.Query query ->
-          query.query().operations().stream()
-              .anyMatch(ParsedQuery.SignalSessions.class::isInstance);
-      case Statement.Insert _,
-          Statement.ChangeRows _,
-          Statement.CopyFrom _,
-          Statement.RefreshView _,
-          Statement.WaitForJob _ ->
-          false;
-      case Statement.Explain explain -> explain.isAnalyze() && isAudited(explain.statement());
-      case Statement.CopyTo copy -> copy.path() != null;
-      default -> true;
-    };
-  }
-
   private static String redactSql(ParsedStatement parsed, boolean hasFailed) {
+    AuditRule rule = StatementHandlers.getAuditRule(parsed.statement());
     return SqlParser.redactLiterals(
-        parsed.sql(),
-        selectRedaction(parsed.statement(), hasFailed),
-        mayHaveRowValues(parsed.statement()));
-  }
-
-  /**
-   * Returns false if the numbers of {@code statement} are settings, type parameters or session ids.
-   * No erasure changes the audit log.
-   */
-  private static boolean mayHaveRowValues(Statement statement) {
-    return switch (statement) {
-      case Statement.Query _ -> !isAudited(statement);
-      case Statement.CreateTable _,
-          Statement.AddColumn _,
-          Statement.AlterColumns _,
-          Statement.SetOptions _,
-          Statement.CreateSource _,
-          Statement.DefineRole _,
-          Statement.SetRoleVariable _,
-          Statement.DefineResourceGroup _ ->
-          false;
-      default -> true;
-    };
-  }
-
-  /** A statement with options can fail because it has a password where none belongs. */
-  private static Redaction selectRedaction(Statement statement, boolean hasFailed) {
-    return switch (statement) {
-      case Statement.Explain explain -> selectRedaction(explain.statement(), hasFailed);
-      case Statement.Call _, Statement.Backup _, Statement.AddMaster _ -> Redaction.COMMENTS;
-      case Statement.CopyTo _ -> Redaction.NESTED_STRINGS;
-      case Statement.CreateSource _, Statement.CreateKafkaSink _, Statement.SetOptions _ ->
-          hasFailed ? Redaction.ALL_VALUES : Redaction.OPTION_VALUES;
-      case Statement.CreateSink _,
-          Statement.CreateMaterializedView _,
-          Statement.SetRoleVariable _ ->
-          hasFailed ? Redaction.ALL_VALUES : Redaction.STRINGS;
-      default -> Redaction.STRINGS;
-    };
+        parsed.sql(), hasFailed ? rule.failureRedaction() : rule.redaction(), rule.mayHaveRowValues());
   }
 }

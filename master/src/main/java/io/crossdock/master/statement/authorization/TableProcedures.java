@@ -16,7 +16,7 @@ public final class TableProcedures {
   private TableProcedures() {}
 
   /** Returns the table whose owner may make {@code call}. Other calls are for superusers. */
-  static Optional<QualifiedName> findOwnedTable(Statement.Call call) {
+  public static Optional<QualifiedName> findOwnedTable(Statement.Call call) {
     return call.arguments().stream()
         .findFirst()
         .filter(_ -> Set.of(ROLLBACK, EXPIRY, REWRITE).contains(call.name().toString()))

@@ -127,7 +127,7 @@ public final class InsertBuffer {
   }
 
   public WritePlan planWrite(String writeId, StatementScope scope) {
-    StatementAuthorizer.authorizeStatement(firstStatement.statement(), scope);
+    new StatementAuthorizer(scope).checkWrite(firstStatement.statement());
     Relation table = resolveTable(firstStatement, scope);
     if (!table.id().equals(tableId)) {
       throw createConflict("replaced table", table.name());

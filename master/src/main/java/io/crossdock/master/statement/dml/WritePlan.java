@@ -117,7 +117,7 @@ public record WritePlan(
       Cancellation cancellation,
       Consumer<DistributedPlan> jobListener) {
     Statement statement = parsed.statement();
-    StatementAuthorizer.authorizeStatement(statement, scope);
+    new StatementAuthorizer(scope).checkWrite(statement);
 
     if (statement instanceof Statement.CopyFrom copy) {
       return Optional.of(
