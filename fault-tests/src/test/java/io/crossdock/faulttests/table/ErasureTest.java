@@ -1,5 +1,7 @@
 package io.crossdock.faulttests.table;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -136,6 +138,33 @@ class ErasureTest {
     for (String name : names) {
       fixture.executeSql("CALL system.expire_snapshots('%s')".formatted(name));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void erasesARowThatADeletionVectorHides(boolean isOneTransaction) throws Exception {
+    String table = "hidden_orders_" + isOneTransaction;
+    String email = "Qw4#Tz8!" + isOneTransaction;
+    createOrders(table, email);
+    fixture.executeSql("ALTER TABLE %s SET (update_mode = 'merge-on-read')".formatted(table));
+    String deletion = "DELETE FROM %s WHERE id = 42;".formatted(table);
+    if (isOneTransaction) {
+      fixture.executeSql(deletion + "CALL system.expire_snapshots('%s')".formatted(table));
+      waitUntilErased(email);
+    } else {
+      fixture.executeSql(deletion);
+      eraseValue(table, email);
+    }
+    fixture.assertRows("SELECT count(*) FROM " + table, "299");
+  }
+
+  @Test
+  void erasesThePartitionValueOfARemovedDeletionVector() throws Exception {
+    fixture.executeSql(
+        "CREATE TABLE visits WITH (partitioning = 'name', update_mode = 'merge-on-read') AS SELECT id, CASE WHEN id < 3 THEN reverse('k7Rv2Pq9') ELSE 'x' END AS name FROM generate_series(1, 4) id",
+        "DELETE FROM visits WHERE id = 1",
+        "DELETE FROM visits WHERE id = 2");
+    eraseValue("visits", "9qP2vR7k");
   }
 
   @Test

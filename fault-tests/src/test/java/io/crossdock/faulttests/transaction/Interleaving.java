@@ -103,6 +103,7 @@ final class Interleaving {
 
   private final Connection observer;
   private final String schemaName;
+  private final String updateMode;
   private final State initialState = new State();
   private final List<List<Operation>> committedTransactions = new ArrayList<>();
   private final List<String> trace = new ArrayList<>();
@@ -110,7 +111,8 @@ final class Interleaving {
   private int clientCount;
 
   /** Creates the schema {@code schemaName} with the tables a and b. */
-  Interleaving(Connection observer, String schemaName) throws SQLException {
+  Interleaving(Connection observer, String schemaName, String updateMode) throws SQLException {
+    this.updateMode = updateMode;
     this.observer = observer;
     this.schemaName = schemaName;
     executeSql(
@@ -135,8 +137,8 @@ final class Interleaving {
                         key + 20)))
             .toList();
     initialState.tables.put(name, new Table(new Object(), columns, rows));
-    return "CREATE TABLE %s.%s AS SELECT id, id + 10 AS x, id + 20 AS y FROM (VALUES (1), (%d)) v(id)"
-        .formatted(schemaName, name, secondKey);
+    return "CREATE TABLE %s.%s WITH (update_mode = '%s') AS SELECT id, id + 10 AS x, id + 20 AS y FROM (VALUES (1), (%d)) v(id)"
+        .formatted(schemaName, name, updateMode, secondKey);
   }
 
   boolean hasSink() {

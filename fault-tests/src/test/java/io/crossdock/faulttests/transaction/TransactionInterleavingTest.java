@@ -64,6 +64,10 @@ class TransactionInterleavingTest {
     }
   }
 
+  private static String selectUpdateMode(long seed) {
+    return seed % 3 == 0 ? "copy-on-write" : "merge-on-read";
+  }
+
   static Stream<Arguments> listPatternPairs() {
     Random seeds = new Random(SEED);
     return Stream.of(Pattern.values())
@@ -83,7 +87,7 @@ class TransactionInterleavingTest {
   void outcomeIsSerialOrDocumented(Pattern first, Pattern second, long seed) throws SQLException {
     Random random = new Random(seed);
     TransactionGenerator generator = new TransactionGenerator(random, copiedFile);
-    Interleaving interleaving = new Interleaving(connections.getLast(), "seed_" + seed);
+    Interleaving interleaving = new Interleaving(connections.getLast(), "seed_" + seed, selectUpdateMode(seed));
     List<List<Operation>> transactions =
         new ArrayList<>(
             List.of(generator.generateTransaction(first), generator.generateTransaction(second)));
@@ -103,7 +107,7 @@ class TransactionInterleavingTest {
     TransactionGenerator generator = new TransactionGenerator(random, copiedFile);
     String topic = "events_" + seed;
     fixture.createSource(topic, 1, "id INTEGER");
-    Interleaving interleaving = new Interleaving(connections.getLast(), "sink_seed_" + seed);
+    Interleaving interleaving = new Interleaving(connections.getLast(), "sink_seed_" + seed, selectUpdateMode(seed));
     List<Operation> operations = generator.generateTransaction(Pattern.APPEND);
     Operation creation = ModelStatements.createSink("a", topic);
     if (random.nextInt(3) == 0) {

@@ -41,7 +41,10 @@ handleStatement(Statement.Call.class, ProcedureHandlers::authorizeCall, Procedur
       rewriteDataFiles(call, run);
       return MaterializedResult.ofCommand("CALL");
     }
-    Procedures.findColumnErasure(call).ifPresent(erasure -> eraseDroppedColumns(erasure, run));
+    Procedures.findColumnErasure(call).ifPresent(erasure -> {
+      new RowErasure(erasure.tableName(), run).rewriteFiles();
+      eraseDroppedColumns(erasure, run);
+    });
     return run.stageCommand("CALL", () ->
         Procedures.stageCall(call, run.scope(), run.transaction())
             .ifPresent(rewrite -> run.writes().rewriteFiles(run.parsed().sql(), rewrite, run.scope(), run.cancellation())));
@@ -49,7 +52,7 @@ handleStatement(Statement.Call.class, ProcedureHandlers::authorizeCall, Procedur
 
   private static void eraseDroppedColumns(ColumnErasure erasure, StatementRun run) {
     SqlTransaction transaction = run.transaction();
-    StatementScope scope = run.scope();
+    StatementScope scope = run.scope().withTransaction(transaction.getView());
     List<String> locations = erasure.findFiles(scope);
     ColumnErasure separate =
         locations.isEmpty() ? null : erasure.findSeparateErasure(scope).orElse(null);

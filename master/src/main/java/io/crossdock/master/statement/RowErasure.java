@@ -16,12 +16,11 @@ import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.catalog.IcebergTable;
 /** Rewrites the files of a table that have a deletion vector, and so the values of deleted rows. */
-record RowErasure(QualifiedName tableName) {
+record RowErasure(QualifiedName tableName, StatementRun run) {
   private static final int MAX_ATTEMPT_COUNT = 5;
 
-  /** {@code sql} is shown as the statement of the jobs. */
-  void rewriteFiles(
-      String sql, StatementScope scope, SqlTransaction transaction, Cancellation cancellation) {
+  void rewriteFiles() {
+    StatementScope scope = run.scope();
     Relation table =
         Relations.getRelation(
             scope.transaction(), scope.resolveSchema(tableName), tableName.name());
@@ -32,20 +31,19 @@ record RowErasure(QualifiedName tableName) {
     if (Relations.findRelation(scope.transaction().getSnapshot(), table.schemaName(), table.name())
         .filter(table::equals)
         .isPresent()) {
-      commitSeparately(sql, scope, transaction, cancellation);
+      commitSeparately(scope, run.transaction());
       return;
     }
     // A separate commit would conflict with this transaction's changes of the table.
     List<String> locations = listPaths(scope.loadTable(table).listFilesWithDeletedRows());
     if (!locations.isEmpty()) {
-      new StatementExecutor(scope.services(), transaction)
-          .rewriteFiles(sql, new FileRewrite(tableName, locations), scope, cancellation);
+      run.writes().rewriteFiles(run.parsed().sql(), new FileRewrite(tableName, locations), scope, run.cancellation());
     }
   }
 
   /** Rows that are deleted during the rewrites can remain. */
   private void commitSeparately(
-      String sql, StatementScope scope, SqlTransaction transaction, Cancellation cancellation) {
+      StatementScope scope, SqlTransaction transaction) {
     List<DataFileInfo> files = loadLatestVersion(scope).listFilesWithDeletedRows();
     for (int attempt = 0; !files.isEmpty(); attempt++) {
       if (attempt == MAX_ATTEMPT_COUNT) {
@@ -56,7 +54,7 @@ record RowErasure(QualifiedName tableName) {
       }
       transaction.getStatementPin().narrowTo(List.of());
       new RewriteCommitter(tableName, false)
-          .commitGroups(sql, TableLayout.groupByPartition(files), scope, cancellation);
+          .commitGroups(run.parsed().sql(), TableLayout.groupByPartition(files), scope, run.cancellation());
       transaction.getStatementPin().widen();
       transaction.getReads().discardStatementReads();
       transaction.refreshView();

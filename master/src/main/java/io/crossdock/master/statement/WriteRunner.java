@@ -1,5 +1,6 @@
 package io.crossdock.master.statement;
 
+import com.google.common.base.Stopwatch;
 import io.crossdock.master.result.MaterializedResult;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.dml.FileRewrite;
@@ -125,8 +126,14 @@ public final class WriteRunner {
       List<Expression.Literal> parameters,
       StatementScope firstScope,
       Cancellation cancellation) {
+    RowChangeQueue queue = null;
+    if (parsed.statement() instanceof Statement.ChangeRows change) {
+      queue = new RowChangeQueue(services, transaction, firstScope.getChangedTable(change).id());
+      queue.waitForTurn(cancellation);
+    }
     StatementScope scope = firstScope.suspendCompaction(parsed.statement(), transaction);
     for (int attempt = 1; ; attempt++) {
+      Stopwatch stopwatch = Stopwatch.createStarted();
       Optional<WritePlan> planned = planWrite(parsed, parameters, scope, cancellation);
       if (planned.isEmpty()) {
         return "CREATE TABLE AS";
@@ -142,6 +149,8 @@ public final class WriteRunner {
         if (attempt == MAX_REWRITE_ATTEMPTS) {
           throw conflict;
         }
+        requireNonNull(queue).requestPriority(stopwatch.elapsed());
+        queue.waitForTurn(cancellation);
         scope = scope.withTransaction(transaction.refreshView());
         transaction.stageChange(view -> WriteIntent.abortWrite(view, plan.writeId()));
       }

@@ -201,6 +201,10 @@ public final class SqlTransaction {
     return !writeIds.isEmpty() || fixedSnapshot != null;
   }
 
+  public boolean ownsWrite(String writeId) {
+    return writeIds.contains(writeId);
+  }
+
   public boolean hasChanges() {
     return !changes.isEmpty();
   }

@@ -17,13 +17,27 @@ import org.jspecify.annotations.Nullable;
  * @param jobId the durable job that the write belongs to, which outlives its master; otherwise
  *     null, and the leader aborts the write when the master's incarnation ends
  * @param rewrittenTableId the table of which the write replaces some files
+ * @param priority if not null, row changes of that table wait before they start
  */
 public record WriteIntent(
     String directory,
     String masterName,
     long masterIncarnation,
     @Nullable String jobId,
-    @Nullable String rewrittenTableId) {
+    @Nullable String rewrittenTableId,
+    @Nullable Priority priority) {
+  /** The interval in which a row change that has lost a conflict precedes others, in epoch time. */
+  public record Priority(long startMillis, long endMillis) {}
+
+  /** Creates an intent without priority. */
+  public WriteIntent(String directory, String masterName, long masterIncarnation, @Nullable String jobId, @Nullable String rewrittenTableId) {
+    this(directory, masterName, masterIncarnation, jobId, rewrittenTableId, null);
+  }
+
+  public WriteIntent withPriority(Priority newPriority) {
+    return new WriteIntent(directory, masterName, masterIncarnation, jobId, rewrittenTableId, newPriority);
+  }
+
   public static final Keyspace<WriteIntent> KEYSPACE =
       new Keyspace<>("write_intents", WriteIntent.class);
 
