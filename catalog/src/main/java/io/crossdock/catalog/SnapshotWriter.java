@@ -57,7 +57,7 @@ final class SnapshotWriter {
 
   /** Adds the snapshot of {@code change}, with {@code addedFiles} as its new manifest entries. */
   void commitSnapshot(StagedTable staged, TableChange change, List<DataFile> addedFiles) {
-    List<DataFile> changedFiles = findChangedFiles(change);
+    List<DataFile> changedFiles = findChangedFiles(change, addedFiles);
     if (!change.deletionVectors().isEmpty()) {
       enableDeletionVectors(staged);
     }
@@ -87,7 +87,7 @@ final class SnapshotWriter {
   void applyCompaction(Table table, TableChange compaction) {
     RewriteFiles rewrite =
         table.newRewrite().validateFromSnapshot(table.currentSnapshot().snapshotId());
-    for (DataFile file : findChangedFiles(compaction)) {
+    for (DataFile file : findChangedFiles(compaction, List.of())) {
       rewrite.deleteFile(file);
       Optional.ofNullable(base.findDeletionVector(file)).ifPresent(rewrite::deleteFile);
     }
@@ -166,13 +166,13 @@ final class SnapshotWriter {
   }
 
   /** Returns the files of the base snapshot that are removed or get a new deletion vector. */
-  private List<DataFile> findChangedFiles(TableChange change) {
+  private List<DataFile> findChangedFiles(TableChange change, List<DataFile> addedFiles) {
     if (change.isAppend() || change.replacesAllFiles()) {
       return List.of();
     }
     Set<String> missingPaths = new HashSet<>();
     change.deletionVectors().forEach(vector -> missingPaths.add(vector.dataFilePath()));
-    change.addedFiles().forEach(file -> missingPaths.remove(file.path()));
+    addedFiles.forEach(file -> missingPaths.remove(file.location()));
     missingPaths.addAll(change.removedFilePaths());
     List<DataFile> files = base.findDataFiles(missingPaths);
     files.forEach(file -> missingPaths.remove(file.location()));

@@ -39,7 +39,7 @@ final class MergeOnReadWriter extends ChangeWriter {
         createUpdatedRows(
             new PlanNode.Filter(shared, new Expression.Not(outputs.get(IS_DELETED_INDEX))),
             address,
-            outputs.subList(IS_DELETED_INDEX + 1, outputs.size())),
+            outputs.subList(IS_DELETED_INDEX + 1, IS_DELETED_INDEX + 1 + columns.size())),
         new PlanCopier(context.ids).copyPlan(collectPositions(shared, address, isCounted)));
   }
 
