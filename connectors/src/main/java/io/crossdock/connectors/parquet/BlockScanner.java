@@ -1,5 +1,6 @@
 package io.crossdock.connectors.parquet;
 
+import java.util.stream.IntStream;
 import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter.Match;
 import io.crossdock.plan.PlanNode.ScanColumn;
@@ -23,6 +24,8 @@ final class BlockScanner {
 
   /** The steps are reordered after this many blocks of each row group. */
   private static final int SAMPLE_BLOCK_COUNT = 2;
+
+  private static final int[] ALL_ROWS = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
 
   private final List<ColumnSource> sources = new ArrayList<>();
   private final int[] outputIndexes;
@@ -56,8 +59,8 @@ final class BlockScanner {
         new RowSelector(columns.stream().map(column -> column.source().type()).toList());
     this.readVectors = new ColumnVector[columns.size()];
     this.readGenerations = new int[columns.size()];
-    this.rowsByGeneration = new int[stepCount][RowBatch.MAX_ROW_COUNT];
-    this.hasVectors = new boolean[stepCount + 1];
+    this.rowsByGeneration = new int[stepCount + 1][RowBatch.MAX_ROW_COUNT];
+    this.hasVectors = new boolean[stepCount + 2];
   }
 
   void openRowGroup(RowGroupPlan plan) {
@@ -108,7 +111,13 @@ final class BlockScanner {
     generation = 0;
     Arrays.fill(readVectors, null);
     Arrays.fill(hasVectors, false);
-    selectLiveRows(plan, startRow, endRow);
+    rowCount = endRow - startRow;
+    hasSelection = startRow > 0;
+    if (hasSelection) {
+      System.arraycopy(ALL_ROWS, startRow, selection, 0, rowCount);
+    }
+    // Filters are fastest on whole blocks, so only one that can fail follows the deletion vector.
+    boolean hasDeletedRows = !plan.file.deletedRows.isEmpty();
     for (int i = 0; i < plan.steps.size() && rowCount > 0; i++) {
       FilterStep step = plan.steps.get(i);
       step.updateBound();
@@ -117,8 +126,17 @@ final class BlockScanner {
         return null;
       }
       if (match == Match.SOME && step.isWorthRunning()) {
-        applyStep(plan, step);
+        if (hasDeletedRows && !step.isReorderable) {
+          removeDeletedRows(plan);
+          hasDeletedRows = false;
+        }
+        if (rowCount > 0) {
+          applyStep(plan, step);
+        }
       }
+    }
+    if (hasDeletedRows && rowCount > 0) {
+      removeDeletedRows(plan);
     }
     if (++scannedBlockCount == SAMPLE_BLOCK_COUNT) {
       reorderSteps(plan);
@@ -134,29 +152,40 @@ final class BlockScanner {
     return bounds == ColumnBounds.UNKNOWN ? Match.SOME : step.evaluateBounds(_ -> bounds);
   }
 
-  private void selectLiveRows(RowGroupPlan plan, int startRow, int endRow) {
-    rowCount = endRow;
-    hasSelection = false;
+  private void removeDeletedRows(RowGroupPlan plan) {
     long firstRow = plan.rowGroup.firstRow() + (long) block * RowBatch.MAX_ROW_COUNT;
-    boolean hasDeletedRows =
-        !plan.file.deletedRows.isEmpty() && firstRow + startRow < 1L << Integer.SIZE;
-    if (!hasDeletedRows && startRow == 0) {
+    if (firstRow >= 1L << Integer.SIZE) {
       return;
     }
     PeekableIntIterator deletedRows = plan.file.deletedRows.getIntIterator();
-    deletedRows.advanceIfNeeded((int) (firstRow + startRow));
+    deletedRows.advanceIfNeeded((int) firstRow);
+    int[] liveIndexes = rowsByGeneration[generation];
+    int lastRow = hasSelection ? selection[rowCount - 1] : rowCount - 1;
     int liveCount = 0;
-    for (int row = startRow; row < endRow; row++) {
-      long nextDeletedRow =
-          hasDeletedRows && deletedRows.hasNext()
-              ? Integer.toUnsignedLong(deletedRows.next()) - firstRow
-              : endRow;
-      for (; row < Math.min(nextDeletedRow, endRow); row++) {
-        selection[liveCount++] = row;
+    int runStart = 0;
+    int index = 0;
+    while (deletedRows.hasNext()) {
+      long row = Integer.toUnsignedLong(deletedRows.next()) - firstRow;
+      if (row > lastRow) {
+        break;
+      }
+      if (hasSelection) {
+        while (selection[index] < row) {
+          index++;
+        }
+      } else {
+        index = (int) row;
+      }
+      if (!hasSelection || selection[index] == row) {
+        System.arraycopy(ALL_ROWS, runStart, liveIndexes, liveCount, index - runStart);
+        liveCount += index - runStart;
+        runStart = index + 1;
       }
     }
-    hasSelection = liveCount < endRow;
-    rowCount = liveCount;
+    if (runStart > 0) {
+      System.arraycopy(ALL_ROWS, runStart, liveIndexes, liveCount, rowCount - runStart);
+      startGeneration(liveCount + rowCount - runStart);
+    }
   }
 
   private void applyStep(RowGroupPlan plan, FilterStep step) {
@@ -164,6 +193,12 @@ final class BlockScanner {
     int[] passedRows = rowsByGeneration[generation];
     int passedCount = step.selectRows(readColumns(plan, step.columnIndexes), passedRows);
     step.recordRun(rowCount, passedCount, System.nanoTime() - startNanos);
+    startGeneration(passedCount);
+  }
+
+  /** Keeps the first {@code passedCount} rows that the current generation's array lists. */
+  private void startGeneration(int passedCount) {
+    int[] passedRows = rowsByGeneration[generation];
     if (passedCount == rowCount) {
       return;
     }
