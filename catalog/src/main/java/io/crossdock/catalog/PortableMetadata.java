@@ -80,6 +80,18 @@ public final class PortableMetadata {
             .anyMatch(field -> field.initialDefault() != null || field.writeDefault() != null);
   }
 
+  /**
+   * Spark reads the partition values of files with a vector. It fails on the bucket of a decimal,
+   * whose hidden transform gives it the wrong type.
+   */
+  static boolean allowsDeletionVectors(TableMetadata metadata) {
+    return metadata.specs().stream()
+        .flatMap(spec -> spec.fields().stream())
+        .noneMatch(field ->
+            metadata.schema().findType(field.sourceId()) instanceof Types.DecimalType
+                && field.transform().toString().startsWith("bucket"));
+  }
+
   private static boolean isPrunedWrongly(TableMetadata metadata, JsonNode partitionField) {
     String transform = partitionField.path("transform").asText();
     return switch (metadata.schema().findType(partitionField.path("source-id").asInt())) {

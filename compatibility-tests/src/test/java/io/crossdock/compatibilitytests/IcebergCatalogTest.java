@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Spark and PyIceberg read tables and a running view through the REST catalog. */
 class IcebergCatalogTest {
   private static final List<String> TABLE_NAMES =
-      List.of("parcels", "per hub+minute", "archive", "imported");
+      List.of("parcels", "per hub+minute", "archive", "imported", "changed");
 
   private static final String WRITE_FILES_SCRIPT =
       """
@@ -60,7 +61,7 @@ class IcebergCatalogTest {
     fixture.executeSql(
         "CREATE SCHEMA lake",
         """
-        CREATE TABLE lake.parcels WITH (partitioning = 'day(scanned_at), bucket(volume, 2)') AS
+        CREATE TABLE lake.parcels WITH (partitioning = 'day(scanned_at), bucket(volume, 2)', update_mode = 'merge-on-read') AS
         SELECT i::bigint AS id, (i % 7)::smallint AS priority, 'code-' || i * 7919 AS code, nullif('hub ' || i % 5, 'hub 0') AS hub,
                (i / 100.0)::numeric(12, 2) AS charge, (i * 1e20)::numeric(30, 1) AS volume, i + 0.5::float8 AS weight,
                DATE '2026-03-01' + i % 40 AS due, TIMESTAMP '2026-03-15' + i * INTERVAL '10 s' AS scanned_at, ARRAY[i, i + 1] AS stops
@@ -90,9 +91,25 @@ class IcebergCatalogTest {
         "GRANT SELECT ON ALL TABLES IN SCHEMA lake TO reader",
         "CREATE TABLE lake.restricted (id int)");
     importTimestamps();
+    createChangedTable();
     // The second round updates a few of the view's rows, which gives it a deletion vector.
     sendScans(500);
     sendScans(3);
+  }
+
+  /** Gives files vectors of workers, of several statements, and one that a master has merged. */
+  private static void createChangedTable() throws SQLException {
+    fixture.executeSql(
+        "CREATE TABLE lake.changed WITH (partitioning = 'hub', update_mode = 'merge-on-read') AS SELECT i AS id, i % 3 AS hub, 'new' AS note FROM generate_series(1, 1000) t(i)",
+        "DELETE FROM lake.changed WHERE id % 10 = 0",
+        "UPDATE lake.changed SET note = 'late' WHERE id < 20; DELETE FROM lake.changed WHERE id = 1",
+        "GRANT SELECT ON lake.changed TO reader");
+    try (Connection connection = fixture.getCluster().openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; DELETE FROM lake.changed WHERE id = 501");
+      fixture.executeSql("DELETE FROM lake.changed WHERE id = 504");
+      statement.execute("COMMIT");
+    }
   }
 
   private static void importTimestamps() throws SQLException {
@@ -176,7 +193,7 @@ class IcebergCatalogTest {
       expectedRows.addAll(fixture.queryRows("SELECT '%1$s', * FROM lake.\"%1$s\"".formatted(name)));
     }
     assertThat(result.output().lines().sorted().toList())
-        .hasSize(18_000 + 500 + 503 + 5)
+        .hasSize(18_000 + 500 + 503 + 5 + 897)
         .isEqualTo(expectedRows.stream().sorted().toList());
   }
 

@@ -86,6 +86,19 @@ class IcebergWriterTest {
   }
 
   @Test
+  void sparkChangesFilesThatHaveDeletionVectors() throws SQLException {
+    fixture.executeSql(
+        "CREATE TABLE marked WITH (partitioning = 'hub', update_mode = 'merge-on-read') AS SELECT i AS id, i % 2 AS hub FROM generate_series(1, 40) t(i)",
+        "DELETE FROM marked WHERE id <= 2");
+    runScript(
+        "spark",
+        "UPDATE public.marked SET id = 103 WHERE id = 3",
+        "INSERT INTO public.marked VALUES (200, 0)");
+
+    assertThat(fixture.queryRows("SELECT count(*), sum(id) FROM marked")).containsExactly("39|1117");
+  }
+
+  @Test
   void sparkReadsTheRowsThatASinkAppendedAfterAnOldSnapshot() throws Exception {
     fixture.createSource("scans", 1, "hub_id INTEGER");
     fixture.executeSql(

@@ -25,7 +25,8 @@ final class BlockScanner {
   /** The steps are reordered after this many blocks of each row group. */
   private static final int SAMPLE_BLOCK_COUNT = 2;
 
-  private static final int[] ALL_ROWS = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
+  /** The selection of a whole block; never modified. */
+  static final int[] ALL_ROWS = IntStream.range(0, RowBatch.MAX_ROW_COUNT).toArray();
 
   private final List<ColumnSource> sources = new ArrayList<>();
   private final int[] outputIndexes;

@@ -161,10 +161,10 @@ class ErasureTest {
   @Test
   void erasesThePartitionValueOfARemovedDeletionVector() throws Exception {
     fixture.executeSql(
-        "CREATE TABLE visits WITH (partitioning = 'name', update_mode = 'merge-on-read') AS SELECT id, CASE WHEN id < 3 THEN reverse('k7Rv2Pq9') ELSE 'x' END AS name FROM generate_series(1, 4) id",
-        "DELETE FROM visits WHERE id = 1",
-        "DELETE FROM visits WHERE id = 2");
-    eraseValue("visits", "9qP2vR7k");
+        "CREATE TABLE guests WITH (partitioning = 'name', update_mode = 'merge-on-read') AS SELECT id, CASE WHEN id < 3 THEN reverse('k7Rv2Pq9') ELSE 'x' END AS name FROM generate_series(1, 4) id",
+        "DELETE FROM guests WHERE id = 1",
+        "DELETE FROM guests WHERE id = 2");
+    eraseValue("guests", "9qP2vR7k");
   }
 
   @Test
