@@ -1,25 +1,26 @@
 package io.crossdock.catalog;
 
-import java.io.IOException;
-import java.util.UUID;
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.plan.table.DeletionVectorLocation;
-import java.util.Map;
-import java.util.Objects;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.FileFormat;
-import java.util.HashMap;
-import java.util.ArrayList;
-import org.apache.iceberg.FileMetadata;
+import io.crossdock.plan.table.WrittenDeletionVector;
+import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.vector.QueryException;
-import io.crossdock.plan.table.WrittenDeletionVector;
-import java.util.LinkedHashMap;
-import java.util.Optional;
-import io.crossdock.storage.BlobReader;
-import java.util.List;
-import org.apache.iceberg.MetadataColumns;
 import io.crossdock.vector.SqlState;
-import static java.util.Objects.requireNonNull;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.puffin.Blob;
@@ -27,6 +28,7 @@ import org.apache.iceberg.puffin.BlobMetadata;
 import org.apache.iceberg.puffin.Puffin;
 import org.apache.iceberg.puffin.PuffinWriter;
 import org.apache.iceberg.puffin.StandardBlobTypes;
+
 /**
  * Applies a row change to a later version of its table, in which other commits have deleted rows of
  * the same files. Methods block.
@@ -149,6 +151,10 @@ public final class DeletionVectorMerger {
         /* sequenceNumber= */ -1,
         positions.serialize(),
         null,
-        Map.of("referenced-data-file", dataPath, "cardinality", Long.toString(positions.cardinality())));
+        Map.of(
+            "referenced-data-file",
+            dataPath,
+            "cardinality",
+            Long.toString(positions.cardinality())));
   }
 }

@@ -1,6 +1,5 @@
 package io.crossdock.catalog;
 
-import java.util.Objects;
 import io.crossdock.parquet.format.ParquetField;
 import io.crossdock.parquet.format.ParquetFooter;
 import io.crossdock.vector.QueryException;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -54,9 +54,7 @@ public record ExternalConflicts(IcebergTable table, TableStore store) {
     }
   }
 
-  /**
-   * Returns whether a partition that {@code files} changes has lost rows since {@code version}.
-   */
+  /** Returns whether a partition that {@code files} changes has lost rows since {@code version}. */
   private boolean hasLostFiles(LoadedVersion version, ExternalFiles files) {
     PartitionSet partitions = PartitionSet.create(table.getMetadata().specsById());
     Stream.concat(files.getAddedFiles().stream(), files.getRemovedFiles().stream())
@@ -94,8 +92,8 @@ public record ExternalConflicts(IcebergTable table, TableStore store) {
 
   /**
    * Returns whether a scan of the version at {@code metadataLocation} that reports {@code
-   * fileCount} and {@code sizeBytes} can have read a file that has lost rows since, or whether
-   * that is unknown.
+   * fileCount} and {@code sizeBytes} can have read a file that has lost rows since, or whether that
+   * is unknown.
    */
   public boolean mayHaveScannedLostFile(String metadataLocation, long fileCount, long sizeBytes) {
     Set<String> liveLocations =
@@ -107,7 +105,12 @@ public record ExternalConflicts(IcebergTable table, TableStore store) {
           version
               .streamDataFiles()
               .forEachOrdered(file ->
-                  (liveLocations.contains(file.location()) && Objects.equals(version.findDeletionVectorLocation(file), table.findDeletionVectorLocation(file)) ? liveSizes : lostSizes)
+                  (liveLocations.contains(file.location())
+                              && Objects.equals(
+                                  version.findDeletionVectorLocation(file),
+                                  table.findDeletionVectorLocation(file))
+                          ? liveSizes
+                          : lostSizes)
                       .add(file.fileSizeInBytes()));
           return new FileTotals(fileCount, sizeBytes).mayIncludeAny(lostSizes, liveSizes);
         })

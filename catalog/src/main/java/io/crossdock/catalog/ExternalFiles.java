@@ -1,6 +1,5 @@
 package io.crossdock.catalog;
 
-import org.apache.iceberg.DeleteFile;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Predicates;
@@ -19,6 +18,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -111,13 +111,17 @@ public final class ExternalFiles {
                 .toList(),
             List.of())
         .flatMap(entries -> entries.deleteFiles().stream())
-        .filter(file -> file.contentOffset() == null || !removedFiles.containsKey(file.referencedDataFile()))
+        .filter(file ->
+            file.contentOffset() == null || !removedFiles.containsKey(file.referencedDataFile()))
         .map(file -> file.location() + "#" + file.contentOffset())
         .collect(Collectors.toSet());
   }
 
   private static Map<String, DataFile> readDataFiles(Collection<Manifest> manifests) {
-    List<Manifest> live = manifests.stream().filter(manifest -> manifest.hasLiveFiles() && manifest.isDataManifest()).toList();
+    List<Manifest> live =
+        manifests.stream()
+            .filter(manifest -> manifest.hasLiveFiles() && manifest.isDataManifest())
+            .toList();
     Map<String, DataFile> files = new LinkedHashMap<>();
     IcebergTable.streamDataFiles(live).forEachOrdered(file -> files.put(file.location(), file));
     return files;
@@ -159,12 +163,16 @@ public final class ExternalFiles {
     return removedFiles.keySet();
   }
 
-  /** Returns whether a removed file has rows that were written or deleted after {@code sequenceNumber}. */
+  /**
+   * Returns whether a removed file has rows that were written or deleted after {@code
+   * sequenceNumber}.
+   */
   public boolean removesRowsAfter(long sequenceNumber, IcebergTable table) {
     return removedFiles.values().stream()
         .anyMatch(file -> {
           DeleteFile vector = table.findDeletionVector(file);
-          return (vector == null ? file.dataSequenceNumber() : vector.dataSequenceNumber()) > sequenceNumber;
+          return (vector == null ? file.dataSequenceNumber() : vector.dataSequenceNumber())
+              > sequenceNumber;
         });
   }
 

@@ -122,7 +122,8 @@ public final class IcebergTable {
 
   /** Returns whether a row change writes deletion vectors, and not the changed files again. */
   public boolean isMergeOnRead() {
-    return PortableMetadata.allowsDeletionVectors(metadata) && TableOptions.isMergeOnRead(metadata, countStoredRows());
+    return PortableMetadata.allowsDeletionVectors(metadata)
+        && TableOptions.isMergeOnRead(metadata, countStoredRows());
   }
 
   public TableStatistics getStatistics() {

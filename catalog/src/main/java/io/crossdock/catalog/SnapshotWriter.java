@@ -1,6 +1,5 @@
 package io.crossdock.catalog;
 
-import java.util.Optional;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.crossdock.plan.table.WrittenDeletionVector;
 import io.crossdock.vector.QueryException;
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import org.apache.iceberg.AppendFiles;

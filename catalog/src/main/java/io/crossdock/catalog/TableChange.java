@@ -1,17 +1,17 @@
 package io.crossdock.catalog;
 
-import io.crossdock.vector.QueryException;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import io.crossdock.plan.table.DeletionVectorLocation;
-import io.crossdock.vector.SqlState;
-import java.util.HashSet;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.Objects;
 import io.crossdock.plan.table.WrittenDeletionVector;
 import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The difference between two snapshots of a table.
@@ -20,9 +20,9 @@ import java.util.List;
  * @param deletionVectors each replaces the vector of a data file of the base snapshot
  * @param replacesAllFiles whether every data file of the base snapshot is removed
  * @param keepsRows whether the added files have exactly the rows of the removed ones
- * @param readVectors the vectors with which the writer has read the {@link #listChangedPaths changed
- *     files}, by path. The change fails with 40001 if its base has others. Null for a stream, which
- *     checks that itself
+ * @param readVectors the vectors with which the writer has read the {@link #listChangedPaths
+ *     changed files}, by path. The change fails with 40001 if its base has others. Null for a
+ *     stream, which checks that itself
  */
 public record TableChange(
     List<WrittenFile> addedFiles,
@@ -48,11 +48,15 @@ public record TableChange(
     return new TableChange(files, List.of(), List.of(), true);
   }
 
-  /**
-   * Returns this change as one that was computed from the rows of {@code base}.
-   */
+  /** Returns this change as one that was computed from the rows of {@code base}. */
   public TableChange withReadVectorsOf(IcebergTable base) {
-    return new TableChange(addedFiles, removedFilePaths, deletionVectors, replacesAllFiles, keepsRows, base.findDeletionVectors(listChangedPaths()));
+    return new TableChange(
+        addedFiles,
+        removedFilePaths,
+        deletionVectors,
+        replacesAllFiles,
+        keepsRows,
+        base.findDeletionVectors(listChangedPaths()));
   }
 
   /** Returns the data files that are removed or get a deletion vector. */

@@ -97,9 +97,7 @@ public record TableLayout(IcebergTable table) {
         .toList();
   }
 
-  /**
-   * Returns, by partition, the files of which a large fraction is deleted.
-   */
+  /** Returns, by partition, the files of which a large fraction is deleted. */
   public List<List<DataFileInfo>> selectSparseFiles() {
     return groupByPartition(
         table.listFilesWithDeletedRows().stream()

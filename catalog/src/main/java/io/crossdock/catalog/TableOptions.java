@@ -168,7 +168,9 @@ final class TableOptions {
 
   static boolean isMergeOnRead(TableMetadata metadata, long storedRowCount) {
     String mode = getUpdateMode(metadata);
-    return mode.isEmpty() ? storedRowCount > MAX_COPY_ON_WRITE_ROW_COUNT : mode.equals(MERGE_ON_READ);
+    return mode.isEmpty()
+        ? storedRowCount > MAX_COPY_ON_WRITE_ROW_COUNT
+        : mode.equals(MERGE_ON_READ);
   }
 
   /** Returns the empty string for the default. */

@@ -11,7 +11,6 @@ import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.TableStatistics;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.plan.table.WrittenFile;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.BlobStores;

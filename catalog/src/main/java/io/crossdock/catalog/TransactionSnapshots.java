@@ -1,8 +1,8 @@
 package io.crossdock.catalog;
 
-import io.crossdock.plan.table.WrittenDeletionVector;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import io.crossdock.plan.table.WrittenDeletionVector;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -65,11 +65,15 @@ final class TransactionSnapshots {
       return Set.of();
     }
     List<WrittenDeletionVector> vectors =
-        staged.toVersion().streamDeleteFiles()
+        staged
+            .toVersion()
+            .streamDeleteFiles()
             .filter(vector -> vector.dataSequenceNumber() >= first.sequenceNumber())
             .map(vector ->
                 new WrittenDeletionVector(
-                    vector.referencedDataFile(), IcebergTable.getLocation(vector), vector.fileSizeInBytes()))
+                    vector.referencedDataFile(),
+                    IcebergTable.getLocation(vector),
+                    vector.fileSizeInBytes()))
             .toList();
     TableMetadata.Builder reset = TableMetadata.buildFrom(staged.current());
     staged.commit(
@@ -90,7 +94,10 @@ final class TransactionSnapshots {
     if (addedFiles.stream().anyMatch(file -> !staged.ownsFile(file.location()))) {
       staged.setProperties(ImportedFiles.recordImport(staged.current(), false));
     }
-    return Stream.concat(addedFiles.stream().map(DataFile::location), vectors.stream().map(vector -> vector.location().path())).collect(Collectors.toSet());
+    return Stream.concat(
+            addedFiles.stream().map(DataFile::location),
+            vectors.stream().map(vector -> vector.location().path()))
+        .collect(Collectors.toSet());
   }
 
   /**

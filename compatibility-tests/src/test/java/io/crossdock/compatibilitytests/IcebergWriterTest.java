@@ -95,7 +95,8 @@ class IcebergWriterTest {
         "UPDATE public.marked SET id = 103 WHERE id = 3",
         "INSERT INTO public.marked VALUES (200, 0)");
 
-    assertThat(fixture.queryRows("SELECT count(*), sum(id) FROM marked")).containsExactly("39|1117");
+    assertThat(fixture.queryRows("SELECT count(*), sum(id) FROM marked"))
+        .containsExactly("39|1117");
   }
 
   @Test

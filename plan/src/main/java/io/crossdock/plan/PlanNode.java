@@ -250,9 +250,7 @@ public sealed interface PlanNode {
 
     /** Returns the input columns that the write reads. */
     public List<Column> listUsedColumns() {
-      return changes == null
-          ? columns
-          : concatenate(columns, changes.listColumns());
+      return changes == null ? columns : concatenate(columns, changes.listColumns());
     }
   }
 

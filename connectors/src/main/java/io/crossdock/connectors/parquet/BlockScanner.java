@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import java.util.stream.IntStream;
 import io.crossdock.parquet.format.ColumnBounds;
 import io.crossdock.parquet.pruning.StatisticsFilter.Match;
 import io.crossdock.plan.PlanNode.ScanColumn;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.PeekableIntIterator;
 

@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import java.util.Arrays;
 import io.crossdock.connectors.parquet.CachedColumn.Block;
 import io.crossdock.connectors.parquet.CachedColumn.DictionaryBlock;
 import io.crossdock.connectors.parquet.CachedColumn.ExchangeBlock;
@@ -17,6 +16,7 @@ import io.crossdock.vector.IntVector;
 import io.crossdock.vector.LongVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.encoding.ColumnDecoder;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -98,12 +98,17 @@ final class CachedColumnReader implements ColumnReader {
 
   private static int findRunLength(int[] selection, int start, int count) {
     int mismatch =
-        Arrays.mismatch(selection, start, count, BlockScanner.ALL_ROWS, selection[start], selection[start] + count - start);
+        Arrays.mismatch(
+            selection,
+            start,
+            count,
+            BlockScanner.ALL_ROWS,
+            selection[start],
+            selection[start] + count - start);
     return mismatch < 0 ? count - start : mismatch;
   }
 
-  private void unpackInts(
-      PackedBlock block, int @Nullable [] selection, int count, int[] output) {
+  private void unpackInts(PackedBlock block, int @Nullable [] selection, int count, int[] output) {
     byte[] bytes = block.bytes();
     int bitWidth = block.bitWidth();
     int min = (int) block.min();

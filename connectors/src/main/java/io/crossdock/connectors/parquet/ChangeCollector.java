@@ -1,18 +1,18 @@
 package io.crossdock.connectors.parquet;
 
-import java.util.Arrays;
-import org.roaringbitmap.RoaringBitmap;
-import java.util.concurrent.CompletableFuture;
-import io.crossdock.plan.table.FileVersion;
-import io.crossdock.vector.ArrayVector;
 import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.table.FileVersion;
 import io.crossdock.plan.table.WriteResult;
 import io.crossdock.plan.table.WrittenFile;
+import io.crossdock.vector.ArrayVector;
 import io.crossdock.vector.ColumnVector;
 import io.crossdock.vector.RowBatch;
 import io.crossdock.vector.RowSelector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
 /** Reads the {@link PlanNode.ChangeColumns} of one task's write. */
@@ -26,9 +26,13 @@ final class ChangeCollector {
   private final List<String> replacedFiles = new ArrayList<>();
   private long changedRowCount;
 
-  ChangeCollector(PlanNode input, PlanNode.ChangeColumns columns, DeletionVectorWriter vectorWriter) {
+  ChangeCollector(
+      PlanNode input, PlanNode.ChangeColumns columns, DeletionVectorWriter vectorWriter) {
     this.vectorWriter = vectorWriter;
-    positionsIndex = columns.deletedPositions() == null ? -1 : input.getOutputColumns().indexOf(columns.deletedPositions());
+    positionsIndex =
+        columns.deletedPositions() == null
+            ? -1
+            : input.getOutputColumns().indexOf(columns.deletedPositions());
     fileIndex = input.getOutputColumns().indexOf(columns.replacedFile());
     countIndex = input.getOutputColumns().indexOf(columns.changedRowCount());
     selector = new RowSelector(input.getOutputTypes());
@@ -63,7 +67,8 @@ final class ChangeCollector {
     long[] words = new long[arrays.getLengths()[index]];
     Arrays.setAll(words, i -> arrays.getElements().getLong(arrays.getStarts()[index] + i));
     Arrays.sort(words);
-    RoaringBitmapWriter<RoaringBitmap> positions = RoaringBitmapWriter.writer().constantMemory().get();
+    RoaringBitmapWriter<RoaringBitmap> positions =
+        RoaringBitmapWriter.writer().constantMemory().get();
     for (long word : words) {
       int firstPosition = Math.toIntExact((word >>> Integer.SIZE) * Integer.SIZE);
       for (int bits = (int) word; bits != 0; bits &= bits - 1) {
@@ -78,6 +83,7 @@ final class ChangeCollector {
     replacedFiles.addAll(vectorWriter.listEmptiedFiles());
     return dataFiles.thenCombine(
         vectorWriter.flushVectors(),
-        (files, vectors) -> new WriteResult(files, List.copyOf(replacedFiles), vectors, changedRowCount));
+        (files, vectors) ->
+            new WriteResult(files, List.copyOf(replacedFiles), vectors, changedRowCount));
   }
 }

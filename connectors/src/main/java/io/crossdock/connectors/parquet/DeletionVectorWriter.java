@@ -1,21 +1,22 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.storage.BlobStore;
-import io.crossdock.plan.table.WrittenDeletionVector;
-import org.roaringbitmap.RoaringBitmap;
-import io.crossdock.execution.operator.OperatorContext;
-import java.util.LinkedHashMap;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.table.FileVersion;
-import java.util.List;
-import io.crossdock.plan.table.DeletionVectorLocation;
-import java.util.Map;
 import io.crossdock.connectors.cache.BlobCache;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import java.util.concurrent.CancellationException;
+import io.crossdock.execution.operator.OperatorContext;
+import io.crossdock.plan.table.DeletionVectorLocation;
+import io.crossdock.plan.table.FileVersion;
+import io.crossdock.plan.table.WrittenDeletionVector;
+import io.crossdock.storage.BlobStore;
 import io.crossdock.storage.IoScheduler;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
 /** Writes the deletion vectors of one driver of a row change. Not thread-safe. */
 final class DeletionVectorWriter {
   /** Together these bound the memory of a Puffin file, and its concurrent reads. */

@@ -176,7 +176,8 @@ public final class ParquetConnector implements Connector {
             ioScheduler,
             context.getIoClass(),
             context.getJobId()),
-        new DeletionVectorWriter(write.target().directory(), blobStore, diskCache, ioScheduler, context),
+        new DeletionVectorWriter(
+            write.target().directory(), blobStore, diskCache, ioScheduler, context),
         context,
         resultConsumer);
   }

@@ -1,6 +1,5 @@
 package io.crossdock.connectors.parquet;
 
-import io.crossdock.plan.table.FileVersion;
 import io.crossdock.connectors.cache.Blob;
 import io.crossdock.connectors.cache.Section;
 import io.crossdock.parquet.format.ColumnBounds;
@@ -15,6 +14,7 @@ import io.crossdock.parquet.read.StatisticsDecoder;
 import io.crossdock.plan.PlanNode.ScanColumn;
 import io.crossdock.plan.table.FileProjection;
 import io.crossdock.plan.table.FileSplit;
+import io.crossdock.plan.table.FileVersion;
 import io.crossdock.plan.table.RowLineage;
 import io.crossdock.plan.table.SplitHint;
 import io.crossdock.plan.table.StoredNumerics;

@@ -39,7 +39,9 @@ final class TableWriteOperator implements Operator {
         write.columns().stream().mapToInt(write.input().getOutputColumns()::indexOf).toArray();
     this.context = context;
     this.changes =
-        write.changes() == null ? null : new ChangeCollector(write.input(), write.changes(), vectorWriter);
+        write.changes() == null
+            ? null
+            : new ChangeCollector(write.input(), write.changes(), vectorWriter);
     this.reservation = context.createReservation();
     this.resultConsumer = resultConsumer;
   }
@@ -54,13 +56,20 @@ final class TableWriteOperator implements Operator {
     RowBatch rows = changes == null ? batch : changes.collectChanges(batch);
     writer.bufferBatch(rows.selectColumns(columnIndexes));
     reservation.forceResize(
-        Math.ceilDiv(writer.getRetainedBytes() + vectorWriter.getRetainedBytes(), RESERVATION_STEP_BYTES) * RESERVATION_STEP_BYTES);
+        Math.ceilDiv(
+                writer.getRetainedBytes() + vectorWriter.getRetainedBytes(), RESERVATION_STEP_BYTES)
+            * RESERVATION_STEP_BYTES);
   }
 
   @Override
   public void finishInput() {
-    result = changes == null
-            ? writer.finish().thenApply(files -> new WriteResult(files, List.of(), files.stream().mapToLong(WrittenFile::rowCount).sum()))
+    result =
+        changes == null
+            ? writer
+                .finish()
+                .thenApply(files ->
+                    new WriteResult(
+                        files, List.of(), files.stream().mapToLong(WrittenFile::rowCount).sum()))
             : changes.finishWrite(writer.finish());
   }
 
@@ -74,7 +83,9 @@ final class TableWriteOperator implements Operator {
       context.addMetric(
           "written_bytes",
           written.files().stream().mapToLong(WrittenFile::sizeBytes).sum()
-              + written.deletionVectors().stream().mapToLong(vector -> vector.location().length()).sum());
+              + written.deletionVectors().stream()
+                  .mapToLong(vector -> vector.location().length())
+                  .sum());
       isFinished = true;
     }
     return null;

@@ -87,7 +87,8 @@ class TransactionInterleavingTest {
   void outcomeIsSerialOrDocumented(Pattern first, Pattern second, long seed) throws SQLException {
     Random random = new Random(seed);
     TransactionGenerator generator = new TransactionGenerator(random, copiedFile);
-    Interleaving interleaving = new Interleaving(connections.getLast(), "seed_" + seed, selectUpdateMode(seed));
+    Interleaving interleaving =
+        new Interleaving(connections.getLast(), "seed_" + seed, selectUpdateMode(seed));
     List<List<Operation>> transactions =
         new ArrayList<>(
             List.of(generator.generateTransaction(first), generator.generateTransaction(second)));
@@ -107,7 +108,8 @@ class TransactionInterleavingTest {
     TransactionGenerator generator = new TransactionGenerator(random, copiedFile);
     String topic = "events_" + seed;
     fixture.createSource(topic, 1, "id INTEGER");
-    Interleaving interleaving = new Interleaving(connections.getLast(), "sink_seed_" + seed, selectUpdateMode(seed));
+    Interleaving interleaving =
+        new Interleaving(connections.getLast(), "sink_seed_" + seed, selectUpdateMode(seed));
     List<Operation> operations = generator.generateTransaction(Pattern.APPEND);
     Operation creation = ModelStatements.createSink("a", topic);
     if (random.nextInt(3) == 0) {

@@ -31,7 +31,10 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs on the leader: merges the small files that frequent statements leave in a table, and rewrites those with many deleted rows. */
+/**
+ * Runs on the leader: merges the small files that frequent statements leave in a table, and
+ * rewrites those with many deleted rows.
+ */
 public final class TableCompactor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableCompactor.class);
   private static final Duration INTERVAL = Duration.ofSeconds(30);
@@ -110,7 +113,8 @@ public final class TableCompactor implements AutoCloseable {
       groups = selectSparseFiles(table.id(), version);
       // The version that follows a rewrite is examined in the next round.
       examinesSizes =
-          groups.isEmpty() && fileCount >= Math.max(MIN_FILE_COUNT, examinedFileCount + MIN_FILE_COUNT / 4);
+          groups.isEmpty()
+              && fileCount >= Math.max(MIN_FILE_COUNT, examinedFileCount + MIN_FILE_COUNT / 4);
       if (examinesSizes) {
         groups = new TableLayout(version).selectSmallFiles(MIN_FILE_COUNT);
       }

@@ -1,13 +1,14 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.metadata.MetadataLog;
-import java.time.Duration;
-import io.crossdock.metastore.transaction.SqlTransaction;
 import com.google.common.base.Stopwatch;
-import io.crossdock.metastore.warehouse.WriteIntent;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.master.statement.query.StatementServices;
 import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.MetadataLog;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.metastore.warehouse.WriteIntent;
+import java.time.Duration;
+
 /**
  * Lets a row change that has lost a conflict precede the others of its table, so that short ones
  * cannot starve a long one. It only delays statements: their commits still check for conflicts.
@@ -34,13 +35,15 @@ final class RowChangeQueue {
   void requestPriority(Duration attemptDuration) {
     long nowMillis = System.currentTimeMillis();
     ownStartMillis = Math.min(ownStartMillis, nowMillis);
-    Duration duration = MIN_PRIORITY_DURATION.plus(attemptDuration.multipliedBy(PRIORITY_DURATION_FACTOR));
+    Duration duration =
+        MIN_PRIORITY_DURATION.plus(attemptDuration.multipliedBy(PRIORITY_DURATION_FACTOR));
     String writeId = services.context().ownership().generateJobId();
     transaction.beginWrite(
         writeId,
         services
             .createIntent(services.context().getRelationDirectory(writeId), tableId)
-            .withPriority(new WriteIntent.Priority(ownStartMillis, nowMillis + duration.toMillis())));
+            .withPriority(
+                new WriteIntent.Priority(ownStartMillis, nowMillis + duration.toMillis())));
     transaction.refreshView();
     transaction.stageChange(view -> view.remove(WriteIntent.KEYSPACE, writeId));
   }

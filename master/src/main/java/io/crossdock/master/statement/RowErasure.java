@@ -1,20 +1,20 @@
 package io.crossdock.master.statement;
 
-import io.crossdock.vector.QueryException;
-import io.crossdock.metastore.catalog.Relations;
-import java.util.List;
-import io.crossdock.sql.QualifiedName;
-import io.crossdock.metastore.transaction.SqlTransaction;
-import java.util.Set;
-import io.crossdock.metadata.Cancellation;
 import io.crossdock.catalog.DataFileInfo;
-import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableLayout;
 import io.crossdock.master.statement.dml.FileRewrite;
-import io.crossdock.vector.SqlState;
-import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.master.statement.query.StatementScope;
-import io.crossdock.catalog.IcebergTable;
+import io.crossdock.metadata.MetadataTransaction;
+import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import io.crossdock.sql.QualifiedName;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.util.List;
+import java.util.Set;
+
 /** Rewrites the files of a table that have a deletion vector, and so the values of deleted rows. */
 record RowErasure(QualifiedName tableName, StatementRun run) {
   private static final int MAX_ATTEMPT_COUNT = 5;
@@ -37,13 +37,14 @@ record RowErasure(QualifiedName tableName, StatementRun run) {
     // A separate commit would conflict with this transaction's changes of the table.
     List<String> locations = listPaths(scope.loadTable(table).listFilesWithDeletedRows());
     if (!locations.isEmpty()) {
-      run.writes().rewriteFiles(run.parsed().sql(), new FileRewrite(tableName, locations), scope, run.cancellation());
+      run.writes()
+          .rewriteFiles(
+              run.parsed().sql(), new FileRewrite(tableName, locations), scope, run.cancellation());
     }
   }
 
   /** Rows that are deleted during the rewrites can remain. */
-  private void commitSeparately(
-      StatementScope scope, SqlTransaction transaction) {
+  private void commitSeparately(StatementScope scope, SqlTransaction transaction) {
     List<DataFileInfo> files = loadLatestVersion(scope).listFilesWithDeletedRows();
     for (int attempt = 0; !files.isEmpty(); attempt++) {
       if (attempt == MAX_ATTEMPT_COUNT) {
@@ -54,7 +55,8 @@ record RowErasure(QualifiedName tableName, StatementRun run) {
       }
       transaction.getStatementPin().narrowTo(List.of());
       new RewriteCommitter(tableName, false)
-          .commitGroups(run.parsed().sql(), TableLayout.groupByPartition(files), scope, run.cancellation());
+          .commitGroups(
+              run.parsed().sql(), TableLayout.groupByPartition(files), scope, run.cancellation());
       transaction.getStatementPin().widen();
       transaction.getReads().discardStatementReads();
       transaction.refreshView();

@@ -1,5 +1,8 @@
 package io.crossdock.master.statement;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import io.crossdock.master.result.MaterializedResult;
 import io.crossdock.master.result.StatementResult;
@@ -24,7 +27,6 @@ import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.RunningJob;
 import io.crossdock.sql.ParsedStatement;
-import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -33,8 +35,6 @@ import io.crossdock.vector.WorkloadClass;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 /** Runs the table writes of one transaction, and stages their commits. */
 public final class WriteRunner {
@@ -247,5 +247,4 @@ public final class WriteRunner {
     }
     return job;
   }
-
 }

@@ -1,30 +1,32 @@
 package io.crossdock.master.statement;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.concurrent.ExecutorService;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import io.crossdock.vector.QueryException;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.Callable;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.concurrent.Executors;
-import org.junit.jupiter.api.io.TempDir;
-import io.crossdock.master.session.Session;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import java.io.IOException;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Random;
-import io.crossdock.vector.SqlState;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.crossdock.master.InProcessCluster;
-import java.util.concurrent.Future;
 import static io.crossdock.master.InProcessCluster.assertSqlState;
 import static io.crossdock.master.InProcessCluster.runSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossdock.master.InProcessCluster;
+import io.crossdock.master.session.Session;
+import io.crossdock.vector.QueryException;
+import io.crossdock.vector.SqlState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 @Timeout(300)
 class MergeOnReadTest {
   private static final String MERGE_ON_READ = "update_mode = 'merge-on-read'";
@@ -82,10 +84,17 @@ class MergeOnReadTest {
       case 4 -> "UPDATE %1$s SET label = 'm' WHERE id IN (SELECT max(id) FROM %1$s GROUP BY k)";
       case 5 -> "UPDATE %s SET label = left(label, 4) WHERE k = " + random.nextInt(3);
       case 6 ->
-          "MERGE INTO %s USING " + source + " ON id = key WHEN MATCHED AND " + filter
+          "MERGE INTO %s USING "
+              + source
+              + " ON id = key WHEN MATCHED AND "
+              + filter
               + " THEN DELETE WHEN MATCHED THEN UPDATE SET label = 'k' || key WHEN NOT MATCHED THEN INSERT VALUES (key, 1, 'i')";
       case 7 ->
-          "MERGE INTO %s USING " + source + " ON id = key WHEN NOT MATCHED BY SOURCE AND id > 4000 AND " + filter + " THEN DELETE";
+          "MERGE INTO %s USING "
+              + source
+              + " ON id = key WHEN NOT MATCHED BY SOURCE AND id > 4000 AND "
+              + filter
+              + " THEN DELETE";
       case 8 -> "INSERT INTO %s REPLACE WHERE id >= " + (4950 + step * 100) + " " + newRows;
       case 9 -> "INSERT OVERWRITE %1$s SELECT * FROM %1$s WHERE id <> " + step;
       default -> "INSERT INTO %s " + newRows.replace("SELECT i,", "SELECT -i,");
@@ -94,7 +103,12 @@ class MergeOnReadTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"partitioning = ''", "partitioning = 'k', sorted_by = 'id'", "snapshot_retention = '1 hour'", "snapshot_retention = '0'"})
+      strings = {
+        "partitioning = ''",
+        "partitioning = 'k', sorted_by = 'id'",
+        "snapshot_retention = '1 hour'",
+        "snapshot_retention = '0'"
+      })
   void equalsCopyOnWriteAfterRandomTransactions(String options) {
     Random random = new Random(options.hashCode());
     String creation =
@@ -116,7 +130,10 @@ class MergeOnReadTest {
       }
       if (!isOverwritten && random.nextBoolean()) {
         // The commit then merges the transaction's writes into one version.
-        runSql(other, "INSERT INTO actual SELECT -%1$d, 0, ''; INSERT INTO expected SELECT -%1$d, 0, ''".formatted(step));
+        runSql(
+            other,
+            "INSERT INTO actual SELECT -%1$d, 0, ''; INSERT INTO expected SELECT -%1$d, 0, ''"
+                .formatted(step));
       }
       runSql(session, "COMMIT");
       if (random.nextInt(5) == 0) {
@@ -130,7 +147,9 @@ class MergeOnReadTest {
 
   @Test
   void keepsTheFilesOfALargeTableByDefault() {
-    runSql(session, "CREATE TABLE large AS SELECT i AS id, 0 AS x FROM generate_series(1, 400000) g(i)");
+    runSql(
+        session,
+        "CREATE TABLE large AS SELECT i AS id, 0 AS x FROM generate_series(1, 400000) g(i)");
     List<String> files = listFiles("large");
     runSql(session, "DELETE FROM large WHERE mod(id, 1000) = 0");
     assertThat(listFiles("large")).containsExactlyInAnyOrderElementsOf(files);
@@ -151,7 +170,8 @@ class MergeOnReadTest {
     runSql(session, "DELETE FROM shared WHERE id = 3");
     runSql(other, "UPDATE shared SET x = 4 WHERE id = 4");
     runSql(session, "COMMIT");
-    assertThat(runSql(session, "TABLE shared ORDER BY id")).containsExactly("1|1", "2|2", "4|4", "5|0");
+    assertThat(runSql(session, "TABLE shared ORDER BY id"))
+        .containsExactly("1|1", "2|2", "4|4", "5|0");
   }
 
   @Test
@@ -190,13 +210,15 @@ class MergeOnReadTest {
   @Test
   void failsAfterARollbackAndADeletionOfTheSameRow() {
     createTable("restored", 4);
-    String snapshotId = runSql(session, "SELECT snapshot_id FROM \"restored$snapshots\"").getFirst();
+    String snapshotId =
+        runSql(session, "SELECT snapshot_id FROM \"restored$snapshots\"").getFirst();
     runSql(session, "DELETE FROM restored WHERE id = 1");
     runSql(session, "BEGIN; UPDATE restored SET x = 1 WHERE id = 2");
     runSql(other, "CALL system.rollback_to_snapshot('restored', %s)".formatted(snapshotId));
     runSql(other, "DELETE FROM restored WHERE id = 2");
     assertSqlState(session, "COMMIT", "40001");
-    assertThat(runSql(session, "SELECT id FROM restored ORDER BY id")).containsExactly("1", "3", "4");
+    assertThat(runSql(session, "SELECT id FROM restored ORDER BY id"))
+        .containsExactly("1", "3", "4");
   }
 
   @Test
@@ -216,7 +238,8 @@ class MergeOnReadTest {
       List<Future<Integer>> counts = executor.invokeAll(clients);
       assertThat(counts).allSatisfy(count -> assertThat(count.get()).isPositive());
       assertThat(runSql(session, "SELECT x FROM counters ORDER BY id"))
-          .containsExactly("" + counts.get(0).get(), "" + (counts.get(1).get() + counts.get(2).get()), "0", "0");
+          .containsExactly(
+              "" + counts.get(0).get(), "" + (counts.get(1).get() + counts.get(2).get()), "0", "0");
     }
   }
 
@@ -246,7 +269,8 @@ class MergeOnReadTest {
     while (listFiles("sparse").containsAll(files)) {
       Thread.sleep(500);
     }
-    assertThat(runSql(session, "SELECT file_path FROM \"sparse$files\" WHERE partition = 'k=1'")).isSubsetOf(files);
+    assertThat(runSql(session, "SELECT file_path FROM \"sparse$files\" WHERE partition = 'k=1'"))
+        .isSubsetOf(files);
     assertThat(runSql(session, "SELECT count(*) FROM sparse")).containsExactly("169");
   }
 }

@@ -1,7 +1,5 @@
 package io.crossdock.metastore.transaction;
 
-import io.crossdock.plan.table.DeletionVectorLocation;
-import io.crossdock.plan.table.WrittenDeletionVector;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.TableChange;
@@ -12,6 +10,8 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.Relation;
 import io.crossdock.metastore.catalog.Relations;
+import io.crossdock.plan.table.DeletionVectorLocation;
+import io.crossdock.plan.table.WrittenDeletionVector;
 import io.crossdock.plan.table.WrittenFile;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,7 +82,10 @@ public final class FileWrites {
           }
         }
         write.change.addedFiles().forEach(file -> addedFiles.put(file.path(), file));
-        write.change.deletionVectors().forEach(vector -> vectors.put(vector.dataFilePath(), vector));
+        write
+            .change
+            .deletionVectors()
+            .forEach(vector -> vectors.put(vector.dataFilePath(), vector));
         intermediateFiles.addAll(write.change.listWrittenPaths());
       }
       TableChange change =

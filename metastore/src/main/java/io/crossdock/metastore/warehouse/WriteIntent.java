@@ -30,12 +30,18 @@ public record WriteIntent(
   public record Priority(long startMillis, long endMillis) {}
 
   /** Creates an intent without priority. */
-  public WriteIntent(String directory, String masterName, long masterIncarnation, @Nullable String jobId, @Nullable String rewrittenTableId) {
+  public WriteIntent(
+      String directory,
+      String masterName,
+      long masterIncarnation,
+      @Nullable String jobId,
+      @Nullable String rewrittenTableId) {
     this(directory, masterName, masterIncarnation, jobId, rewrittenTableId, null);
   }
 
   public WriteIntent withPriority(Priority newPriority) {
-    return new WriteIntent(directory, masterName, masterIncarnation, jobId, rewrittenTableId, newPriority);
+    return new WriteIntent(
+        directory, masterName, masterIncarnation, jobId, rewrittenTableId, newPriority);
   }
 
   public static final Keyspace<WriteIntent> KEYSPACE =

@@ -1,9 +1,10 @@
 package io.crossdock.plan.table;
 
-import com.google.common.base.Splitter;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A data file and the deletion vector with which a scan has read it.
  *

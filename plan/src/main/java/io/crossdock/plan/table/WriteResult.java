@@ -13,7 +13,10 @@ import java.util.Map;
  * @param changedRowCount the count of the command tag
  */
 public record WriteResult(
-    List<WrittenFile> files, List<String> replacedFiles, List<WrittenDeletionVector> deletionVectors, long changedRowCount) {
+    List<WrittenFile> files,
+    List<String> replacedFiles,
+    List<WrittenDeletionVector> deletionVectors,
+    long changedRowCount) {
   /** Creates a result without deletion vectors. */
   public WriteResult(List<WrittenFile> files, List<String> replacedFiles, long changedRowCount) {
     this(files, replacedFiles, List.of(), changedRowCount);

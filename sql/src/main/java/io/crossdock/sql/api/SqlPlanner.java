@@ -119,12 +119,16 @@ public final class SqlPlanner {
    * @param target the statement's table, with its schema
    */
   public LogicalPlan planRowChange(
-      Statement.ChangeRows change, QualifiedName target, boolean writesDeletionVectors, List<Literal> parameters) {
+      Statement.ChangeRows change,
+      QualifiedName target,
+      boolean writesDeletionVectors,
+      List<Literal> parameters) {
     return createPlan(
         change.sql(),
         parameters,
         (converter, analyzer) ->
-            converter.convertRowChange(analyzer.analyzeRowChange(change.sql(), target), writesDeletionVectors));
+            converter.convertRowChange(
+                analyzer.analyzeRowChange(change.sql(), target), writesDeletionVectors));
   }
 
   private LogicalPlan createPlan(

@@ -1,19 +1,20 @@
 package io.crossdock.sql.conversion;
 
-import io.crossdock.sql.decorrelation.LogicalNodes;
-import io.crossdock.plan.Expression.Literal;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.table.TableColumn;
-import io.crossdock.vector.DataType;
-import io.crossdock.plan.table.RowLineage;
+import io.crossdock.plan.Column;
 import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.RowLineage;
+import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.decorrelation.LogicalNodes;
+import io.crossdock.vector.DataType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.plan.Column;
-import java.util.ArrayList;
 import java.util.stream.Stream;
-import io.crossdock.plan.ScanSource;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Plans the input of the write of a row change as the branches of a union. A branch outputs the
  * table's columns, those of {@link RowLineage}, and the {@link PlanNode.ChangeColumns}.
@@ -44,7 +45,8 @@ abstract sealed class ChangeWriter permits CopyOnWriteWriter, MergeOnReadWriter 
   }
 
   /** A scan of the table's {@code values}, with the address and the lineage of each row. */
-  record TargetScan(PlanNode node, List<Column> values, RowAddress address, Expression lastUpdate) {}
+  record TargetScan(
+      PlanNode node, List<Column> values, RowAddress address, Expression lastUpdate) {}
 
   final QueryContext context;
   final ScanSource.IcebergTable table;
@@ -101,7 +103,8 @@ abstract sealed class ChangeWriter permits CopyOnWriteWriter, MergeOnReadWriter 
   }
 
   /** An updated row inherits the sequence number of the new file. */
-  PlanNode createUpdatedRows(PlanNode input, RowAddress address, List<? extends Expression> values) {
+  PlanNode createUpdatedRows(
+      PlanNode input, RowAddress address, List<? extends Expression> values) {
     return createBranch(
         input, values, List.of(address.rowId(), INHERITED), createChangeValues(NO_ROWS));
   }

@@ -1,24 +1,25 @@
 package io.crossdock.sql.conversion;
 
+import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.ComparisonOperator;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expressions;
+import io.crossdock.plan.JoinType;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.conversion.ChangeWriter.RowAddress;
 import io.crossdock.sql.decorrelation.LogicalNodes;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.table.TableColumn;
-import java.util.stream.IntStream;
+import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.vector.DataType;
-import io.crossdock.plan.Expression;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.sql.decorrelation.PlanCopier;
 import java.util.stream.Collectors;
-import io.crossdock.plan.Column;
-import java.util.ArrayList;
-import io.crossdock.plan.AggregateCall;
-import io.crossdock.plan.JoinType;
-import io.crossdock.plan.Expressions;
-import io.crossdock.plan.ComparisonOperator;
-import io.crossdock.plan.ScanSource;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Writes the files that have a changed row again. Its branches are the remaining rows of those
  * files, one row for each file, and the new rows.

@@ -1,19 +1,20 @@
 package io.crossdock.sql.conversion;
 
+import io.crossdock.plan.AggregateCall;
+import io.crossdock.plan.Column;
+import io.crossdock.plan.Expression;
+import io.crossdock.plan.Expression.Literal;
+import io.crossdock.plan.PlanNode;
+import io.crossdock.plan.ScanSource;
+import io.crossdock.plan.table.TableColumn;
 import io.crossdock.sql.conversion.ChangeWriter.RowAddress;
 import io.crossdock.sql.decorrelation.LogicalNodes;
-import io.crossdock.plan.Expression.Literal;
-import org.jspecify.annotations.Nullable;
-import io.crossdock.plan.table.TableColumn;
+import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.vector.DataType;
-import io.crossdock.plan.Expression;
 import java.util.List;
 import java.util.Set;
-import io.crossdock.plan.PlanNode;
-import io.crossdock.sql.decorrelation.PlanCopier;
-import io.crossdock.plan.Column;
-import io.crossdock.plan.AggregateCall;
-import io.crossdock.plan.ScanSource;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Marks the changed rows in deletion vectors. Its branches are the new versions of the rows, and
  * one row with the positions of each file. See journal/merge-on-read.md.

@@ -8,9 +8,9 @@ import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.table.TableColumn;
-import io.crossdock.sql.conversion.ChangeWriter.RowAddress;
 import io.crossdock.sql.Statement.RowAction;
 import io.crossdock.sql.Statement.RowCommand;
+import io.crossdock.sql.conversion.ChangeWriter.RowAddress;
 import io.crossdock.sql.decorrelation.LogicalNodes;
 import io.crossdock.sql.decorrelation.PlanCopier;
 import io.crossdock.sql.decorrelation.Repeatability;
@@ -42,7 +42,8 @@ final class RowChangeConverter {
   private final ChangeWriter.TargetScan target;
   private final List<Clause> clauses;
 
-  RowChangeConverter(QueryContext context, AnalyzedRowChange change, boolean writesDeletionVectors) {
+  RowChangeConverter(
+      QueryContext context, AnalyzedRowChange change, boolean writesDeletionVectors) {
     this.context = context;
     this.change = change;
     command = change.syntax().command();
@@ -52,7 +53,10 @@ final class RowChangeConverter {
             relations.convertNode(change.getFromClause(MatchKind.NOT_MATCHED_BY_SOURCE)).node();
     List<TableColumn> columns = table.columns().stream().map(PlanNode.ScanColumn::source).toList();
     ScanSource.IcebergTable source = (ScanSource.IcebergTable) table.source();
-    writer = writesDeletionVectors ? new MergeOnReadWriter(context, source, columns) : new CopyOnWriteWriter(context, source, columns);
+    writer =
+        writesDeletionVectors
+            ? new MergeOnReadWriter(context, source, columns)
+            : new CopyOnWriteWriter(context, source, columns);
     assignments = new AssignmentConverter(context, columns);
     target = writer.createSearchScan();
     context.coercions.modifiers.copyModifiers(table.getOutputColumns(), target.values());
@@ -95,12 +99,13 @@ final class RowChangeConverter {
       return writer.applyByPredicate(
           target,
           (PlanNode.Filter) matches,
-          command == RowCommand.UPDATE ? writer.createUpdatedRows(rows, target.address(), values) : null,
+          command == RowCommand.UPDATE
+              ? writer.createUpdatedRows(rows, target.address(), values)
+              : null,
           command != RowCommand.INSERT);
     }
     PlanNode changes =
-        writer.createChanges(
-            rows, target.address(), command != RowCommand.UPDATE, values);
+        writer.createChanges(rows, target.address(), command != RowCommand.UPDATE, values);
     return writer.applyByPosition(
         hasSource ? keepOneChangePerRow(changes) : changes,
         listUpdatedNames(),
@@ -114,7 +119,8 @@ final class RowChangeConverter {
         Stream.of(
                 source.fields(),
                 target.values(),
-                target.address().listColumns(), List.of(sourceMark))
+                target.address().listColumns(),
+                List.of(sourceMark))
             .flatMap(List::stream)
             .toList();
     context.registerFromItems(change.getFromClause(MatchKind.MATCHED), inputs);
@@ -267,7 +273,8 @@ final class RowChangeConverter {
   private PlanNode keepOneChangePerRow(PlanNode changes) {
     Column number = context.createColumn("match_number", DataType.BIGINT);
     return new PlanNode.Filter(
-        LogicalNodes.addRowNumber(changes, RowAddress.of(changes.getOutputColumns()).getKey(), List.of(), number),
+        LogicalNodes.addRowNumber(
+            changes, RowAddress.of(changes.getOutputColumns()).getKey(), List.of(), number),
         command == RowCommand.MERGE
             ? context.coercions.createCall("check_single_match", List.of(number))
             : new Expression.Comparison(ComparisonOperator.EQUAL, number, ChangeWriter.ONE_ROW));

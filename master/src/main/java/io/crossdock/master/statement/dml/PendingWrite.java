@@ -1,17 +1,18 @@
 package io.crossdock.master.statement.dml;
 
-import java.util.Optional;
+import io.crossdock.catalog.DeletionVectorMerger;
+import io.crossdock.catalog.IcebergTable;
 import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableStore;
-import io.crossdock.catalog.DeletionVectorMerger;
-import java.util.List;
-import io.crossdock.metastore.transaction.FileWrites;
-import io.crossdock.metastore.transaction.SqlTransaction;
-import java.util.Set;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.Garbage;
-import io.crossdock.catalog.IcebergTable;
 import io.crossdock.metastore.catalog.Relation;
+import io.crossdock.metastore.transaction.FileWrites;
+import io.crossdock.metastore.transaction.SqlTransaction;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
 /** The files of a finished write, as they apply to the latest version of its table. */
 final class PendingWrite {
   /** {@code garbage} has the files in the write's directory that {@code change} does not use. */
@@ -60,7 +61,9 @@ final class PendingWrite {
    */
   boolean tryRebase(IcebergTable current) {
     // Later statements of the transaction can have read the merged vectors, so they are kept.
-    if (current.findDeletionVectors(original.listChangedPaths()).equals(latest.change.readVectors())) {
+    if (current
+        .findDeletionVectors(original.listChangedPaths())
+        .equals(latest.change.readVectors())) {
       return true;
     }
     Optional<TableChange> rebased =

@@ -1,9 +1,9 @@
 package io.crossdock.master.statement.dml;
 
-import io.crossdock.plan.JoinType;
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
@@ -35,8 +35,8 @@ final class RowChangePlanner {
 
   /**
    * Returns whether the logical plan {@code rows} changes each row of the version at {@code
-   * metadataLocation} regardless of the others. A row that it leaves unchanged then has no effect on
-   * its result. An outer join can detect the absence of a row, as a MERGE that inserts does.
+   * metadataLocation} regardless of the others. A row that it leaves unchanged then has no effect
+   * on its result. An outer join can detect the absence of a row, as a MERGE that inserts does.
    */
   static boolean isRowLocal(PlanNode rows, String metadataLocation) {
     return listScans(rows, metadataLocation).stream()

@@ -1,7 +1,5 @@
 package io.crossdock.master.statement.dml;
 
-import java.util.Map;
-import io.crossdock.metadata.Keyspace;
 import static java.util.Objects.requireNonNull;
 
 import io.crossdock.catalog.IcebergTable;
@@ -14,6 +12,7 @@ import io.crossdock.master.statement.query.PlanEvaluator;
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metadata.Cancellation;
+import io.crossdock.metadata.Keyspace;
 import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.Garbage;
 import io.crossdock.metastore.catalog.DefaultGrant;
@@ -39,6 +38,7 @@ import io.crossdock.vector.SqlState;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -214,9 +214,7 @@ public record WritePlan(
             : null;
     String readLocation = Objects.requireNonNullElse(replacedLocation, location);
     boolean hasAllScans = evaluator == null || !evaluator.hasScanned(readLocation);
-    boolean readsTable =
-        !hasAllScans
-            || !RowChangePlanner.listScans(input, readLocation).isEmpty();
+    boolean readsTable = !hasAllScans || !RowChangePlanner.listScans(input, readLocation).isEmpty();
     JobPlan job =
         rowCommand != null
             ? RowChangePlanner.planJob(query, target, scope)
@@ -336,7 +334,8 @@ public record WritePlan(
             this,
             change.listChangedPaths().isEmpty()
                 ? change
-                : change.withReadVectorsOf(tableStore.loadTable(requireNonNull(table.metadataLocation()))),
+                : change.withReadVectorsOf(
+                    tableStore.loadTable(requireNonNull(table.metadataLocation()))),
             mayHaveStrayFiles);
     List<TableColumn> filledColumns =
         job.plan().stages().stream()
@@ -378,7 +377,8 @@ public record WritePlan(
         IcebergTable version = tableStore.loadTable(requireNonNull(target.metadataLocation()));
         checkColumnsExist(filledColumns, version);
         if (mode == Mode.REPLACE) {
-          recordRewrite(transaction, write, fileWrites.hasPendingWrites(table.id()), hasKnownReads, version);
+          recordRewrite(
+              transaction, write, fileWrites.hasPendingWrites(table.id()), hasKnownReads, version);
         }
       }
       write.addTo(transaction, target);
@@ -426,7 +426,8 @@ public record WritePlan(
   /**
    * Rewrites of one table are serializable. An append that commits first is ordered after the
    * rewrite, which leaves its rows as they are. Another rewrite that commits first may have read
-   * such an append, so this one is then ordered at its commit, and its input must be unchanged, apart from deleted rows on which it does not depend.
+   * such an append, so this one is then ordered at its commit, and its input must be unchanged,
+   * apart from deleted rows on which it does not depend.
    */
   private void recordRewrite(
       MetadataTransaction transaction,
@@ -440,7 +441,8 @@ public record WritePlan(
       // Only a rollback restores deleted rows.
       boolean ignoresDeletions =
           isRowLocal && !followsOther(Relations.LAST_ROLLBACKS, lastRollback, transaction);
-      isValid = hasKnownReads && hasSameInput(current, ignoresDeletions) && write.tryRebase(current);
+      isValid =
+          hasKnownReads && hasSameInput(current, ignoresDeletions) && write.tryRebase(current);
     }
     if (!isValid) {
       throw new RewriteConflictException(table.name());
@@ -456,7 +458,10 @@ public record WritePlan(
       Keyspace<Relations.Rewrite> lastCommits,
       Relations.@Nullable Rewrite planned,
       MetadataTransaction transaction) {
-    return !transaction.getSnapshot().get(lastCommits, table.id()).equals(Optional.ofNullable(planned));
+    return !transaction
+        .getSnapshot()
+        .get(lastCommits, table.id())
+        .equals(Optional.ofNullable(planned));
   }
 
   private boolean hasSameInput(IcebergTable current, boolean ignoresDeletions) {
@@ -466,7 +471,8 @@ public record WritePlan(
             scan.source() instanceof ScanSource.IcebergTable source
                 && !source.readsRewrittenFiles()
                 && source.metadataLocation().equals(table.metadataLocation()))
-        .allMatch(scan -> current.hasSameScanInput(scan, job.getSplits(scan.scanId()), ignoresDeletions));
+        .allMatch(
+            scan -> current.hasSameScanInput(scan, job.getSplits(scan.scanId()), ignoresDeletions));
   }
 
   private QueryException createConflict(String reason) {

@@ -59,9 +59,13 @@ public record PlannedQuery(
         Relation table = scope.getChangedTable(change);
         QualifiedName target = new QualifiedName(table.schemaName(), table.name());
         // A stream rewrites the files of its error table, and identifies their rows by path.
-        boolean writesDeletionVectors = !table.isErrorTable() && scope.loadTable(table).isMergeOnRead();
+        boolean writesDeletionVectors =
+            !table.isErrorTable() && scope.loadTable(table).isMergeOnRead();
         yield Optional.of(
-            runPlanner(scope, planner -> planner.planRowChange(change, target, writesDeletionVectors, parameters)));
+            runPlanner(
+                scope,
+                planner ->
+                    planner.planRowChange(change, target, writesDeletionVectors, parameters)));
       }
       case Statement.Insert insert -> {
         List<TableColumn> columns =

@@ -228,7 +228,8 @@ public final class CardinalityEstimator {
             || scan.source() instanceof ScanSource.ParquetFiles;
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     for (ScanColumn column : scan.columns()) {
-      if (column.source().equals(TableColumn.FILE_PATH) || column.source().equals(TableColumn.FILE_VERSION)) {
+      if (column.source().equals(TableColumn.FILE_PATH)
+          || column.source().equals(TableColumn.FILE_VERSION)) {
         columns.put(
             column.column(),
             ColumnEstimate.ofDomain(Math.ceil(rowCount / FILE_ROW_COUNT), rowCount));

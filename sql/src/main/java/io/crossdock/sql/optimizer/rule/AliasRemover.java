@@ -109,7 +109,8 @@ public final class AliasRemover {
               node.columns().stream().map(this::resolveColumn).toList(),
               node.changes() == null
                   ? null
-                  : PlanNode.ChangeColumns.of(node.changes().listColumns().stream().map(this::resolveColumn).toList()));
+                  : PlanNode.ChangeColumns.of(
+                      node.changes().listColumns().stream().map(this::resolveColumn).toList()));
       case PlanNode node -> node;
     };
   }
