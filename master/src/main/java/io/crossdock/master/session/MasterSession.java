@@ -8,6 +8,8 @@ import io.crossdock.master.result.PreparedStatement;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.StatementExecutor;
+import io.crossdock.master.statement.StatementHandlers;
+import io.crossdock.master.statement.WriteRunner;
 import io.crossdock.master.statement.dml.InsertBuffer;
 import io.crossdock.master.statement.dml.WritePlan;
 import io.crossdock.master.statement.query.StatementScope;
@@ -79,6 +81,7 @@ final class MasterSession implements Session {
     final SqlTransaction changes = new SqlTransaction(services.context(), Instant.now(), user);
     final StatementExecutor executor =
         new StatementExecutor(services, changes, copyChannel, analysisCache);
+    final WriteRunner writes = executor.getWriteRunner();
     final List<Savepoint> savepoints = new ArrayList<>();
     final Cursors cursors = new Cursors();
     final long startIndex = services.context().log().getLocalSnapshot().getIndex();
@@ -224,8 +227,7 @@ final class MasterSession implements Session {
     if (transaction != null) {
       transaction.lastRewrite = null;
     }
-    if (StatementExecutor.isSmallInsert(parsed)
-        && (parsed.parameterCount() > 0 || transaction == null)) {
+    if (WriteRunner.isSmallInsert(parsed) && (parsed.parameterCount() > 0 || transaction == null)) {
       StatementResult result =
           audit.<@Nullable StatementResult>auditStatement(
               parsed, true, createdSavepointCount, () -> tryBufferInsert(parsed, parameters));
@@ -344,7 +346,7 @@ final class MasterSession implements Session {
         parsed.statement() instanceof Statement.Explain explain
             ? explain.statement()
             : parsed.statement();
-    return StatementExecutor.isReadOnly(statement) || SqlTransaction.isTableWrite(statement)
+    return StatementHandlers.isReadOnly(statement) || SqlTransaction.isTableWrite(statement)
         ? parsed.sql()
         : parsed.sql().split("\\W", 2)[0];
   }
@@ -423,7 +425,7 @@ final class MasterSession implements Session {
     Savepoint savepoint = open.savepoints.getLast();
     Sets.difference(openResults, savepoint.openResults()).forEach(result -> result.abort(reason));
     open.cursors.closeCursorsFrom(savepoint.cursorCount());
-    open.executor.discardInserts();
+    open.writes.discardInserts();
     open.changes.rollBackTo(savepoint.mark(), reason);
     audit.finishStatements(savepoint.id(), reason.getSqlState());
     settings = savepoint.settings();
@@ -432,13 +434,13 @@ final class MasterSession implements Session {
 
   private @Nullable StatementResult tryBufferInsert(
       ParsedStatement parsed, List<Expression.Literal> parameters) {
-    StatementExecutor executor = getTransaction().executor;
+    WriteRunner writes = getTransaction().writes;
     if (settings.isReadOnly()) {
       return null;
-    } else if (executor.isInsertBufferFull()) {
+    } else if (writes.isInsertBufferFull()) {
       flushInserts();
     }
-    InsertBuffer buffer = executor.getInsertBuffer();
+    InsertBuffer buffer = writes.getInsertBuffer();
     try (OpenResult result = new OpenResult()) {
       // A repetition needs no quorum read: the flush checks the table and the privilege after one.
       StatementScope scope =
@@ -447,12 +449,12 @@ final class MasterSession implements Session {
               : createScope(parsed.statement(), true);
       return CancellationCheck.runCancellable(
           result.cancellation::throwIfCancelled,
-          () -> executor.tryBufferInsert(parsed, parameters, scope, result.cancellation));
+          () -> writes.tryBufferInsert(parsed, parameters, scope, result.cancellation));
     }
   }
 
   private void flushInserts() {
-    InsertBuffer buffer = transaction == null ? null : transaction.executor.getInsertBuffer();
+    InsertBuffer buffer = transaction == null ? null : transaction.writes.getInsertBuffer();
     if (buffer != null) {
       // After a failure, the rollback aborts the result, which cancels its job.
       OpenResult result = new OpenResult();
@@ -464,8 +466,7 @@ final class MasterSession implements Session {
             true,
             createdSavepointCount,
             () -> {
-              open.executor.flushInserts(
-                  createScope(insert.statement(), true), result.cancellation);
+              open.writes.flushInserts(createScope(insert.statement(), true), result.cancellation);
               return true;
             });
       } catch (RuntimeException e) {
@@ -499,7 +500,7 @@ final class MasterSession implements Session {
       commitTransaction();
     }
     OpenTransaction open = getTransaction();
-    if (settings.isReadOnly() && !StatementExecutor.isReadOnly(parsed.statement())) {
+    if (settings.isReadOnly() && !StatementHandlers.isReadOnly(parsed.statement())) {
       throw new QueryException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute a write in a read-only transaction");
     }
@@ -703,7 +704,7 @@ final class MasterSession implements Session {
           flushInserts();
           commitChanges(open);
         };
-    InsertBuffer buffer = open.executor.getInsertBuffer();
+    InsertBuffer buffer = open.writes.getInsertBuffer();
     if (buffer == null
         || open.changes.hasChanges()
         || open.changes.holdsResources()
@@ -732,7 +733,7 @@ final class MasterSession implements Session {
         audit.commitTransaction(open.changes, cancellation);
         return;
       } catch (WritePlan.RewriteConflictException conflict) {
-        if (rewrite == null || attempt == StatementExecutor.MAX_REWRITE_ATTEMPTS) {
+        if (rewrite == null || attempt == WriteRunner.MAX_REWRITE_ATTEMPTS) {
           throw conflict;
         }
         open.changes.rollBackTo(rewrite.mark(), conflict);
