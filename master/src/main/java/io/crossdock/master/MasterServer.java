@@ -51,7 +51,6 @@ import io.crossdock.rpc.MessageContext;
 import io.crossdock.rpc.NettyTransport;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.rpc.TransportConfig;
-import io.crossdock.rpc.VersionRange;
 import io.crossdock.scheduler.MasterContext;
 import io.crossdock.scheduler.admission.AdmissionController;
 import io.crossdock.scheduler.admission.DemandQueue;
@@ -88,6 +87,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,6 +101,9 @@ public final class MasterServer implements AutoCloseable {
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(500);
   private static final int EVENT_LOOP_COUNT = 4;
   private static final int SNAPSHOT_INTERVAL = 1_000;
+
+  /** The masters of one JVM share its loaded classes and compiled code. */
+  private static final AtomicBoolean HAS_WARMED_UP = new AtomicBoolean();
 
   private final MasterConfig config;
   private final NettyTransport transport;
@@ -139,10 +142,12 @@ public final class MasterServer implements AutoCloseable {
       throws IOException {
     this.config = config;
     this.transport = transport;
-    Thread.ofPlatform()
-        .daemon()
-        .name("planner-warm-up")
-        .start(() -> SqlPlanner.warmUp(RecordCodec::encode));
+    if (!HAS_WARMED_UP.getAndSet(true)) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("planner-warm-up")
+          .start(() -> SqlPlanner.warmUp(RecordCodec::encode));
+    }
 
     PackingBlobStore blobStore = new PackingBlobStore(BlobStores.create(config.s3()));
     log = new RaftMetadataLog(config, transport, blobStore, SNAPSHOT_INTERVAL);
@@ -402,16 +407,6 @@ public final class MasterServer implements AutoCloseable {
   }
 
   private boolean tryClaimWarehouse(WarehouseOwnership warehouse, MasterGroup masters) {
-    MetadataSnapshot snapshot = log.readSnapshot();
-    int version = ClusterVersion.getVersion(snapshot);
-    if (!snapshot.list(Role.KEYSPACE).isEmpty()
-        && !VersionRange.SUPPORTED.containsVersion(version)) {
-      failure.complete(
-          new IllegalStateException(
-              "the cluster has version %d, but this master supports %s. Finalize the upgrade to an intermediate release first"
-                  .formatted(version, VersionRange.SUPPORTED)));
-      return false;
-    }
     try {
       warehouse.claimWarehouse(masters::hasRegisteredPeer);
       return true;

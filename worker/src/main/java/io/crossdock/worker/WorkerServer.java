@@ -7,6 +7,7 @@ import io.crossdock.exchange.SegmentStore;
 import io.crossdock.exchange.channel.ChannelManager;
 import io.crossdock.execution.operator.JoinInputCache;
 import io.crossdock.execution.scheduler.CpuScheduler;
+import io.crossdock.plan.SecretCipher;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.ClassUsage;
 import io.crossdock.protocol.MasterList;
@@ -145,6 +146,7 @@ public final class WorkerServer implements AutoCloseable {
             copyReaders,
             ioScheduler,
             memoryPool,
+            new SecretCipher(config.nodeSecret()),
             config.isColumnCacheEnabled());
     SegmentStore store =
         new SegmentStore(

@@ -3,13 +3,13 @@ package io.crossdock.execution.function.arithmetic;
 import static io.crossdock.execution.function.kernel.Kernels.copyFirstArgument;
 import static io.crossdock.execution.function.kernel.Kernels.createDivisionByZero;
 import static io.crossdock.execution.function.kernel.Kernels.getDoubles;
-import static io.crossdock.execution.function.kernel.Kernels.mapToDouble;
 import static io.crossdock.execution.function.kernel.Kernels.resetDoubles;
 import static io.crossdock.execution.function.kernel.Trait.DENSE;
 import static io.crossdock.execution.function.kernel.Trait.INFALLIBLE;
 
 import io.crossdock.execution.function.definition.FunctionTable;
 import io.crossdock.execution.function.kernel.KernelFactory;
+import io.crossdock.execution.function.kernel.Kernels;
 import io.crossdock.execution.function.kernel.Trait;
 import io.crossdock.execution.function.numeric.NumericErrors;
 import io.crossdock.vector.FlatVector;
@@ -24,10 +24,9 @@ public final class FloatingPointArithmetic {
     defineOperator(table, '-', "Subtraction.");
     defineOperator(table, '*', "Multiplication.");
     defineOperator(table, '/', "Division.");
-    defineUnary(table.define("-", "Negation."), mapToDouble(row -> -row.getDouble(0)));
+    defineUnary(table.define("-", "Negation."), Kernels.mapDouble(x -> -x));
     defineUnary(table.define("+", "Identity."), copyFirstArgument());
-    defineUnary(
-        table.define("abs, @", "Absolute value."), mapToDouble(row -> Math.abs(row.getDouble(0))));
+    defineUnary(table.define("abs, @", "Absolute value."), Kernels.mapDouble(Math::abs));
   }
 
   private static void defineUnary(FunctionTable.Definition definition, KernelFactory factory) {

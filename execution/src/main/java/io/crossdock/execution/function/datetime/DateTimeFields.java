@@ -20,6 +20,8 @@ import io.crossdock.vector.DataType;
 import io.crossdock.vector.Decimals;
 import io.crossdock.vector.DoubleVector;
 import io.crossdock.vector.FlatVector;
+import io.crossdock.vector.Int128Vector;
+import io.crossdock.vector.PhysicalType;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.TypeKind;
 import io.crossdock.vector.text.DateTimeUnit;
@@ -98,13 +100,22 @@ public final class DateTimeFields {
     return EnumSet.range(first, DateTimeUnit.ISOYEAR).contains(DateTimeUnit.findUnit(unitName));
   }
 
-  /** The hour or minute of a timestamp gets a loop without per-row dispatch. */
+  /** The epoch, hour or minute of a timestamp gets a loop without per-row dispatch. */
   private static Kernel createExtractKernel(CallSite site) {
     DateTimeUnit unit = findConstantUnit(site.arguments());
     boolean isUtc =
         site.getType(1).equals(DataType.TIMESTAMP)
             || (site.getType(1).equals(DataType.TIMESTAMPTZ)
                 && site.getZone().equals(ZoneOffset.UTC));
+    if (unit == DateTimeUnit.EPOCH
+        && site.getType(1).getPhysicalType() == PhysicalType.LONG
+        && site.resultType().equals(FRACTIONAL_FIELD)) {
+      return (arguments, rowCount, result) -> {
+        result.reset(rowCount);
+        System.arraycopy(getLongs(arguments[1]), 0, ((Int128Vector) result).getLows(), 0, rowCount);
+        ((Int128Vector) result).extendSigns();
+      };
+    }
     if ((unit != DateTimeUnit.HOUR && unit != DateTimeUnit.MINUTE)
         || !isUtc
         || !site.resultType().equals(CALENDAR_FIELD)) {

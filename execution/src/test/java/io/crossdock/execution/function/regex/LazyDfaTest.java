@@ -18,6 +18,9 @@ class LazyDfaTest {
           "b",
           "ab",
           "k",
+          "ж",
+          "[é-я]",
+          "😀",
           ".",
           "[^a]",
           "[a-k]",
@@ -61,7 +64,7 @@ class LazyDfaTest {
     assertThat(outcome)
         .as("'%s' ~ '%s'", text, pattern)
         .isNotEqualTo(
-            regex.matchers().apply(text).find(0)
+            regex.generalMatchers().apply(text).find(0)
                 ? LazyDfa.Outcome.NO_MATCH
                 : LazyDfa.Outcome.MATCH);
     return outcome;

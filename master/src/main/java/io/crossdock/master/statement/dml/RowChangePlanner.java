@@ -1,22 +1,17 @@
 package io.crossdock.master.statement.dml;
 
-import static java.util.Objects.requireNonNull;
-
 import io.crossdock.master.statement.query.PlannedQuery;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.plan.Column;
+import io.crossdock.plan.JoinType;
 import io.crossdock.plan.PlanNode;
 import io.crossdock.plan.ScanSource;
 import io.crossdock.plan.Split;
-import io.crossdock.plan.Stage;
 import io.crossdock.plan.table.TableColumn;
 import io.crossdock.plan.table.WriteTarget;
 import io.crossdock.scheduler.stage.JobPlan;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Turns the logical plan of a row change into a write. */
@@ -27,38 +22,58 @@ final class RowChangePlanner {
   static JobPlan planJob(PlannedQuery rows, WriteTarget target, StatementScope scope) {
     PlanNode input = rows.logical().root();
     List<Column> columns = input.getOutputColumns();
-    int storedCount = columns.size() - 2;
+    WriteTarget lineageTarget = target.withRowLineage();
+    int storedCount = lineageTarget.columns().size();
     PlanNode write =
         new PlanNode.TableWrite(
             input,
-            target.withRowLineage(),
+            lineageTarget,
             columns.subList(0, storedCount),
-            new PlanNode.ChangeColumns(columns.get(storedCount), columns.getLast()));
+            PlanNode.ChangeColumns.of(columns.subList(storedCount, columns.size())));
     return restrictSplits(scope.resolveSplits(rows.distribute(write, scope)));
+  }
+
+  /**
+   * Returns whether the logical plan {@code rows} changes each row of the version at {@code
+   * metadataLocation} regardless of the others. A row that it leaves unchanged then has no effect
+   * on its result. An outer join can detect the absence of a row, as a MERGE that inserts does.
+   */
+  static boolean isRowLocal(PlanNode rows, String metadataLocation) {
+    return listScans(rows, metadataLocation).stream()
+            .allMatch(scan ->
+                scan.columns().stream()
+                    .anyMatch(column -> column.source().equals(TableColumn.FILE_VERSION)))
+        && rows.findNodes(PlanNode.Join.class).stream()
+            .filter(join -> join.type() == JoinType.LEFT || join.type() == JoinType.FULL)
+            .allMatch(join -> listScans(join.right(), metadataLocation).isEmpty());
+  }
+
+  static List<PlanNode.TableScan> listScans(PlanNode plan, String metadataLocation) {
+    return plan.findNodes(PlanNode.TableScan.class).stream()
+        .filter(scan ->
+            scan.source() instanceof ScanSource.IcebergTable source
+                && source.metadataLocation().equals(metadataLocation))
+        .toList();
   }
 
   /** A file that statistics exclude from the search for changed rows is not rewritten. */
   private static JobPlan restrictSplits(JobPlan job) {
-    Map<Integer, List<Split>> splits = new HashMap<>(job.splitsByScanId());
     Set<String> searchedFiles = new HashSet<>();
-    List<Integer> rewriteScanIds = new ArrayList<>();
-    for (Stage stage : job.plan().stages()) {
-      for (PlanNode.TableScan scan : stage.getScans()) {
-        if (scan.source() instanceof ScanSource.IcebergTable table && table.readsRewrittenFiles()) {
-          rewriteScanIds.add(scan.scanId());
-        } else if (scan.columns().stream()
-            .anyMatch(column -> column.source().equals(TableColumn.FILE_PATH))) {
-          requireNonNull(splits.get(scan.scanId()))
-              .forEach(split -> searchedFiles.add(getPath(split)));
-        }
+    for (PlanNode.TableScan scan : job.listScans()) {
+      if (!readsRewrittenFiles(scan)
+          && scan.columns().stream()
+              .anyMatch(column -> column.source().equals(TableColumn.FILE_PATH))) {
+        job.getSplits(scan.scanId()).forEach(split -> searchedFiles.add(getPath(split)));
       }
     }
-    rewriteScanIds.forEach(scanId ->
-        splits.computeIfPresent(
-            scanId,
-            (_, all) ->
-                all.stream().filter(split -> searchedFiles.contains(getPath(split))).toList()));
-    return new JobPlan(job.plan(), splits, job.keyBoundsByScanId(), job.sizeFactor());
+    return job.mapSplits((scan, splits) ->
+        readsRewrittenFiles(scan)
+            ? splits.stream().filter(split -> searchedFiles.contains(getPath(split))).toList()
+            : splits);
+  }
+
+  private static boolean readsRewrittenFiles(PlanNode.TableScan scan) {
+    return scan.source() instanceof ScanSource.IcebergTable table && table.readsRewrittenFiles();
   }
 
   private static String getPath(Split split) {
