@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the cluster directories that the scripts in {@code formats} wrote with the releases. */
 @Timeout(900)
@@ -46,10 +48,11 @@ class StoredFormatTest {
     checkArchive("2", StoredFormatTest::checkTableArchive);
   }
 
-  @Test
-  void opensTheDataOfTheThirdFormatVersion() throws Throwable {
+  @ParameterizedTest
+  @ValueSource(strings = {"3", "5"})
+  void opensTheDataOfALaterFormatVersion(String version) throws Throwable {
     checkArchive(
-        "3",
+        version,
         fixture -> {
           checkTableArchive(fixture);
           checkStateViews(fixture);

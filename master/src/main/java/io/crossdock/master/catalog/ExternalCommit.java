@@ -15,7 +15,7 @@ import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.StatementExecutor;
-import io.crossdock.master.statement.authorization.StatementAuthorizer;
+import io.crossdock.master.statement.StatementHandlers;
 import io.crossdock.master.statement.ddl.CatalogStatements;
 import io.crossdock.master.statement.ddl.TableReplacement;
 import io.crossdock.master.statement.query.StatementScope;
@@ -231,8 +231,8 @@ final class ExternalCommit {
       FileWrites.Write removal =
           new FileWrites.Write(
               transaction.getPreparingChangeIndex(),
-              new TableChange(
-                  List.of(), List.copyOf(files.getRemovedLocations()), List.of(), false));
+              new TableChange(List.of(), List.copyOf(files.getRemovedLocations()), List.of(), false)
+                  .withReadVectorsOf(scope.loadTable(table)));
       transaction.stageChange(view ->
           transaction
               .getFileWrites()
@@ -335,7 +335,8 @@ final class ExternalCommit {
                 || (!update.overwritesPartitions()
                     && conflicts.mayHaveLostPartition(version.metadataLocation())))
             && mayReadOtherFiles(scan, files, conflicts);
-    if (mayRestoreRows || files.removesRowsAfter(version.sequenceNumber())) {
+    if (mayRestoreRows
+        || files.removesRowsAfter(version.sequenceNumber(), scope.loadTable(table))) {
       throw createConflict("the overwritten rows have changed since the client's query read them");
     }
   }
@@ -449,7 +450,7 @@ final class ExternalCommit {
     StatementScope scope = createScope();
     Statement creation = new Statement.CreateTable(name, false, List.of(), Map.of());
     transaction.stageChange(
-        view -> StatementAuthorizer.authorizeStatement(creation, scope.withTransaction(view)));
+        view -> StatementHandlers.authorizeStatement(creation, scope.withTransaction(view)));
     Relation table =
         CatalogStatements.createTableEntry(
             name,
