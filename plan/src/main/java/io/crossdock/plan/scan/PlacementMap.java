@@ -3,6 +3,7 @@ package io.crossdock.plan.scan;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -46,12 +47,46 @@ public record PlacementMap(
     return ShardSet.findShard(placementHash, getShardCount());
   }
 
+  public PlacementMap withVersion(long newVersion) {
+    return new PlacementMap(
+        newVersion, workerNames, firstReplicas, secondReplicas, fillingReplicas);
+  }
+
+  /**
+   * Returns a copy with new arrays, in which only {@code newWorkerNames} keep their replicas. {@code
+   * newShardCount} is a power of two, and at least the current count.
+   */
+  public PlacementMap reindex(List<String> newWorkerNames, int newShardCount) {
+    int[] newIndexes = workerNames.stream().mapToInt(newWorkerNames::indexOf).toArray();
+    UnaryOperator<int[]> copier =
+        replicas ->
+            IntStream.range(0, newShardCount)
+                .map(shard -> replicas[findShard(shard)])
+                .map(index -> index == NONE ? NONE : newIndexes[index])
+                .toArray();
+    return new PlacementMap(
+        version,
+        newWorkerNames,
+        copier.apply(firstReplicas),
+        copier.apply(secondReplicas),
+        copier.apply(fillingReplicas));
+  }
+
   /** Returns the names of up to two workers, the first replica first. */
   public List<String> listReplicas(int shard) {
     return IntStream.of(firstReplicas[shard], secondReplicas[shard])
         .filter(index -> index != NONE)
         .mapToObj(workerNames::get)
         .toList();
+  }
+
+  /** Returns the shards that the worker is copying. */
+  public ShardSet findFillingShards(String workerName) {
+    int index = workerNames.indexOf(workerName);
+    return ShardSet.of(
+        getShardCount(),
+        IntStream.range(0, index < 0 ? 0 : getShardCount())
+            .filter(shard -> fillingReplicas[shard] == index));
   }
 
   /** Returns the shards whose data the worker stores: as a replica, or while it fills one. */

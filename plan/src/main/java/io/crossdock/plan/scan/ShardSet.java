@@ -41,6 +41,10 @@ public record ShardSet(int shardCount, long[] words) {
     return (int) placementHash & (shardCount - 1);
   }
 
+  public boolean isEmpty() {
+    return Arrays.stream(words).allMatch(word -> word == 0);
+  }
+
   public boolean containsHash(long placementHash) {
     int shard = findShard(placementHash, shardCount);
     return shard >>> 6 < words.length && (words[shard >>> 6] & 1L << shard) != 0;
