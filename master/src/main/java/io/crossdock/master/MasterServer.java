@@ -2,6 +2,8 @@ package io.crossdock.master;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.crossdock.scheduler.placement.PlacementManager;
+import io.crossdock.protocol.placement.ShardReport;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -207,6 +209,16 @@ public final class MasterServer implements AutoCloseable {
     workers.addListener(deletions);
     collector.setDeletionListener(deletions);
 
+    PlacementManager placement =
+        new PlacementManager(log, Ticker.systemTicker(), scheduler::setPlacementMap);
+    workers.addListener(placement);
+    transport.registerHandler(
+        ShardReport.class,
+        (report, origin) ->
+            workers
+                .findWorker(origin.getConnection())
+                .ifPresent(worker -> placement.handleReport(worker, report)));
+
     SnapshotExpirer expirer = new SnapshotExpirer(context);
     RecentQueries recentQueries = new RecentQueries();
     workerWarmer = new WorkerWarmer(scheduler, recentQueries, context.ownership()::generateJobId);
@@ -324,6 +336,7 @@ public final class MasterServer implements AutoCloseable {
             overload,
             expirer,
             clockQuorum,
+            placement,
             compactor,
             collector,
             leases,
@@ -352,6 +365,7 @@ public final class MasterServer implements AutoCloseable {
                 () -> getLiveWorkerCount() == 0 ? masters.listPeersWithWorkers() : List.of());
             collector.start(warehouse.getLease());
             clockQuorum.start();
+            placement.start();
             expirer.start();
             history.start();
             interruptedJobs.start();

@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import com.google.common.primitives.Longs;
+import java.util.concurrent.ThreadLocalRandom;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -73,6 +75,15 @@ public final class DataDirectory implements AutoCloseable {
   /** Gives the next process in the directory {@code path} a new incarnation. */
   public static void clearDisplacement(Path path) throws IOException {
     Files.deleteIfExists(path.resolve(DISPLACEMENT_FILE_NAME));
+  }
+
+  /** Returns a random number that stays the same while the directory is kept. */
+  long loadStoreId() throws IOException {
+    Path file = path.resolve("store-id");
+    if (!Files.exists(file) || Files.size(file) != Long.BYTES) {
+      Files.write(file, Longs.toByteArray(ThreadLocalRandom.current().nextLong()));
+    }
+    return Longs.fromByteArray(Files.readAllBytes(file));
   }
 
   Path getWarmUpDirectory() {

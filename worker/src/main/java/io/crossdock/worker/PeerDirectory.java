@@ -1,5 +1,9 @@
 package io.crossdock.worker;
 
+import io.crossdock.plan.scan.PlacementMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Collection;
 import io.crossdock.connectors.cache.CacheMembers;
 import io.crossdock.connectors.cache.ClusterCache;
 import io.crossdock.exchange.SegmentStore;
@@ -18,7 +22,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Applies the masters' worker lists to the segment store and the disk cache. Each master has its
+ * Applies the masters' worker lists and placement maps to the segment store and the disk cache. Each master has its
  * own failure detector.
  */
 final class PeerDirectory {
@@ -30,6 +34,10 @@ final class PeerDirectory {
   private final ClusterCache cache;
   private final BlobStore blobStore;
   private final Map<Connection, WorkerList> lists = new HashMap<>();
+
+  private final Map<Connection, PlacementMap> maps = new HashMap<>();
+  private PlacementMap map = PlacementMap.EMPTY;
+  private Collection<CacheMembers.Member> cachePeers = List.of();
 
   /** Workers that have left a list and have not joined one since. */
   private final Set<NodeAddress> lostWorkers = new HashSet<>();
@@ -98,10 +106,23 @@ final class PeerDirectory {
     peers.stream()
         .sorted(WorkerInfo.INCARNATION_ORDER)
         .forEach(peer -> membersByName.put(peer.name(), toCacheMember(peer)));
-    cache.setMembers(new CacheMembers(toCacheMember(localWorker), membersByName.values()));
+    cachePeers = membersByName.values();
+    cache.setMembers(new CacheMembers(toCacheMember(localWorker), cachePeers, map));
+  }
+
+  /** Only connected masters count, because the versions of a restored cluster start again. */
+  synchronized void applyMap(Connection master, PlacementMap masterMap) {
+    maps.put(master, masterMap);
+    map = maps.values().stream().max(Comparator.comparingLong(PlacementMap::version)).orElseThrow();
+    cache.setMembers(new CacheMembers(toCacheMember(localWorker), cachePeers, map));
+  }
+
+  synchronized PlacementMap getMap() {
+    return map;
   }
 
   synchronized void removeMaster(Connection master) {
     lists.remove(master);
+    maps.remove(master);
   }
 }

@@ -1,5 +1,7 @@
 package io.crossdock.worker;
 
+import io.crossdock.protocol.placement.ShardReport;
+import io.crossdock.protocol.placement.UpdateMap;
 import com.google.common.base.Ticker;
 import io.crossdock.connectors.cache.ClusterCache;
 import io.crossdock.exchange.SegmentId;
@@ -89,6 +91,7 @@ public final class WorkerServer implements AutoCloseable {
   private final WorkerContext context;
   private final DataDirectory dataDirectory;
   private final ClusterCache diskCache;
+  private final long storeId;
   private final DerivedDataService derivedData;
   private final TaskManager tasks;
   private final StreamWorker streams;
@@ -182,6 +185,13 @@ public final class WorkerServer implements AutoCloseable {
     store.chooseCompression(config.masters());
     store.setOrphanListener(this::reportOrphanCopy);
     transport.registerHandler(MasterMessage.class, this::handleMessage);
+    storeId = dataDirectory.loadStoreId();
+    transport.registerHandler(
+        UpdateMap.class,
+        (update, origin) -> {
+          peers.applyMap(origin.getConnection(), update.map());
+          reportShards(List.of(origin.getConnection()));
+        });
     new DeletionReceiver(context, diskCache, derivedData, streams).registerHandlers();
     HeapGuard.addPool(memoryPool);
   }
@@ -352,6 +362,15 @@ public final class WorkerServer implements AutoCloseable {
     return EndedJobCollector.collectEndedJobs(tasks, listMasters());
   }
 
+  private void reportShards(List<Connection> masters) {
+    ShardReport report =
+        new ShardReport(
+            storeId,
+            diskCache.hasData(),
+            peers.getMap().findFillingShards(context.config().name()));
+    masters.forEach(master -> master.send(Lane.CONTROL, report));
+  }
+
   private synchronized void sendHeartbeats() {
     Map<WorkloadClass, Long> cpuNanos = new EnumMap<>(WorkloadClass.class);
     Map<WorkloadClass, Long> memoryBytes = new EnumMap<>(WorkloadClass.class);
@@ -390,6 +409,7 @@ public final class WorkerServer implements AutoCloseable {
                 .toList(),
             System.currentTimeMillis());
     listMasters().forEach(master -> master.send(Lane.CONTROL, heartbeat));
+    reportShards(listMasters());
     derivedData.reportEntries(listMasters(), tasks.getOldestJobAge());
     heartbeatCount.incrementAndGet();
   }

@@ -1,25 +1,28 @@
 package io.crossdock.connectors.cache;
 
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.rpc.NodeAddress;
-import io.crossdock.storage.CachePlacement;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Objects;
 
-/** The workers among which this worker finds the owners of a section. Immutable. */
+/** The live workers and the placement map, as this worker knows them. Immutable. */
 public final class CacheMembers {
   /** One worker process. */
   public record Member(String name, long incarnation, NodeAddress address) {}
 
   private final Member localMember;
-  private final List<Member> members;
-  private final CachePlacement placement;
+  private final Map<String, Member> membersByName = new HashMap<>();
+  private final PlacementMap map;
 
   /** The names of {@code peers} and {@code localMember} are distinct. */
-  public CacheMembers(Member localMember, Collection<Member> peers) {
+  public CacheMembers(Member localMember, Collection<Member> peers, PlacementMap map) {
     this.localMember = localMember;
-    members = Stream.concat(Stream.of(localMember), peers.stream()).toList();
-    placement = new CachePlacement(members.stream().map(Member::name).toList());
+    this.map = map;
+    peers.forEach(peer -> membersByName.put(peer.name(), peer));
+    membersByName.put(localMember.name(), localMember);
   }
 
   boolean isLocal(Member member) {
@@ -27,20 +30,19 @@ public final class CacheMembers {
   }
 
   boolean containsAddress(NodeAddress address) {
-    return members.stream().anyMatch(member -> member.address().equals(address));
+    return membersByName.values().stream().anyMatch(member -> member.address().equals(address));
   }
 
   boolean isOwnedLocally(Section section) {
     return listOwners(section).contains(localMember);
   }
 
-  /** Returns the first owner, and then the second if there is another worker. */
+  /** Returns the live replicas, the first replica first. */
   List<Member> listOwners(Section section) {
-    CachePlacement.Owners owners =
-        placement.findOwners(section.blob().location(), section.startOffset());
-    return members.size() == 1
-        ? members
-        : List.of(members.get(owners.firstIndex()), members.get(owners.secondIndex()));
+    return map.listReplicas(map.findShard(section.placementHash())).stream()
+        .map(membersByName::get)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   List<Member> listRemoteOwners(Section section) {

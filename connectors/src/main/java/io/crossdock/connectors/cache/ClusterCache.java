@@ -1,5 +1,6 @@
 package io.crossdock.connectors.cache;
 
+import io.crossdock.plan.scan.PlacementMap;
 import com.google.common.collect.Lists;
 import io.crossdock.connectors.cache.CacheMembers.Member;
 import io.crossdock.connectors.cache.CacheMessage.OfferPages;
@@ -59,6 +60,7 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
 
   private final CopyQueue backgroundCopies;
   private volatile CacheMembers members;
+  private volatile boolean hasScanned;
 
   /** Loads the cache of an earlier process, and starts to answer other workers. Blocks. */
   public ClusterCache(
@@ -68,7 +70,7 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
       IoScheduler ioScheduler,
       Transport transport) {
     this.transport = transport;
-    members = new CacheMembers(localMember, List.of());
+    members = new CacheMembers(localMember, List.of(), PlacementMap.EMPTY);
     disk =
         new DiskCache(
             config.directory(), config.minCapacityBytes(), config.maxCapacityBytes(), ioScheduler);
@@ -122,12 +124,21 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
     fetcher.suspectPeer(peer);
   }
 
+  /** Returns whether this process has scanned or stored a file. */
+  public boolean hasData() {
+    return hasScanned || disk.getSizeBytes() > 0;
+  }
+
   public void setMembers(CacheMembers members) {
     this.members = members;
   }
 
   @Override
   public boolean recordScan(Section section, IoClass ioClass) {
+    hasScanned = true;
+    if (!section.blob().isRemote()) {
+      return true;
+    }
     ScanHistory.SectionUse use = history.recordScan(section, ioClass != IoClass.BATCH);
     RoaringBitmap pages = disk.findCachedPages(section.blob(), Pages.coverSection(section));
     boolean isOwned = members.isOwnedLocally(section);
@@ -256,12 +267,14 @@ public final class ClusterCache implements BlobCache, AutoCloseable {
       Blob blob = new Blob(location, writer.getPosition(), 0);
       for (int i = 0; i < splitOffsets.size(); i++) {
         Section section =
-            new Section(
+            Section.ofRowGroups(
                 blob,
                 i == 0 ? 0 : splitOffsets.get(i),
-                i + 1 < splitOffsets.size() ? splitOffsets.get(i + 1) : blob.sizeBytes());
-        sendOffer(
-            members.listOwners(section).getFirst(), section, Pages.coverSection(section), reason);
+                i + 1 < splitOffsets.size() ? splitOffsets.get(i + 1) : blob.sizeBytes(),
+                i * rowGroupsPerSplit);
+        members.listOwners(section).stream()
+            .limit(1)
+            .forEach(owner -> sendOffer(owner, section, Pages.coverSection(section), reason));
       }
     }
   }

@@ -225,7 +225,7 @@ final class DiskCache {
     evictExtents();
   }
 
-  private synchronized long getSizeBytes() {
+  synchronized long getSizeBytes() {
     return probationary.sizeBytes + protectedSegment.sizeBytes;
   }
 

@@ -90,7 +90,7 @@ final class FileLoader {
 
   /** Counts a scan of {@code section}, and returns whether this worker will probably repeat it. */
   boolean recordScan(Section section) {
-    return !section.blob().isRemote() || diskCache.recordScan(section, ioClass);
+    return diskCache.recordScan(section, ioClass);
   }
 
   static @Nullable ParquetFooter findCachedFooter(FileCache cache, Blob file) {

@@ -202,7 +202,7 @@ final class RowGroupQueue {
   private void planNextRowGroup(OpeningSplit split) {
     ScanFile file = split.file().join();
     Section section =
-        file.key.isSortedCopy() ? new Section(file.key, 0, file.key.sizeBytes()) : split.section();
+        file.key.isSortedCopy() ? Section.ofRowGroups(file.key, 0, file.key.sizeBytes(), 0) : split.section();
     long sectionBytes = section.endOffset() - section.startOffset();
     List<RowGroupMetadata> rowGroups = file.footer.rowGroups();
     while (nextRowGroup < rowGroups.size()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.crossdock.plan.scan.PlacementMap;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.crossdock.connectors.cache.CacheMembers.Member;
@@ -15,7 +16,6 @@ import io.crossdock.rpc.TransportConfig;
 import io.crossdock.storage.BlobInfo;
 import io.crossdock.storage.BlobReader;
 import io.crossdock.storage.BlobStore;
-import io.crossdock.storage.CachePlacement;
 import io.crossdock.storage.IoClass;
 import io.crossdock.storage.IoScheduler;
 import io.crossdock.storage.LocalFiles;
@@ -64,6 +64,7 @@ class ClusterCacheTest {
   private final AtomicLong storeRequestCount = new AtomicLong();
   private volatile IoScheduler.IoAction beforeStoreRead = () -> {};
   private volatile int missingStreamBytes;
+  private PlacementMap map = PlacementMap.EMPTY;
 
   @TempDir Path directory;
 
@@ -155,8 +156,29 @@ class ClusterCacheTest {
     for (Node node : nodes) {
       List<Member> peers =
           nodes.stream().filter(peer -> !peer.equals(node)).map(Node::member).toList();
-      node.cache().setMembers(new CacheMembers(node.member(), peers));
+      node.cache().setMembers(new CacheMembers(node.member(), peers, createMap(listNames())));
     }
+  }
+
+  private List<String> listNames() {
+    return nodes.stream().map(node -> node.member().name()).sorted().toList();
+  }
+
+  /** Keeps the map of the most workers, as the leader does after a loss. */
+  private PlacementMap createMap(List<String> names) {
+    int count = names.size();
+    if (count > 0 && !map.workerNames().containsAll(names)) {
+      map =
+          new PlacementMap(
+              map.version() + 1,
+              names,
+              IntStream.range(0, 64).map(shard -> shard % count).toArray(),
+              IntStream.range(0, 64)
+                  .map(shard -> count == 1 ? PlacementMap.NONE : (shard + 1) % count)
+                  .toArray(),
+              IntStream.range(0, 64).map(_ -> PlacementMap.NONE).toArray());
+    }
+    return map;
   }
 
   private static Blob createBlob(String tableName) {
@@ -166,7 +188,7 @@ class ClusterCacheTest {
   private static List<Section> listSections(Blob file) {
     return LongStream.iterate(0, start -> start < file.sizeBytes(), start -> start + SECTION_BYTES)
         .mapToObj(
-            start -> new Section(file, start, Math.min(file.sizeBytes(), start + SECTION_BYTES)))
+            start -> Section.ofRowGroups(file, start, Math.min(file.sizeBytes(), start + SECTION_BYTES), (int) (start / SECTION_BYTES)))
         .toList();
   }
 
@@ -207,10 +229,9 @@ class ClusterCacheTest {
   }
 
   private List<Node> listOwners(Section section) {
-    CachePlacement.Owners owners =
-        new CachePlacement(nodes.stream().map(node -> node.member().name()).toList())
-            .findOwners(section.blob().location(), section.startOffset());
-    return List.of(nodes.get(owners.firstIndex()), nodes.get(owners.secondIndex()));
+    return map.listReplicas(map.findShard(section.placementHash())).stream()
+        .flatMap(name -> nodes.stream().filter(node -> node.member().name().equals(name)))
+        .toList();
   }
 
   private static void waitUntilCached(Node node, Section section) throws InterruptedException {
@@ -376,7 +397,7 @@ class ClusterCacheTest {
       node.cache()
           .setMembers(
               new CacheMembers(
-                  node.member(), List.of(new Member("frozen", 1, frozen.getLocalAddress()))));
+                  node.member(), List.of(new Member("frozen", 1, frozen.getLocalAddress())), createMap(List.of("frozen", "worker"))));
       if (isSuspected) {
         node.cache().suspectPeer(frozen.getLocalAddress());
       }
@@ -473,7 +494,7 @@ class ClusterCacheTest {
     Blob small = new Blob(blob.location(), 40, 0);
     nodes.getLast().cache().copyFromOwners(small, IoClass.QUERY).join();
     writeFile(nodes.getFirst(), small);
-    waitUntilCached(listOwners(Section.ofMetadata(small)).getFirst(), new Section(small, 0, 40));
+    waitUntilCached(listOwners(Section.ofMetadata(small)).getFirst(), Section.ofRowGroups(small, 0, 40, 0));
     for (Node node : nodes) {
       byte[] bytes = new byte[40];
       node.cache().copyFromOwners(small, IoClass.QUERY).join();

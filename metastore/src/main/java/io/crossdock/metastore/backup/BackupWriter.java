@@ -71,6 +71,7 @@ public final class BackupWriter {
           "log_markers",
           "master_set",
           "pack_groups",
+          "placement",
           "reader_leases",
           "restore",
           "retained_versions",

@@ -2,6 +2,8 @@ package io.crossdock.plan.scan;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -78,6 +80,19 @@ public record PlacementMap(
         .filter(index -> index != NONE)
         .mapToObj(workerNames::get)
         .toList();
+  }
+
+  /** Returns the first replica that {@code isAvailable} accepts, or null. */
+  public @Nullable String findReplica(long placementHash, Predicate<String> isAvailable) {
+    int shard = findShard(placementHash);
+    int first = firstReplicas[shard];
+    if (first != NONE && isAvailable.test(workerNames.get(first))) {
+      return workerNames.get(first);
+    }
+    int second = secondReplicas[shard];
+    return second != NONE && isAvailable.test(workerNames.get(second))
+        ? workerNames.get(second)
+        : null;
   }
 
   /** Returns the shards that the worker is copying. */

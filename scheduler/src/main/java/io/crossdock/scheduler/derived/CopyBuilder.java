@@ -153,7 +153,6 @@ final class CopyBuilder implements AutoCloseable {
           .asMap();
   private final Thread thread =
       Thread.ofPlatform().name("copy-builder").daemon().unstarted(this::runBuilds);
-  private final CacheFillGate cacheFills = new CacheFillGate();
   private volatile boolean isClosed;
   private List<LiveWorker> workers = List.of();
 
@@ -248,17 +247,10 @@ final class CopyBuilder implements AutoCloseable {
         || !isLeader.getAsBoolean()) {
       return false;
     }
-    long startMillis = System.currentTimeMillis();
     // A worker that is warming up can fetch files, but runs no task.
-    boolean canBuild =
-        cacheFills.allowsBuild(
-                startMillis,
-                catalog.getCacheFillBytes(),
-                workers.stream().mapToInt(LiveWorker::coreCount).sum())
-            && workers.equals(catalog.scheduler.listActiveBucketHolders());
+    boolean canBuild = workers.equals(catalog.scheduler.listActiveBucketHolders());
     for (Copy copy : sorted) {
       if (canBuild && copy.builds.tryStartStep() && buildNextPart(copy)) {
-        cacheFills.recordBuild(startMillis, System.currentTimeMillis());
         return true;
       }
     }

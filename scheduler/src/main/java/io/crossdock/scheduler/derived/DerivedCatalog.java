@@ -18,7 +18,6 @@ import io.crossdock.scheduler.membership.WorkerRegistry;
 import io.crossdock.scheduler.stage.QueryScheduler;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 
 /** What one master knows of the workers' derived data and of the demand for it. Thread-safe. */
@@ -77,16 +76,6 @@ public final class DerivedCatalog implements AutoCloseable {
       snapshots.put(source, files);
     }
     return files;
-  }
-
-  /** Returns the bytes that the workers have read from the blob store into their disk caches. */
-  long getCacheFillBytes() {
-    return membership.listStatuses().stream()
-        .map(WorkerRegistry.WorkerStatus::heartbeat)
-        .filter(Objects::nonNull)
-        .mapToLong(
-            heartbeat -> heartbeat.usage().counters().getOrDefault("disk_cache_fetched_bytes", 0L))
-        .sum();
   }
 
   void publishDemand(CopyDemand demand) {

@@ -13,7 +13,6 @@ import io.crossdock.rpc.Connection;
 import io.crossdock.rpc.Lane;
 import io.crossdock.scheduler.derived.EntryInventory.HeldEntry;
 import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.storage.CachePlacement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,7 +35,6 @@ final class EntryRequests {
   private final EvaluationContext context;
   private final int sizeFactor;
   private final Supplier<List<LiveWorker>> workers;
-  private final Supplier<CachePlacement> placement;
   private final Supplier<Set<Connection>> connections;
   private final Set<EntrySpec> recordedSpecs = new HashSet<>();
 
@@ -45,10 +43,6 @@ final class EntryRequests {
     this.context = context;
     this.sizeFactor = sizeFactor;
     workers = Suppliers.memoize(catalog.membership::getLiveWorkers);
-    placement =
-        Suppliers.memoize(() ->
-            CachePlacement.getSharedPlacement(
-                workers.get().stream().map(LiveWorker::name).toList()));
     connections =
         Suppliers.memoize(
             () -> workers.get().stream().map(LiveWorker::connection).collect(Collectors.toSet()));
@@ -113,9 +107,7 @@ final class EntryRequests {
     for (BuildPolicy.Build build :
         catalog.policy.recordScan(specs, gainRatio, spec -> findEntry(spec) != null)) {
       String path = build.spec().source().path();
-      workers
-          .get()
-          .get(placement.get().findOwners(path, 0).firstIndex())
+      selectBuilder(FileSplit.computePlacementHash(path, 0))
           .connection()
           .send(
               Lane.BATCH,
@@ -125,5 +117,14 @@ final class EntryRequests {
                   build.gainRatio(),
                   context));
     }
+  }
+
+  private LiveWorker selectBuilder(long placementHash) {
+    List<String> names = workers.get().stream().map(LiveWorker::name).toList();
+    String replica =
+        catalog.scheduler.getPlacementMap().findReplica(placementHash, names::contains);
+    return workers
+        .get()
+        .get(replica == null ? Math.floorMod(placementHash, names.size()) : names.indexOf(replica));
   }
 }

@@ -115,7 +115,7 @@ public final class ShardAssigner {
                 (index, worker) ->
                     domains[worker] == domains[firsts[index]]
                         ? INVALID_COST
-                        : pairCounts[firsts[index]][worker] / holders.get(worker).coreCount());
+                        : (int) (pairCounts[firsts[index]][worker] * coreCount / holders.get(worker).coreCount()));
         pairCounts[firsts[shard]][seconds[shard]]++;
       }
     }

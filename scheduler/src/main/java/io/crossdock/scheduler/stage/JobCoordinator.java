@@ -2,6 +2,8 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.plan.scan.PlacementMap;
+import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
@@ -97,12 +99,13 @@ final class JobCoordinator {
       JobSpec spec,
       RetryBudgets budgets,
       CopyInventory copyInventory,
+      Supplier<PlacementMap> placement,
       Consumer<Runnable> eventSink) {
     this.spec = spec;
     this.copyInventory = copyInventory;
     this.budgets = budgets;
     this.eventSink = eventSink;
-    workers = new JobWorkers(spec, budgets);
+    workers = new JobWorkers(spec, budgets, placement);
     for (Stage stage : spec.plan().plan().stages()) {
       StageRun run = new StageRun(spec, stage, workers);
       run.reads.stream()

@@ -2,6 +2,7 @@ package io.crossdock.scheduler.stage;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.crossdock.plan.scan.PlacementMap;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
 import io.crossdock.metastore.job.JobCounters;
@@ -44,11 +45,12 @@ final class JobMailbox implements RunningJob {
       JobSpec spec,
       RetryBudgets budgets,
       CopyInventory copyInventory,
+      Supplier<PlacementMap> placement,
       Executor executor,
       BiConsumer<JobMailbox, JobCoordinator> endListener) {
     this.executor = executor;
     this.endListener = endListener;
-    job = new JobCoordinator(spec, budgets, copyInventory, event -> postEvent(_ -> event.run()));
+    job = new JobCoordinator(spec, budgets, copyInventory, placement, event -> postEvent(_ -> event.run()));
   }
 
   JobSpec getSpec() {

@@ -1,5 +1,7 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.plan.scan.PlacementMap;
+import java.util.function.Supplier;
 import io.crossdock.rpc.NodeAddress;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -12,14 +14,21 @@ import org.jspecify.annotations.Nullable;
 final class JobWorkers {
   private final JobSpec job;
   private final RetryBudgets budgets;
+  private final Supplier<PlacementMap> placement;
   private final Set<WorkerSlots> usedWorkers = new LinkedHashSet<>();
   private final Set<WorkerSlots> freedWorkers = new LinkedHashSet<>();
   private Map<NodeAddress, WorkerSlots> liveWorkers = Map.of();
   private int rerunDriverCount;
 
-  JobWorkers(JobSpec job, RetryBudgets budgets) {
+  JobWorkers(JobSpec job, RetryBudgets budgets, Supplier<PlacementMap> placement) {
     this.job = job;
     this.budgets = budgets;
+    this.placement = placement;
+  }
+
+  /** Returns the latest version, which can name workers that are not live. */
+  PlacementMap getPlacementMap() {
+    return placement.get();
   }
 
   void setLiveWorkers(Map<NodeAddress, WorkerSlots> workers) {

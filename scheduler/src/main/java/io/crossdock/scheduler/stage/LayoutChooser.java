@@ -38,6 +38,7 @@ final class LayoutChooser {
     sizer =
         new TaskSizer(
             removeSuspects(layoutWorkers).stream().map(WorkerSlots::getWorker).toList(),
+            workers.getPlacementMap(),
             job.plan().sizeFactor());
     dividedInputs =
         run.reads.stream()

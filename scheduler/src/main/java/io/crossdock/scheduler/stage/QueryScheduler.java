@@ -2,6 +2,7 @@ package io.crossdock.scheduler.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.crossdock.plan.scan.PlacementMap;
 import com.google.common.collect.ImmutableMap;
 import io.crossdock.protocol.AttemptId;
 import io.crossdock.protocol.MasterMessage.RunningTask;
@@ -53,6 +54,7 @@ public final class QueryScheduler implements Membership.Listener {
   /** Copied on write. A job receives each version as an event. */
   private volatile ImmutableMap<NodeAddress, WorkerSlots> workers = ImmutableMap.of();
 
+  private volatile PlacementMap placementMap = PlacementMap.EMPTY;
   private boolean isBatchThrottled;
 
   public QueryScheduler() {
@@ -69,7 +71,7 @@ public final class QueryScheduler implements Membership.Listener {
    * same id, which is of an older epoch, is abandoned.
    */
   public RunningJob submitJob(JobSpec spec) {
-    JobMailbox mailbox = new JobMailbox(spec, budgets, copyInventory, executor, this::removeJob);
+    JobMailbox mailbox = new JobMailbox(spec, budgets, copyInventory, this::getPlacementMap, executor, this::removeJob);
     JobMailbox previous;
     synchronized (this) {
       Map<NodeAddress, WorkerSlots> current = workers;
@@ -152,6 +154,15 @@ public final class QueryScheduler implements Membership.Listener {
   /** Returns the stages of the jobs that have not been released. */
   public List<StageSummary> listStages() {
     return jobs.values().stream().flatMap(job -> job.summarizeStages().stream()).toList();
+  }
+
+  public PlacementMap getPlacementMap() {
+    return placementMap;
+  }
+
+  /** Applies to the stages that are laid out from now on. */
+  public void setPlacementMap(PlacementMap map) {
+    placementMap = map;
   }
 
   public CopyInventory getCopyInventory() {

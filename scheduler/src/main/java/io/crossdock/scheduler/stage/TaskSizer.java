@@ -1,6 +1,7 @@
 package io.crossdock.scheduler.stage;
 
-import com.google.common.base.Suppliers;
+import io.crossdock.plan.scan.PlacementMap;
+import java.util.Set;
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import io.crossdock.metastore.job.StageLayout;
@@ -8,19 +9,14 @@ import io.crossdock.metastore.job.StageLayout.SplitReference;
 import io.crossdock.metastore.job.StageLayout.TaskInput;
 import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
-import io.crossdock.plan.table.FileSplit;
 import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.storage.CachePlacement;
-import io.crossdock.storage.CachePlacement.Owners;
 import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,29 +57,21 @@ final class TaskSizer {
   /** A core's share of worker memory, divided by this, bounds a driver's encoded input. */
   private static final int MEMORY_EXPANSION_FACTOR = 8;
 
-  /** A core scans this many cached rows in less time than it fetches and decodes one row group. */
-  private static final long TOLERATED_REMOTE_ROWS_PER_CORE = 130_000;
-
-  private static final long TOLERATED_LOCAL_ROWS_PER_CORE = 20_000;
-
   private record SizedSplit(
-      SplitReference reference,
-      long rowCount,
-      @Nullable Owners owners,
-      @Nullable String preferredWorker) {}
+      SplitReference reference, long rowCount, @Nullable String preferredWorker) {}
 
   private final List<LiveWorker> workers;
-  private final Supplier<CachePlacement> placement;
+  private final Set<String> workerNames;
+  private final PlacementMap placement;
   private final long coreCount;
   private final int sizeFactor;
 
   /** Requires at least one worker. */
-  TaskSizer(List<LiveWorker> workers, int sizeFactor) {
+  TaskSizer(List<LiveWorker> workers, PlacementMap placement, int sizeFactor) {
     this.sizeFactor = sizeFactor;
     this.workers = workers;
-    placement =
-        Suppliers.memoize(() ->
-            CachePlacement.getSharedPlacement(workers.stream().map(LiveWorker::name).toList()));
+    this.placement = placement;
+    workerNames = workers.stream().map(LiveWorker::name).collect(Collectors.toSet());
     coreCount = workers.stream().mapToLong(LiveWorker::coreCount).sum();
   }
 
@@ -136,7 +124,7 @@ final class TaskSizer {
       }
     }
     Map<Optional<String>, List<SizedSplit>> byWorker =
-        balanceSplits(splits, isRemote).stream()
+        splits.stream()
             .collect(Collectors.groupingBy(split -> Optional.ofNullable(split.preferredWorker())));
     long maxTaskCount = countUsefulDrivers(sumRows(splits));
     if (!isRemote && maxTaskCount < byWorker.size()) {
@@ -226,42 +214,22 @@ final class TaskSizer {
       List<Split> scanSplits = plan.getSplits(scanId);
       for (int i = 0; i < scanSplits.size(); i++) {
         Split split = scanSplits.get(i);
-        Owners owners = findOwners(split);
         splits.add(
             new SizedSplit(
                 new SplitReference(scanId, i),
                 Math.max(1, split.estimateRowCount()),
-                owners,
-                owners == null ? null : workers.get(owners.firstIndex()).name()));
+                split instanceof Split.File ? selectWorker(split.getPlacementHash()) : null));
       }
     }
     return splits;
   }
 
-  /** Returns the splits in the same order, some of them with their second owner as preference. */
-  private List<SizedSplit> balanceSplits(List<SizedSplit> splits, boolean isRemote) {
-    if (!FeatureFlag.SCAN_BALANCING.isEnabled()) {
-      return splits;
-    }
-    SplitBalancer balancer =
-        new SplitBalancer(
-            workers.stream().mapToInt(LiveWorker::coreCount).toArray(),
-            (double) (isRemote ? TOLERATED_REMOTE_ROWS_PER_CORE : TOLERATED_LOCAL_ROWS_PER_CORE)
-                / sizeFactor);
-    for (int i = 0; i < splits.size(); i++) {
-      Owners owners = splits.get(i).owners();
-      if (owners != null) {
-        balancer.addSplit(i, splits.get(i).rowCount(), owners);
-      }
-    }
-    List<SizedSplit> balanced = new ArrayList<>(splits);
-    for (int index : balancer.selectMovedSplits()) {
-      SizedSplit split = splits.get(index);
-      String secondOwner = workers.get(Objects.requireNonNull(split.owners()).secondIndex()).name();
-      balanced.set(
-          index, new SizedSplit(split.reference(), split.rowCount(), split.owners(), secondOwner));
-    }
-    return balanced;
+  /** Returns the first available replica. Any worker can read a shard that has none. */
+  private String selectWorker(long placementHash) {
+    String replica = placement.findReplica(placementHash, workerNames::contains);
+    return replica != null
+        ? replica
+        : workers.get(Math.floorMod(placementHash, workers.size())).name();
   }
 
   private static List<List<SizedSplit>> cutSplits(List<SizedSplit> splits, long runCount) {
@@ -356,16 +324,5 @@ final class TaskSizer {
       runWeight += weights[i];
     }
     return ends.add(weights.length).build().toArray();
-  }
-
-  boolean isPreferred(Split split, String workerName) {
-    Owners owners = findOwners(split);
-    return owners != null && workers.get(owners.firstIndex()).name().equals(workerName);
-  }
-
-  private @Nullable Owners findOwners(Split split) {
-    return split instanceof Split.File(FileSplit file)
-        ? placement.get().findOwners(file.path(), file.startOffset())
-        : null;
   }
 }

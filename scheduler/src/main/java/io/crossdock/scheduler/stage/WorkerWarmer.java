@@ -1,5 +1,8 @@
 package io.crossdock.scheduler.stage;
 
+import io.crossdock.plan.scan.PlacementMap;
+import io.crossdock.plan.scan.ShardSet;
+import java.util.stream.IntStream;
 import io.crossdock.plan.Split;
 import io.crossdock.protocol.WorkerMessage;
 import io.crossdock.scheduler.membership.LiveWorker;
@@ -87,11 +90,10 @@ public final class WorkerWarmer implements Membership.Listener {
     scheduler.addWarmingWorker(worker);
     QueryScheduler replayScheduler = new QueryScheduler();
     replayScheduler.onWorkerJoined(worker);
-    TaskSizer placement = new TaskSizer(List.copyOf(workers), 1);
     Thread thread =
         Thread.ofVirtual()
             .name("warm-up-" + worker.name())
-            .unstarted(() -> replayPlans(worker, plans, placement, replayScheduler));
+            .unstarted(() -> replayPlans(worker, plans, replayScheduler));
     replays.put(worker, new Replay(replayScheduler, thread));
     thread.start();
   }
@@ -136,7 +138,7 @@ public final class WorkerWarmer implements Membership.Listener {
   }
 
   private void replayPlans(
-      LiveWorker worker, List<Sample> plans, TaskSizer placement, QueryScheduler replayScheduler) {
+      LiveWorker worker, List<Sample> plans, QueryScheduler replayScheduler) {
     long startNanos = System.nanoTime();
     AtomicInteger replayedCount = new AtomicInteger();
     List<Callable<Integer>> queries = new ArrayList<>();
@@ -144,6 +146,7 @@ public final class WorkerWarmer implements Membership.Listener {
       queries.add(() -> {
         replayPermits.acquire();
         try {
+          ShardSet shards = waitForShards(worker);
           JobPlan share =
               removeDeletionVectors(
                   sample
@@ -151,7 +154,7 @@ public final class WorkerWarmer implements Membership.Listener {
                       .selectSplits(splits -> {
                         List<Split> owned =
                             splits.stream()
-                                .filter(split -> placement.isPreferred(split, worker.name()))
+                                .filter(split -> shards.containsHash(split.getPlacementHash()))
                                 .toList();
                         // The last splits of two tables are the most likely to have equal join
                         // keys.
@@ -181,6 +184,22 @@ public final class WorkerWarmer implements Membership.Listener {
         replayedCount.get(),
         plans.size(),
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+
+  /** Returns the shards that {@code worker} scans first or is filling, once the map has it. */
+  private ShardSet waitForShards(LiveWorker worker) throws InterruptedException {
+    while (true) {
+      PlacementMap map = scheduler.getPlacementMap();
+      int index = map.workerNames().indexOf(worker.name());
+      if (index >= 0) {
+        return ShardSet.of(
+            map.getShardCount(),
+            IntStream.range(0, map.getShardCount())
+                .filter(shard ->
+                    map.firstReplicas()[shard] == index || map.fillingReplicas()[shard] == index));
+      }
+      Thread.sleep(QueryScheduler.TICK_INTERVAL);
+    }
   }
 
   /** A view replaces its vectors at each checkpoint, so those of an earlier query are deleted. */

@@ -74,7 +74,7 @@ final class RandomPlans {
                           i + 1,
                           random.nextInt(300_000),
                           null,
-                          null)))
+                          null).withRowGroupIndex(i)))
               .toList());
     }
     if (hasLimits && depth == 0 && random.nextBoolean()) {

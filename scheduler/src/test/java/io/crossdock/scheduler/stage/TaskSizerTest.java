@@ -2,14 +2,14 @@ package io.crossdock.scheduler.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.plan.scan.PlacementMap;
+import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.metastore.job.StageLayout;
 import io.crossdock.plan.Split;
 import io.crossdock.plan.table.FileSplit;
 import io.crossdock.rpc.RecordCodec;
 import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.storage.CachePlacement;
 import io.crossdock.vector.WorkloadClass;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ class TaskSizerTest {
 
   @Test
   void sizesPartitionRangesForCoresAndMemory() {
-    TaskSizer sizer = new TaskSizer(createWorkers(4), 1);
+    TaskSizer sizer = new TaskSizer(createWorkers(4), PlacementMap.EMPTY, 1);
     assertThat(
             TaskSizer.dividePartitions(
                 fillPartitions(100), 0, sizer.choosePartitionDriverCount(25_600, 4), 4, "worker-2"))
@@ -44,7 +44,7 @@ class TaskSizerTest {
 
   @Test
   void widthOfAScanFollowsItsRows() {
-    TaskSizer sizer = new TaskSizer(createWorkers(200), 1);
+    TaskSizer sizer = new TaskSizer(createWorkers(200), PlacementMap.EMPTY, 1);
     assertThat(
             sizer
                 .divideSplitsByWorker(
@@ -72,55 +72,33 @@ class TaskSizerTest {
 
   @Test
   void narrowsAShuffleWhoseRequestsWouldBeSmall() {
-    TaskSizer sizer = new TaskSizer(createWorkers(1000), 1);
+    TaskSizer sizer = new TaskSizer(createWorkers(1000), PlacementMap.EMPTY, 1);
     assertThat(sizer.choosePartitionDriverCount(256 << 20, 4)).isGreaterThan(2000);
     assertThat(sizer.choosePartitionDriverCount(256 << 20, 1000)).isBetween(8L, 32L);
   }
 
   @Test
-  void placesEachSplitOnOneOfItsTwoOwnersAndBalancesTheWorkers() {
-    List<LiveWorker> workers = createWorkers(32);
-    TaskSizer sizer = new TaskSizer(workers, 1);
-    CachePlacement owners = new CachePlacement(workers.stream().map(LiveWorker::name).toList());
-    Map<Integer, String> small =
-        getPlacement(
-            sizer.divideSplitsByWorker(
-                createPlan(30), List.of(0), true, WorkloadClass.INTERACTIVE, null));
-    Map<Integer, String> large =
-        getPlacement(
-            sizer.divideSplitsByWorker(
-                createPlan(3200), List.of(0), true, WorkloadClass.INTERACTIVE, null));
-    int movedCount = 0;
-    for (int i = 0; i < 3200; i++) {
-      CachePlacement.Owners expected = owners.findOwners("file-" + i, 0);
-      String firstOwner = workers.get(expected.firstIndex()).name();
-      assertThat(small.get(i)).isEqualTo(i < 30 ? firstOwner : null);
-      assertThat(large.get(i)).isIn(firstOwner, workers.get(expected.secondIndex()).name());
-      movedCount += firstOwner.equals(large.get(i)) ? 0 : 1;
+  void placesEachSplitOnItsFirstAvailableReplica() {
+    List<LiveWorker> workers = createWorkers(8);
+    PlacementMap map = Placements.createMap(workers);
+    List<Split> splits = createPlan(1000).getSplits(0);
+    for (int liveCount : new int[] {8, 7, 2}) {
+      List<LiveWorker> live = workers.subList(0, liveCount);
+      List<String> liveNames = live.stream().map(LiveWorker::name).toList();
+      Map<Integer, String> placement =
+          getPlacement(
+              new TaskSizer(live, map, 1)
+                  .divideSplitsByWorker(
+                      createPlan(1000), List.of(0), true, WorkloadClass.INTERACTIVE, null));
+      for (int i = 0; i < splits.size(); i++) {
+        List<String> liveReplicas =
+            map.listReplicas(map.findShard(splits.get(i).getPlacementHash())).stream()
+                .filter(liveNames::contains)
+                .limit(1)
+                .toList();
+        assertThat(placement.get(i)).isIn(liveReplicas.isEmpty() ? liveNames : liveReplicas);
+      }
     }
-    assertThat(movedCount).isLessThan(3200 / 20);
-    assertThat(workers)
-        .allSatisfy(worker ->
-            assertThat(Collections.frequency(large.values(), worker.name())).isLessThan(107));
-  }
-
-  @Test
-  void lossOfAWorkerMovesFewOtherSplits() {
-    Map<Integer, String> before = placeSplits(createWorkers(4));
-    Map<Integer, String> after = placeSplits(createWorkers(3));
-    assertThat(Collections.frequency(before.values(), "worker-4")).isBetween(200, 300);
-    before.values().removeIf("worker-4"::equals);
-    // The splits that balance the workers are the exception.
-    assertThat(
-            before.entrySet().stream().filter(entry -> !after.entrySet().contains(entry)).count())
-        .isLessThan(75);
-  }
-
-  private static Map<Integer, String> placeSplits(List<LiveWorker> workers) {
-    return getPlacement(
-        new TaskSizer(workers, 1)
-            .divideSplitsByWorker(
-                createPlan(1000), List.of(0), false, WorkloadClass.INTERACTIVE, null));
   }
 
   private static JobPlan createPlan(int splitCount) {

@@ -2,6 +2,8 @@ package io.crossdock.scheduler.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.plan.scan.PlacementMap;
+import io.crossdock.scheduler.placement.Placements;
 import io.crossdock.plan.DistributedPlan;
 import io.crossdock.plan.EvaluationContext;
 import io.crossdock.plan.PlanNode;
@@ -39,11 +41,12 @@ class WorkerWarmerTest {
   @Test
   void newWorkerReplaysItsOwnSplitsBeforeItGetsTasks() throws InterruptedException {
     joinBusyCluster();
+    PlacementMap map = Placements.createMap(List.of(oldWorker.identity, newWorker.identity));
+    scheduler.setPlacementMap(map);
     TaskAssignment replayed = waitForTask(newWorker, REPLAY_ID);
-    TaskSizer placement = new TaskSizer(List.of(oldWorker.identity, newWorker.identity), 1);
     assertThat(replayed.splits().get(0))
         .isNotEmpty()
-        .allMatch(split -> placement.isPreferred(split, newWorker.identity.name()));
+        .allMatch(split -> newWorker.identity.name().equals(map.findReplica(split.getPlacementHash(), _ -> true)));
     assertThat(listTasks(oldWorker, REPLAY_ID)).isEmpty();
 
     submitQuery();
