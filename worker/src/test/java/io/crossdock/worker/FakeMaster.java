@@ -1,5 +1,6 @@
 package io.crossdock.worker;
 
+import io.crossdock.protocol.placement.ShardReport;
 import io.crossdock.protocol.MasterMessage.WorkerList;
 import io.crossdock.protocol.WorkerInfo;
 import io.crossdock.protocol.WorkerMessage;
@@ -56,6 +57,7 @@ final class FakeMaster implements AutoCloseable {
         });
     transport.registerHandler(EntryReport.class, (_, _) -> {});
     transport.registerHandler(CopyReport.class, (_, _) -> {});
+    transport.registerHandler(ShardReport.class, (_, _) -> {});
     transport.startAccepting();
   }
 

@@ -69,7 +69,7 @@ public final class ShardAssigner {
     IntStream.range(0, shardCount)
         .filter(shard -> firsts[shard] != NONE)
         .forEach(shard -> shardsByWorker.get(firsts[shard]).set(shard));
-    WorkerQueue queue = new WorkerQueue(deficits);
+    WorkerQueue queue = new WorkerQueue(deficits, false);
     for (int shard = 0; shard < shardCount; shard++) {
       if (firsts[shard] == NONE) {
         firsts[shard] =
@@ -102,7 +102,7 @@ public final class ShardAssigner {
             seconds[shard] == NONE || domains[seconds[shard]] == domains[firsts[shard]]
                 ? NONE
                 : seconds[shard]);
-    WorkerQueue queue = new WorkerQueue(releaseSurplus(seconds));
+    WorkerQueue queue = new WorkerQueue(releaseSurplus(seconds), true);
     int[][] pairCounts = new int[holders.size()][holders.size()];
     IntStream.range(0, shardCount)
         .filter(shard -> seconds[shard] != NONE)
@@ -172,10 +172,13 @@ public final class ShardAssigner {
   /** Offers replicas to the workers in proportion to their deficits, by stride scheduling. */
   private static final class WorkerQueue {
     private final int[] deficits;
+    private final boolean isShuffled;
     private final int[] takenCounts;
     private final PriorityQueue<Integer> workers;
 
-    WorkerQueue(int[] deficits) {
+    /** With {@code isShuffled}, the order of the workers differs in each round. */
+    WorkerQueue(int[] deficits, boolean isShuffled) {
+      this.isShuffled = isShuffled;
       this.deficits = deficits;
       takenCounts = new int[deficits.length];
       workers =
@@ -186,8 +189,9 @@ public final class ShardAssigner {
 
     /** Is below 1 exactly while the worker has a deficit. */
     private double computeProgress(int worker) {
+      double phase = computePhase(isShuffled ? (worker + 1) * (takenCounts[worker] + 1) : worker);
       return takenCounts[worker] < deficits[worker]
-          ? (takenCounts[worker] + computePhase(worker)) / deficits[worker]
+          ? (takenCounts[worker] + phase) / deficits[worker]
           : 1.0 + takenCounts[worker] - deficits[worker];
     }
 

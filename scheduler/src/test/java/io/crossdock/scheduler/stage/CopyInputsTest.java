@@ -3,6 +3,7 @@ package io.crossdock.scheduler.stage;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossdock.scheduler.placement.Placements;
 import com.google.common.collect.Maps;
 import io.crossdock.exchange.SegmentId;
 import io.crossdock.exchange.SegmentRef;
@@ -234,6 +235,8 @@ final class CopyInputsTest {
     reportPartitions(workers.get(1), 0);
     addWorker(3);
     addWorker(5);
+    // The scan's own worker is never lost.
+    scheduler.setPlacementMap(Placements.createMap(List.of(workers.get(2).identity)));
     submitJob(BASE_FILE);
     finishTask(takeTasks(1).getFirst());
     scheduler.onWorkerLost(workers.get(4).identity);
