@@ -3,7 +3,6 @@ package io.crossdock.master.catalog;
 import static io.crossdock.sql.QualifiedName.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
-import io.crossdock.master.statement.StatementHandlers;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import io.crossdock.catalog.ExternalConflicts;
@@ -16,7 +15,7 @@ import io.crossdock.catalog.TableChange;
 import io.crossdock.catalog.TableEdit;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.StatementExecutor;
-import io.crossdock.master.statement.authorization.StatementAuthorizer;
+import io.crossdock.master.statement.StatementHandlers;
 import io.crossdock.master.statement.ddl.CatalogStatements;
 import io.crossdock.master.statement.ddl.TableReplacement;
 import io.crossdock.master.statement.query.StatementScope;

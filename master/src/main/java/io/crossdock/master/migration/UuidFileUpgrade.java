@@ -98,7 +98,8 @@ public final class UuidFileUpgrade implements AutoCloseable {
         pendingTableIds.remove(current.id());
       } else {
         transaction.stageChange(view -> checkNotInUse(view, current));
-        new StatementExecutor(services, transaction).getWriteRunner()
+        new StatementExecutor(services, transaction)
+            .getWriteRunner()
             .rewriteFiles(
                 "-- Rewrite the files with UUID bounds of " + table.getQualifiedName(),
                 new FileRewrite(name, locations),

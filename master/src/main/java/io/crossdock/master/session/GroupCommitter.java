@@ -216,7 +216,9 @@ final class GroupCommitter {
               startTime,
               startTime,
               _ -> {});
-      new StatementExecutor(services, transaction).getWriteRunner().writeRows(rows, scope, cancellation);
+      new StatementExecutor(services, transaction)
+          .getWriteRunner()
+          .writeRows(rows, scope, cancellation);
       transaction.commit(cancellation);
     } catch (Throwable e) {
       QueryException failure = QueryException.from(e);

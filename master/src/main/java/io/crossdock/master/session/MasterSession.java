@@ -1,7 +1,5 @@
 package io.crossdock.master.session;
 
-import io.crossdock.master.statement.WriteRunner;
-import io.crossdock.master.statement.StatementHandlers;
 import com.google.common.collect.Sets;
 import io.crossdock.master.result.ClientHandle;
 import io.crossdock.master.result.CopyChannel;
@@ -10,6 +8,8 @@ import io.crossdock.master.result.PreparedStatement;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.StatementExecutor;
+import io.crossdock.master.statement.StatementHandlers;
+import io.crossdock.master.statement.WriteRunner;
 import io.crossdock.master.statement.dml.InsertBuffer;
 import io.crossdock.master.statement.dml.WritePlan;
 import io.crossdock.master.statement.query.StatementScope;
@@ -227,8 +227,7 @@ final class MasterSession implements Session {
     if (transaction != null) {
       transaction.lastRewrite = null;
     }
-    if (WriteRunner.isSmallInsert(parsed)
-        && (parsed.parameterCount() > 0 || transaction == null)) {
+    if (WriteRunner.isSmallInsert(parsed) && (parsed.parameterCount() > 0 || transaction == null)) {
       StatementResult result =
           audit.<@Nullable StatementResult>auditStatement(
               parsed, true, createdSavepointCount, () -> tryBufferInsert(parsed, parameters));
@@ -467,8 +466,7 @@ final class MasterSession implements Session {
             true,
             createdSavepointCount,
             () -> {
-              open.writes.flushInserts(
-                  createScope(insert.statement(), true), result.cancellation);
+              open.writes.flushInserts(createScope(insert.statement(), true), result.cancellation);
               return true;
             });
       } catch (RuntimeException e) {

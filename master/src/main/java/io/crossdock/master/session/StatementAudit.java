@@ -1,15 +1,12 @@
 package io.crossdock.master.session;
 
-import io.crossdock.master.statement.authorization.AuditRule;
-import io.crossdock.master.statement.StatementHandlers;
 import io.crossdock.master.history.AuditEvent;
 import io.crossdock.master.history.ClusterHistory;
+import io.crossdock.master.statement.StatementHandlers;
+import io.crossdock.master.statement.authorization.AuditRule;
 import io.crossdock.metadata.Cancellation;
 import io.crossdock.metastore.transaction.SqlTransaction;
-import io.crossdock.sql.ParsedQuery;
 import io.crossdock.sql.ParsedStatement;
-import io.crossdock.sql.Redaction;
-import io.crossdock.sql.Statement;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -49,7 +46,10 @@ public final class StatementAudit {
   /** Runs {@code action}, which describes or executes {@code parsed}. */
   public <T extends @Nullable Object> T auditStatement(
       ParsedStatement parsed, boolean isExecution, long savepointId, Supplier<T> action) {
-    AuditRule.Timing timing = isExecution ? StatementHandlers.getAuditRule(parsed.statement()).timing() : AuditRule.Timing.NEVER;
+    AuditRule.Timing timing =
+        isExecution
+            ? StatementHandlers.getAuditRule(parsed.statement()).timing()
+            : AuditRule.Timing.NEVER;
     T result;
     try {
       result = action.get();
@@ -102,6 +102,8 @@ public final class StatementAudit {
   private static String redactSql(ParsedStatement parsed, boolean hasFailed) {
     AuditRule rule = StatementHandlers.getAuditRule(parsed.statement());
     return SqlParser.redactLiterals(
-        parsed.sql(), hasFailed ? rule.failureRedaction() : rule.redaction(), rule.mayHaveRowValues());
+        parsed.sql(),
+        hasFailed ? rule.failureRedaction() : rule.redaction(),
+        rule.mayHaveRowValues());
   }
 }

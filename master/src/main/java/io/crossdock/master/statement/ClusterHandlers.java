@@ -3,6 +3,7 @@ package io.crossdock.master.statement;
 import static io.crossdock.master.statement.StatementHandler.handleStatement;
 import static io.crossdock.master.statement.StatementHandler.requireSuperuser;
 import static io.crossdock.master.statement.StatementHandler.stageChange;
+
 import io.crossdock.master.result.MaterializedResult;
 import io.crossdock.master.statement.authorization.AuditRule;
 import io.crossdock.master.statement.ddl.ViewDependencies;
@@ -24,13 +25,40 @@ final class ClusterHandlers {
 
   static List<StatementHandler<?>> listHandlers() {
     return List.of(
-handleStatement(Statement.Backup.class, requireSuperuser("write a backup"), runOutsideTransaction("BACKUP", ClusterHandlers::writeBackup)).withAuditRule(AuditRule.IMMEDIATELY.withRedaction(Redaction.COMMENTS)),
-handleStatement(Statement.AddMaster.class, requireSuperuser("add or drop a master"), runOutsideTransaction("ALTER CLUSTER", (add, run) -> run.getServices().masterChanges().addMaster(add.name(), add.address(), run.cancellation()))).withAuditRule(AuditRule.IMMEDIATELY.withRedaction(Redaction.COMMENTS)),
-handleStatement(Statement.DropMaster.class, requireSuperuser("add or drop a master"), runOutsideTransaction("ALTER CLUSTER", (drop, run) -> run.getServices().masterChanges().dropMaster(drop.name(), run.cancellation()))).withAuditRule(AuditRule.IMMEDIATELY),
-handleStatement(Statement.FinalizeUpgrade.class, requireSuperuser("finalize an upgrade"), stageChange("ALTER CLUSTER", (_, scope) -> finalizeUpgrade(scope))));
+        handleStatement(
+                Statement.Backup.class,
+                requireSuperuser("write a backup"),
+                runOutsideTransaction("BACKUP", ClusterHandlers::writeBackup))
+            .withAuditRule(AuditRule.IMMEDIATELY.withRedaction(Redaction.COMMENTS)),
+        handleStatement(
+                Statement.AddMaster.class,
+                requireSuperuser("add or drop a master"),
+                runOutsideTransaction(
+                    "ALTER CLUSTER",
+                    (add, run) ->
+                        run.getServices()
+                            .masterChanges()
+                            .addMaster(add.name(), add.address(), run.cancellation())))
+            .withAuditRule(AuditRule.IMMEDIATELY.withRedaction(Redaction.COMMENTS)),
+        handleStatement(
+                Statement.DropMaster.class,
+                requireSuperuser("add or drop a master"),
+                runOutsideTransaction(
+                    "ALTER CLUSTER",
+                    (drop, run) ->
+                        run.getServices()
+                            .masterChanges()
+                            .dropMaster(drop.name(), run.cancellation())))
+            .withAuditRule(AuditRule.IMMEDIATELY),
+        handleStatement(
+            Statement.FinalizeUpgrade.class,
+            requireSuperuser("finalize an upgrade"),
+            stageChange("ALTER CLUSTER", (_, scope) -> finalizeUpgrade(scope))));
   }
 
-  private static <S extends Statement.ClusterCommand> StatementHandler.Execution<S> runOutsideTransaction(String commandTag, BiConsumer<S, StatementRun> action) {
+  private static <S extends Statement.ClusterCommand>
+      StatementHandler.Execution<S> runOutsideTransaction(
+          String commandTag, BiConsumer<S, StatementRun> action) {
     return (statement, run) -> {
       if (run.transaction().isExplicit() || run.transaction().hasChanges()) {
         throw new QueryException(
@@ -43,17 +71,18 @@ handleStatement(Statement.FinalizeUpgrade.class, requireSuperuser("finalize an u
   }
 
   private static void writeBackup(Statement.Backup backup, StatementRun run) {
-        MasterContext context = run.getServices().context();
-        BackupWriter.Result result =
-            BackupWriter.writeBackup(
-                backup.location(),
-                context.config(),
-                context.log(),
-                context.pins(),
-                context.blobStore(),
-                context.tableStore(),
-                run.cancellation());
-        run.scope().addNotice(
+    MasterContext context = run.getServices().context();
+    BackupWriter.Result result =
+        BackupWriter.writeBackup(
+            backup.location(),
+            context.config(),
+            context.log(),
+            context.pins(),
+            context.blobStore(),
+            context.tableStore(),
+            run.cancellation());
+    run.scope()
+        .addNotice(
             "wrote %s; copied %d of its %d files (%d bytes)"
                 .formatted(
                     result.manifestLocation(),
@@ -63,7 +92,8 @@ handleStatement(Statement.FinalizeUpgrade.class, requireSuperuser("finalize an u
   }
 
   private static void finalizeUpgrade(StatementScope scope) {
-    new NodeVersions(scope.services().context(), scope.services().masters()).finalizeUpgrade(scope.transaction());
+    new NodeVersions(scope.services().context(), scope.services().masters())
+        .finalizeUpgrade(scope.transaction());
     ViewDependencies.bindFunctions(scope);
     StreamCatalog.trackInputNames(scope.transaction());
   }

@@ -1,6 +1,7 @@
 package io.crossdock.master.statement;
 
 import static io.crossdock.master.statement.StatementHandler.handleStatement;
+
 import io.crossdock.catalog.DataFileInfo;
 import io.crossdock.master.result.MaterializedResult;
 import io.crossdock.master.result.StatementResult;
@@ -12,8 +13,8 @@ import io.crossdock.metadata.MetadataTransaction;
 import io.crossdock.metastore.transaction.SqlTransaction;
 import io.crossdock.sql.QualifiedName;
 import io.crossdock.sql.Redaction;
-import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.sql.Statement;
+import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.sql.api.SqlParser;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
@@ -26,7 +27,11 @@ final class ProcedureHandlers {
 
   static List<StatementHandler<?>> listHandlers() {
     return List.of(
-handleStatement(Statement.Call.class, ProcedureHandlers::authorizeCall, ProcedureHandlers::executeCall).withAuditRule(AuditRule.AT_COMMIT.withRedaction(Redaction.COMMENTS)));
+        handleStatement(
+                Statement.Call.class,
+                ProcedureHandlers::authorizeCall,
+                ProcedureHandlers::executeCall)
+            .withAuditRule(AuditRule.AT_COMMIT.withRedaction(Redaction.COMMENTS)));
   }
 
   private static void authorizeCall(StatementAuthorizer authorizer, Statement.Call call) {
@@ -42,9 +47,14 @@ handleStatement(Statement.Call.class, ProcedureHandlers::authorizeCall, Procedur
       return MaterializedResult.ofCommand("CALL");
     }
     Procedures.findColumnErasure(call).ifPresent(erasure -> eraseDroppedColumns(erasure, run));
-    return run.stageCommand("CALL", () ->
-        Procedures.stageCall(call, run.scope(), run.transaction())
-            .ifPresent(rewrite -> run.writes().rewriteFiles(run.parsed().sql(), rewrite, run.scope(), run.cancellation())));
+    return run.stageCommand(
+        "CALL",
+        () ->
+            Procedures.stageCall(call, run.scope(), run.transaction())
+                .ifPresent(rewrite ->
+                    run.writes()
+                        .rewriteFiles(
+                            run.parsed().sql(), rewrite, run.scope(), run.cancellation())));
   }
 
   private static void eraseDroppedColumns(ColumnErasure erasure, StatementRun run) {
@@ -58,7 +68,8 @@ handleStatement(Statement.Call.class, ProcedureHandlers::authorizeCall, Procedur
       Set<String> removedLocations = erasure.listRemovedFiles(scope);
       transaction.getStatementPin().narrowTo(List.of());
       new RewriteCommitter(separate.tableName(), false)
-          .commitRewrites(run.parsed().sql(), List.copyOf(committedLocations), scope, run.cancellation());
+          .commitRewrites(
+              run.parsed().sql(), List.copyOf(committedLocations), scope, run.cancellation());
       transaction.getStatementPin().widen();
       transaction.getReads().discardStatementReads();
       scope = scope.withTransaction(transaction.refreshView());
@@ -68,19 +79,23 @@ handleStatement(Statement.Call.class, ProcedureHandlers::authorizeCall, Procedur
             separate
                 .findFiles(
                     scope.withTransaction(
-                        new MetadataTransaction(run.getServices().context().log().getLocalSnapshot())))
+                        new MetadataTransaction(
+                            run.getServices().context().log().getLocalSnapshot())))
                 .stream()
                 .filter(location -> !removedLocations.contains(location))
                 .toList();
       }
     }
     if (!locations.isEmpty()) {
-      var _ = run.writes().executeWrite(erasure.buildUpdate(scope), List.of(), scope, run.cancellation());
+      var _ =
+          run.writes()
+              .executeWrite(erasure.buildUpdate(scope), List.of(), scope, run.cancellation());
     }
   }
 
   /** A separate commit changes no row, but would conflict with what this transaction has done. */
-  private static boolean canCommitSeparately(QualifiedName tableName, StatementScope scope, SqlTransaction transaction) {
+  private static boolean canCommitSeparately(
+      QualifiedName tableName, StatementScope scope, SqlTransaction transaction) {
     return !transaction.hasChanges()
         && !transaction.holdsResources()
         && !transaction.getReads().hasQueried(scope.getWritableTable(tableName));
@@ -98,8 +113,8 @@ handleStatement(Statement.Call.class, ProcedureHandlers::authorizeCall, Procedur
               .formatted(call.name()));
     }
     transaction.getStatementPin().narrowTo(List.of());
-    new RewriteCommitter(tableName, false).commitGroups(run.parsed().sql(), groups, scope, run.cancellation());
+    new RewriteCommitter(tableName, false)
+        .commitGroups(run.parsed().sql(), groups, scope, run.cancellation());
     transaction.getReads().discardStatementReads();
   }
-
 }

@@ -2,6 +2,7 @@ package io.crossdock.master.statement;
 
 import static io.crossdock.master.statement.StatementHandler.checkDuringExecution;
 import static io.crossdock.master.statement.StatementHandler.handleStatement;
+
 import io.crossdock.master.result.MaterializedResult;
 import io.crossdock.master.result.ResultColumn;
 import io.crossdock.master.result.StatementResult;
@@ -43,19 +44,33 @@ final class QueryHandlers {
 
   static List<StatementHandler<?>> listHandlers() {
     return List.of(
-handleStatement(Statement.Query.class, checkDuringExecution(),
- (query, run) -> SessionSignals.sendSignals(query, run.executeQuery(query), run.scope()))
- .withAuditRule(QueryHandlers::getQueryAuditRule).withReadOnlyCondition(_ -> true),
-handleStatement(Statement.CopyTo.class, QueryHandlers::authorizeExport, QueryHandlers::exportRows)
- .withAuditRule(copy -> (copy.path() == null ? AuditRule.NEVER : AuditRule.IMMEDIATELY).withRedaction(Redaction.NESTED_STRINGS))
- .withReadOnlyCondition(_ -> true),
-handleStatement(Statement.Explain.class, (authorizer, explain) -> StatementHandlers.authorizeStatement(explain.statement(), authorizer.getScope()), QueryHandlers::executeExplain)
- .withAuditRule(QueryHandlers::getExplainAuditRule)
- .withReadOnlyCondition(explain -> !explain.isAnalyze() || StatementHandlers.isReadOnly(explain.statement())));
+        handleStatement(
+                Statement.Query.class,
+                checkDuringExecution(),
+                (query, run) ->
+                    SessionSignals.sendSignals(query, run.executeQuery(query), run.scope()))
+            .withAuditRule(QueryHandlers::getQueryAuditRule)
+            .withReadOnlyCondition(_ -> true),
+        handleStatement(
+                Statement.CopyTo.class, QueryHandlers::authorizeExport, QueryHandlers::exportRows)
+            .withAuditRule(copy ->
+                (copy.path() == null ? AuditRule.NEVER : AuditRule.IMMEDIATELY)
+                    .withRedaction(Redaction.NESTED_STRINGS))
+            .withReadOnlyCondition(_ -> true),
+        handleStatement(
+                Statement.Explain.class,
+                (authorizer, explain) ->
+                    StatementHandlers.authorizeStatement(
+                        explain.statement(), authorizer.getScope()),
+                QueryHandlers::executeExplain)
+            .withAuditRule(QueryHandlers::getExplainAuditRule)
+            .withReadOnlyCondition(explain ->
+                !explain.isAnalyze() || StatementHandlers.isReadOnly(explain.statement())));
   }
 
   private static AuditRule getQueryAuditRule(Statement.Query query) {
-    return query.query().operations().stream().anyMatch(ParsedQuery.SignalSessions.class::isInstance)
+    return query.query().operations().stream()
+            .anyMatch(ParsedQuery.SignalSessions.class::isInstance)
         ? AuditRule.IMMEDIATELY.keepNumbers()
         : AuditRule.NEVER;
   }
@@ -63,19 +78,30 @@ handleStatement(Statement.Explain.class, (authorizer, explain) -> StatementHandl
   private static AuditRule getExplainAuditRule(Statement.Explain explain) {
     AuditRule rule = StatementHandlers.getAuditRule(explain.statement());
     return new AuditRule(
-        explain.isAnalyze() && rule.timing() != AuditRule.Timing.NEVER ? AuditRule.Timing.AT_COMMIT : AuditRule.Timing.NEVER,
-        rule.redaction(), rule.failureRedaction(), true);
+        explain.isAnalyze() && rule.timing() != AuditRule.Timing.NEVER
+            ? AuditRule.Timing.AT_COMMIT
+            : AuditRule.Timing.NEVER,
+        rule.redaction(),
+        rule.failureRedaction(),
+        true);
   }
 
   private static void authorizeExport(StatementAuthorizer authorizer, Statement.CopyTo copy) {
     if (copy.path() != null) {
-      authorizer.getAccessControl().checkSuperuser("COPY to a file; psql's \\copy writes the client's files");
+      authorizer
+          .getAccessControl()
+          .checkSuperuser("COPY to a file; psql's \\copy writes the client's files");
     }
   }
 
   private static StatementResult exportRows(Statement.CopyTo copy, StatementRun run) {
     return MaterializedResult.ofCommand(
-        "COPY " + CopyExport.exportRows(copy, query -> run.executeQuery(new Statement.Query(query)), run::getCopyChannel, run.scope()));
+        "COPY "
+            + CopyExport.exportRows(
+                copy,
+                query -> run.executeQuery(new Statement.Query(query)),
+                run::getCopyChannel,
+                run.scope()));
   }
 
   private static StatementResult executeExplain(Statement.Explain explain, StatementRun run) {
@@ -88,11 +114,12 @@ handleStatement(Statement.Explain.class, (authorizer, explain) -> StatementHandl
     Supplier<RunningJob> execution;
     if (explain.isAnalyze() && SqlTransaction.isTableWrite(explain.statement())) {
       Optional<WritePlan> write =
-          run.writes().planWrite(
-              new ParsedStatement(sql, explain.statement(), parameters.size()),
-              parameters,
-              scope,
-              cancellation);
+          run.writes()
+              .planWrite(
+                  new ParsedStatement(sql, explain.statement(), parameters.size()),
+                  parameters,
+                  scope,
+                  cancellation);
       if (write.isEmpty()) {
         return MaterializedResult.ofRows(EXPLAIN_COLUMNS, List.of(), "EXPLAIN");
       }
@@ -106,7 +133,10 @@ handleStatement(Statement.Explain.class, (authorizer, explain) -> StatementHandl
                   parameters,
                   scope.withPlanEvaluator(
                       new PlanEvaluator(
-                          sql, WorkloadClass.INTERACTIVE, cancellation, run.copiedTables()::addScans)))
+                          sql,
+                          WorkloadClass.INTERACTIVE,
+                          cancellation,
+                          run.copiedTables()::addScans)))
               .orElseThrow(
                   () -> QueryException.createUnsupported("EXPLAIN of this kind of statement"));
       plan = query.distribute(query.logical().root(), scope, explain.isAnalyze());
@@ -143,5 +173,4 @@ handleStatement(Statement.Explain.class, (authorizer, explain) -> StatementHandl
         lines.stream().map(line -> List.of(ScalarValue.ofText(line))).toList(),
         "EXPLAIN");
   }
-
 }

@@ -44,7 +44,8 @@ final class QueryRunner {
   /** Keeps the plan of a described statement without parameters for its execution. */
   void keepPlan(Statement statement, PlannedQuery query, StatementScope scope) {
     if (query.isReusable() && !transaction.hasChanges()) {
-      described = new DescribedQuery(statement, getRelationsVersion(scope), scope.settings(), query);
+      described =
+          new DescribedQuery(statement, getRelationsVersion(scope), scope.settings(), query);
     }
   }
 

@@ -74,7 +74,8 @@ public record RewriteCommitter(QualifiedName tableName, boolean yieldsToRowChang
               .map(DataFileInfo::path)
               .toList();
       if (!liveLocations.isEmpty()) {
-        new StatementExecutor(services, transaction).getWriteRunner()
+        new StatementExecutor(services, transaction)
+            .getWriteRunner()
             .rewriteFiles(sql, new FileRewrite(tableName, liveLocations), scope, cancellation);
         String tableId = scope.getWritableTable(tableName).id();
         transaction.stageChange(view -> {

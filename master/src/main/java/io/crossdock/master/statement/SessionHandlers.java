@@ -2,6 +2,7 @@ package io.crossdock.master.statement;
 
 import static io.crossdock.master.statement.StatementHandler.checkDuringExecution;
 import static io.crossdock.master.statement.StatementHandler.handleStatement;
+
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.sql.Statement;
 import java.util.List;
@@ -12,8 +13,27 @@ final class SessionHandlers {
   private SessionHandlers() {}
 
   static List<StatementHandler<?>> listHandlers() {
-    return Stream.of(Statement.SetVariable.class, Statement.ShowVariable.class, Statement.Begin.class, Statement.SetTransaction.class, Statement.DiscardAll.class, Statement.Commit.class, Statement.Rollback.class, Statement.Prepare.class, Statement.Execute.class, Statement.SkippedCommand.class, Statement.Savepoint.class, Statement.ReleaseSavepoint.class, Statement.RollbackToSavepoint.class, Statement.DeclareCursor.class, Statement.Fetch.class, Statement.CloseCursor.class, Statement.UnlistenAll.class, Statement.Deallocate.class)
-        .<StatementHandler<?>>map(type -> handleStatement(type, checkDuringExecution(), SessionHandlers::rejectStatement))
+    return Stream.of(
+            Statement.SetVariable.class,
+            Statement.ShowVariable.class,
+            Statement.Begin.class,
+            Statement.SetTransaction.class,
+            Statement.DiscardAll.class,
+            Statement.Commit.class,
+            Statement.Rollback.class,
+            Statement.Prepare.class,
+            Statement.Execute.class,
+            Statement.SkippedCommand.class,
+            Statement.Savepoint.class,
+            Statement.ReleaseSavepoint.class,
+            Statement.RollbackToSavepoint.class,
+            Statement.DeclareCursor.class,
+            Statement.Fetch.class,
+            Statement.CloseCursor.class,
+            Statement.UnlistenAll.class,
+            Statement.Deallocate.class)
+        .<StatementHandler<?>>map(
+            type -> handleStatement(type, checkDuringExecution(), SessionHandlers::rejectStatement))
         .toList();
   }
 

@@ -59,11 +59,13 @@ record StatementHandler<S extends Statement>(
       Function<S, String> commandTag, BiConsumer<S, StatementScope> change) {
     return (statement, run) ->
         run.stageCommand(
-            commandTag.apply(statement), () -> run.stageChange(scope -> change.accept(statement, scope)));
+            commandTag.apply(statement),
+            () -> run.stageChange(scope -> change.accept(statement, scope)));
   }
 
   StatementHandler<S> withCondition(Predicate<S> newCondition) {
-    return new StatementHandler<>(type, newCondition, authorization, execution, auditRule, readOnlyCondition);
+    return new StatementHandler<>(
+        type, newCondition, authorization, execution, auditRule, readOnlyCondition);
   }
 
   StatementHandler<S> withAuditRule(AuditRule rule) {
@@ -71,11 +73,13 @@ record StatementHandler<S extends Statement>(
   }
 
   StatementHandler<S> withAuditRule(Function<S, AuditRule> rule) {
-    return new StatementHandler<>(type, condition, authorization, execution, rule, readOnlyCondition);
+    return new StatementHandler<>(
+        type, condition, authorization, execution, rule, readOnlyCondition);
   }
 
   StatementHandler<S> withReadOnlyCondition(Predicate<S> newCondition) {
-    return new StatementHandler<>(type, condition, authorization, execution, auditRule, newCondition);
+    return new StatementHandler<>(
+        type, condition, authorization, execution, auditRule, newCondition);
   }
 
   boolean matchesStatement(Statement statement) {

@@ -47,7 +47,8 @@ public final class StatementHandlers {
   }
 
   static StatementHandler<?> getHandler(Statement statement) {
-    for (StatementHandler<?> handler : HANDLERS_BY_TYPE.getOrDefault(statement.getClass(), List.of())) {
+    for (StatementHandler<?> handler :
+        HANDLERS_BY_TYPE.getOrDefault(statement.getClass(), List.of())) {
       if (handler.matchesStatement(statement)) {
         return handler;
       }

@@ -44,7 +44,6 @@ record StatementRun(
     return copyChannel;
   }
 
-
   StatementResult executeQuery(Statement.Query query) {
     return queries.executeQuery(parsed.sql(), query, parameters, scope, cancellation);
   }

@@ -3,6 +3,8 @@ package io.crossdock.master.statement;
 import static io.crossdock.master.statement.StatementHandler.checkDuringExecution;
 import static io.crossdock.master.statement.StatementHandler.handleStatement;
 import static io.crossdock.master.statement.StatementHandler.requireSuperuser;
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.master.result.MaterializedResult;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.authorization.AuditRule;
@@ -10,32 +12,71 @@ import io.crossdock.master.statement.authorization.StatementAuthorizer;
 import io.crossdock.master.statement.ddl.SecretStatements;
 import io.crossdock.master.statement.stream.StagedStatement;
 import io.crossdock.master.statement.stream.ViewRefresh;
+import io.crossdock.sql.Statement;
 import io.crossdock.sql.Statement.ObjectKind;
 import io.crossdock.sql.Statement.Privilege;
-import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.SqlState;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import static java.util.Objects.requireNonNull;
 
-/** The statements about sources, materialized views and sinks. Staging checks the owner of an output. These handlers get the object kinds that no other family matches. */
+/**
+ * The statements about sources, materialized views and sinks. Staging checks the owner of an
+ * output. These handlers get the object kinds that no other family matches.
+ */
 final class StreamHandlers {
   private StreamHandlers() {}
 
   static List<StatementHandler<?>> listHandlers() {
     return List.of(
-handleStatement(Statement.CreateSource.class, requireSuperuser("create a source"), StreamHandlers::stageStatement).withAuditRule(AuditRule.WITH_OPTIONS.keepNumbers()),
-handleStatement(Statement.CreateKafkaSink.class, requireSuperuser("create a Kafka sink"), StreamHandlers::stageStatement).withAuditRule(AuditRule.WITH_OPTIONS),
-handleStatement(Statement.CreateMaterializedView.class, (authorizer, create) -> authorizer.checkSchemaCreate(create.name()), StreamHandlers::stageStatement).withAuditRule(AuditRule.AT_COMMIT.redactFailures()),
-handleStatement(Statement.CreateSink.class, StreamHandlers::authorizeSink, StreamHandlers::stageStatement).withAuditRule(AuditRule.AT_COMMIT.redactFailures()),
-handleStatement(Statement.Drop.class, StatementAuthorizer::checkDrop, StreamHandlers::stageStatement),
-handleStatement(Statement.Rename.class, StatementAuthorizer::checkRename, StreamHandlers::stageStatement),
-handleStatement(Statement.ChangeOwner.class, StatementAuthorizer::checkOwnerChange, StreamHandlers::stageStatement),
-handleStatement(Statement.SwapViews.class, checkDuringExecution(), StreamHandlers::stageStatement),
-handleStatement(Statement.AddColumn.class, (authorizer, add) -> authorizer.checkOwner(add.kind(), add.name()), StreamHandlers::addColumn).withAuditRule(AuditRule.WITH_NUMBERS),
-handleStatement(Statement.SetOptions.class, (authorizer, set) -> authorizer.checkOwner(set.kind(), set.name()), StreamHandlers::stageStatement).withAuditRule(AuditRule.WITH_OPTIONS.keepNumbers()),
-handleStatement(Statement.RefreshView.class, (authorizer, refresh) -> authorizer.checkOwner(ObjectKind.MATERIALIZED_VIEW, refresh.name()), StreamHandlers::refreshView).withAuditRule(AuditRule.NEVER));
+        handleStatement(
+                Statement.CreateSource.class,
+                requireSuperuser("create a source"),
+                StreamHandlers::stageStatement)
+            .withAuditRule(AuditRule.WITH_OPTIONS.keepNumbers()),
+        handleStatement(
+                Statement.CreateKafkaSink.class,
+                requireSuperuser("create a Kafka sink"),
+                StreamHandlers::stageStatement)
+            .withAuditRule(AuditRule.WITH_OPTIONS),
+        handleStatement(
+                Statement.CreateMaterializedView.class,
+                (authorizer, create) -> authorizer.checkSchemaCreate(create.name()),
+                StreamHandlers::stageStatement)
+            .withAuditRule(AuditRule.AT_COMMIT.redactFailures()),
+        handleStatement(
+                Statement.CreateSink.class,
+                StreamHandlers::authorizeSink,
+                StreamHandlers::stageStatement)
+            .withAuditRule(AuditRule.AT_COMMIT.redactFailures()),
+        handleStatement(
+            Statement.Drop.class, StatementAuthorizer::checkDrop, StreamHandlers::stageStatement),
+        handleStatement(
+            Statement.Rename.class,
+            StatementAuthorizer::checkRename,
+            StreamHandlers::stageStatement),
+        handleStatement(
+            Statement.ChangeOwner.class,
+            StatementAuthorizer::checkOwnerChange,
+            StreamHandlers::stageStatement),
+        handleStatement(
+            Statement.SwapViews.class, checkDuringExecution(), StreamHandlers::stageStatement),
+        handleStatement(
+                Statement.AddColumn.class,
+                (authorizer, add) -> authorizer.checkOwner(add.kind(), add.name()),
+                StreamHandlers::addColumn)
+            .withAuditRule(AuditRule.WITH_NUMBERS),
+        handleStatement(
+                Statement.SetOptions.class,
+                (authorizer, set) -> authorizer.checkOwner(set.kind(), set.name()),
+                StreamHandlers::stageStatement)
+            .withAuditRule(AuditRule.WITH_OPTIONS.keepNumbers()),
+        handleStatement(
+                Statement.RefreshView.class,
+                (authorizer, refresh) ->
+                    authorizer.checkOwner(ObjectKind.MATERIALIZED_VIEW, refresh.name()),
+                StreamHandlers::refreshView)
+            .withAuditRule(AuditRule.NEVER));
   }
 
   private static void authorizeSink(StatementAuthorizer authorizer, Statement.CreateSink create) {
@@ -56,10 +97,16 @@ handleStatement(Statement.RefreshView.class, (authorizer, refresh) -> authorizer
       run.dropDependentViews(drop);
     }
     AtomicReference<String> commandTag = new AtomicReference<>();
-    StagedStatement stager = new StagedStatement(run.getServices().context(), run.getServices().streams(), run.copiedTables());
+    StagedStatement stager =
+        new StagedStatement(
+            run.getServices().context(), run.getServices().streams(), run.copiedTables());
     stager.stageChange(
         run.transaction(),
-        view -> commandTag.set(stager.stageStatement(SecretStatements.resolveSecrets(run.parsed(), view), run.scope().withTransaction(view))),
+        view ->
+            commandTag.set(
+                stager.stageStatement(
+                    SecretStatements.resolveSecrets(run.parsed(), view),
+                    run.scope().withTransaction(view))),
         run.cancellation());
     return MaterializedResult.ofCommand(requireNonNull(commandTag.get()));
   }

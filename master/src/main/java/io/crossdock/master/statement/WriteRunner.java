@@ -1,5 +1,8 @@
 package io.crossdock.master.statement;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
 import io.crossdock.master.result.MaterializedResult;
 import io.crossdock.master.result.StatementResult;
 import io.crossdock.master.statement.dml.FileRewrite;
@@ -23,7 +26,6 @@ import io.crossdock.scheduler.job.JobRegistry.TrackedJob;
 import io.crossdock.scheduler.stage.JobPlan;
 import io.crossdock.scheduler.stage.RunningJob;
 import io.crossdock.sql.ParsedStatement;
-import io.crossdock.sql.Statement.Privilege;
 import io.crossdock.sql.Statement;
 import io.crossdock.vector.QueryException;
 import io.crossdock.vector.ScalarValue;
@@ -32,8 +34,6 @@ import io.crossdock.vector.WorkloadClass;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 /** Runs the table writes of one transaction, and stages their commits. */
 public final class WriteRunner {
@@ -238,5 +238,4 @@ public final class WriteRunner {
     }
     return job;
   }
-
 }

@@ -1,6 +1,5 @@
 package io.crossdock.master.statement.authorization;
 
-import io.crossdock.master.statement.ddl.RoleStatements;
 import io.crossdock.master.statement.query.StatementScope;
 import io.crossdock.metastore.access.AccessControl;
 import io.crossdock.metastore.catalog.Relation;
@@ -80,15 +79,15 @@ public final class StatementAuthorizer {
   }
 
   public void checkOwnerChange(Statement.ChangeOwner change) {
-        checkOwner(change.kind(), change.name());
-        access.checkAssumable(change.ownerName());
-        if (change.kind() != ObjectKind.SCHEMA && !access.canActAs(null)) {
-          findRelation(change.name())
-              .ifPresent(relation ->
-                  new AccessControl(scope.transaction(), change.ownerName())
-                      .checkSchema(relation.schemaName(), Privilege.CREATE));
-        }
-      }
+    checkOwner(change.kind(), change.name());
+    access.checkAssumable(change.ownerName());
+    if (change.kind() != ObjectKind.SCHEMA && !access.canActAs(null)) {
+      findRelation(change.name())
+          .ifPresent(relation ->
+              new AccessControl(scope.transaction(), change.ownerName())
+                  .checkSchema(relation.schemaName(), Privilege.CREATE));
+    }
+  }
 
   public void checkCreate(QualifiedName name, boolean orReplace) {
     String schemaName = scope.resolveCreationSchema(name);
