@@ -10,7 +10,6 @@ import io.crossdock.metastore.job.StageLayout.TaskInput;
 import io.crossdock.plan.RangePartitioning;
 import io.crossdock.plan.Split;
 import io.crossdock.scheduler.membership.LiveWorker;
-import io.crossdock.storage.FeatureFlag;
 import io.crossdock.vector.WorkloadClass;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,9 +80,7 @@ final class TaskSizer {
 
   /** Returns the largest driver count with which tasks fill the cores of every worker. */
   int getDriversPerTask() {
-    return FeatureFlag.WORKER_TASKS.isEnabled()
-        ? workers.stream().mapToInt(LiveWorker::coreCount).reduce(0, IntMath::gcd)
-        : 1;
+    return workers.stream().mapToInt(LiveWorker::coreCount).reduce(0, IntMath::gcd);
   }
 
   /**
@@ -158,9 +155,6 @@ final class TaskSizer {
 
   private List<TaskInput> cutShare(
       List<SizedSplit> share, int maxDriverCount, long maxDriverRows, boolean hasTail) {
-    if (!FeatureFlag.WORKER_TASKS.isEnabled()) {
-      return cutSingleDriverTasks(share, maxDriverCount);
-    }
     long maxRows = Math.min(MAX_TASK_ROWS, maxDriverCount * maxDriverRows);
     long maxLastRows =
         hasTail && (workers.size() > 1 || sizeFactor > 1)
