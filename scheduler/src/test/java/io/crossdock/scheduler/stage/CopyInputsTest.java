@@ -235,8 +235,8 @@ final class CopyInputsTest {
     reportPartitions(workers.get(1), 0);
     addWorker(3);
     addWorker(5);
-    // The scan's own worker is never lost.
-    scheduler.setPlacementMap(Placements.createMap(List.of(workers.get(2).identity)));
+    // The worker of the scan gets no further task of a lost bucket.
+    scheduler.setPlacementMap(Placements.createMap(List.of(workers.get(1).identity)));
     submitJob(BASE_FILE);
     finishTask(takeTasks(1).getFirst());
     scheduler.onWorkerLost(workers.get(4).identity);
